@@ -1,8 +1,9 @@
 """A cluster whose ledger ran on etcd moves over when it is started, and keeps all that it had.
 
-The archive is a cluster of commit 9d90355, without its secrets. Its ledger has a checkpoint and
+One archive is a cluster of commit 9d90355, without its secrets. Its ledger has a checkpoint and
 large entries. Its first member was killed before the last four visits, and the others right after
-them, so etcd had not yet written those to its databases.
+them, so etcd had not yet written those to its databases. The other is a cluster of commit 5aa71dc,
+which `earlier_cluster.py` made and describes.
 """
 
 import json
@@ -13,33 +14,51 @@ import subprocess
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from tests.local_cluster import BINARY, Cluster, eventually
-from tests.skies import all_sky
+import skyweave
+from tests.backup import history
+from tests.cluster import earlier_cluster
+from tests.local_cluster import BINARY, BLOCK_PORTS, Cluster, eventually
+from tests.skies import all_sky, crowds
 
 VERSIONS = [1, 2, 3, 4, 5, 37, 38, 39, 42, 43, 44, 45]
 RETRACTED_AT = 40
+LOWEST_PORT, LOWEST_OUTGOING_PORT = 10_240, 32_768
 
 
 @pytest.fixture
-def folder(tmp_path):
-    with tarfile.open(Path(__file__).with_name("cluster-of-9d90355.tar.xz")) as archive:
+def folder(request, tmp_path):
+    commit = getattr(request, "param", "9d90355")
+    with tarfile.open(Path(__file__).with_name(f"cluster-of-{commit}.tar.xz")) as archive:
         archive.extractall(tmp_path)
     subprocess.run([BINARY, "secrets", tmp_path / "secrets"], check=True, capture_output=True)
     # Its own ports may be taken on this machine.
-    with ExitStack() as held:
-
-        def free_address(_):
-            listener = held.enter_context(socket.create_server(("127.0.0.1", 0)))
-            return f"127.0.0.1:{listener.getsockname()[1]}"
-
+    with claimed_ports() as ports:
         record = tmp_path / "cluster.json"
-        record.write_text(re.sub(r"127\.0\.0\.1:\d+", free_address, record.read_text()))
-    return tmp_path
+        text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), record.read_text())
+        record.write_text(text)
+        yield tmp_path
+
+
+@contextmanager
+def claimed_ports():
+    """A block of ports that neither another cluster nor an outgoing connection will take."""
+    for first in range(LOWEST_PORT, LOWEST_OUTGOING_PORT, BLOCK_PORTS):
+        ports = range(first, first + BLOCK_PORTS)
+        with socket.socket(type=socket.SOCK_DGRAM) as claim:
+            try:
+                claim.bind(("127.0.0.1", first))
+                for port in ports:
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield iter(ports)
+            return
+    pytest.fail("no block of ports is free")
 
 
 def processes(folder, role):
@@ -83,9 +102,77 @@ def test_every_version_key_and_receipt_is_kept_through_the_move_and_a_cold_start
             check(cluster)
 
 
+@pytest.mark.parametrize("folder", ["5aa71dc"], indirect=True)
+def test_an_aged_cluster_gives_the_same_answers_and_takes_new_batches(folder, tmp_path_factory):
+    small = {f"small-{number}": crowds(number, 5, 20_000 + 10 * number) for number in range(24)}
+
+    def send_small_batches(sky):
+        with ThreadPoolExecutor(8) as pool:
+            receipts = pool.map(lambda key: history.send(sky, key, small[key]), small)
+            return [history.pairs(receipt.matches["optical"]) for receipt in receipts]
+
+    with skyweave.open(tmp_path_factory.mktemp("new")) as sky:
+        version = earlier_cluster.live(sky)
+        answers, pairs = history.answers(sky, version), send_small_batches(sky)
+    with started(folder) as cluster, cluster.connect() as sky:
+        assert history.answers(sky, version) == answers
+        assert sky.ingest("wide_late", earlier_cluster.wide(), key="late").version == version - 1
+        assert sky.ingest("last", history.NAMES, key="last").version == version
+        history.assert_goes_on_from(sky, version)
+        assert send_small_batches(sky) == pairs
+        assert cluster.counter("skyweave_grouped_batches_total") > 0
+        eventually(lambda: not list(folder.glob("data/*/etcd*")))
+        eventually(lambda: pack_formats(folder) == {4})
+    with Cluster(folder) as cluster, cluster.connect() as sky:
+        assert history.answers(sky, version) == answers
+        assert send_small_batches(sky) == pairs
+        assert sky.search("seen").count() == 1200 + 5 * len(small)
+
+
+def pack_formats(folder):
+    formats = set()
+    for pack in folder.glob("data/node-*/segments/*.pack"):
+        with suppress(FileNotFoundError):
+            formats.update(pack.read_bytes()[-2:-1])
+    return formats
+
+
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_two_disks_from_before_the_move_return_and_catch_up(folder, is_cold):
+    def roll_back():
+        for member in [3, 4]:
+            shutil.rmtree(data(folder, member))
+            data(folder / "before", member).rename(data(folder, member))
+
+    shutil.copytree(folder / "data", folder / "before/data")
+    with started(folder) as cluster:
+        check(cluster)
+        with cluster.connect() as sky:
+            sky.ingest("since", all_sky(7, 20))
+        if not is_cold:
+            members = cluster.processes(name="ledger-3") + cluster.processes(name="ledger-4")
+            cluster.send(members)
+            roll_back()
+            cluster.start(members)
+            check(cluster)
+    if is_cold:
+        roll_back()
+    with Cluster(folder) as cluster, cluster.connect() as sky:
+        assert sky.search("since").count() == 20
+        check(cluster)
+
+
+def test_a_member_finds_a_damaged_entry_by_itself_and_is_not_moved(folder):
+    shutil.rmtree(data(folder, 3))
+    database = data(folder, 4) / "etcd/member/snap/db"
+    database.write_bytes(database.read_bytes().replace(b"visit-7", b"visit-6"))
+    with started(folder) as cluster:
+        check(cluster)
+    assert "this disk is damaged" in (folder / "logs/ledger-4.log").read_text()
+
+
 def test_it_moves_though_one_disk_is_empty_and_the_newest_database_is_damaged(folder):
     shutil.rmtree(data(folder, 3))
-    # Nothing but the other members' databases can show that an entry has been hidden.
     database = data(folder, 4) / "etcd/member/snap/db"
     database.write_bytes(database.read_bytes().replace(b"skyweave/entries/", b"skyweave/entrier/"))
     with started(folder) as cluster:

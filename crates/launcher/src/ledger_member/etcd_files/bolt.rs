@@ -79,12 +79,21 @@ impl Walk<'_, '_> {
     ) -> io::Result<()> {
         let kind = number(page, 8, 2)?;
         require(kind == BRANCH || kind == LEAF, "a page of the database is of no known kind")?;
-        for element in (1..=number(page, 10, 2)?).map(|place| place * HEADER_BYTES) {
+        let count = number(page, 10, 2)?;
+        // Keys and values follow the elements with no gaps, so a wrong count or length shows.
+        let mut next = (1 + count) * HEADER_BYTES;
+        require(count > 0 || page.len() == next, "a page of the database is empty")?;
+        for element in (1..=count).map(|place| place * HEADER_BYTES) {
             let field = |place: usize| number(page, element + 4 * place, 4);
             let is_leaf = usize::from(kind == LEAF);
             let start = element + field(is_leaf)?;
             let key = part(page, start, field(is_leaf + 1)?)?;
-            require(key >= &**least, "the database's keys are out of order")?;
+            require(start == next, "a page of the database has a gap")?;
+            next += key.len();
+            // A branch has the first key of each of its pages.
+            let is_named = element == HEADER_BYTES && !least.is_empty();
+            let is_in_order = if is_named { key == &**least } else { key >= &**least };
+            require(is_in_order, "the database's keys are out of order")?;
             key.clone_into(least);
             if kind == BRANCH {
                 self.page(number(page, element + 8, 8)?, bucket, least)?;
@@ -93,7 +102,8 @@ impl Walk<'_, '_> {
             // The next key must be greater, and this is the first that is.
             least.push(0);
             require(field(0)? == usize::from(bucket.is_none()), "a bucket is out of place")?;
-            let value = part(page, start + key.len(), field(3)?)?;
+            let value = part(page, next, field(3)?)?;
+            next += value.len();
             match bucket {
                 Some(bucket) => (self.visit)(bucket, key, value)?,
                 None => self.bucket(key, value)?,

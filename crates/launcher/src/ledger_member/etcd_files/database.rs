@@ -57,15 +57,19 @@ impl Database {
         database.revision = database.revision.max(finished).max(1);
         // Otherwise its revision would step back (etcd#17780).
         let is_whole = (finished..=database.revision).contains(&database.compacted);
-        require(is_whole, "a compaction was cut short").map(|()| database)
+        require(is_whole, "a compaction was cut short")?;
+        let kept_after = database.compacted.max(1);
+        let kept = database.sums.range(kept_after + 1..).count() as u64;
+        require(kept_after + kept == database.revision, "the database lacks a revision")?;
+        Ok(database)
     }
 
     /// A change is filed under its revision, with a final `t` if it is a deletion.
     fn add(&mut self, filed_under: &[u8], change: &[u8]) -> io::Result<()> {
-        let (Change { key, value }, revision) =
+        let (Change { key, written, value }, revision) =
             (Change::decode(change)?, leading_number(filed_under)?);
         match filed_under.get(17..) {
-            Some(b"") => self.set(key, Some(value), revision),
+            Some(b"") if written == revision => self.set(key, Some(value), revision),
             Some(b"t") => self.set(key, None, revision),
             _ => return Err(damage("a revision in the database is malformed")),
         }
@@ -108,6 +112,9 @@ fn leading_number(bytes: &[u8]) -> io::Result<u64> {
 struct Change {
     #[prost(bytes, tag = 1)]
     key: Vec<u8>,
+    /// The revision again, unless it is a deletion.
+    #[prost(uint64, tag = 3)]
+    written: u64,
     #[prost(bytes, tag = 5)]
     value: Vec<u8>,
 }

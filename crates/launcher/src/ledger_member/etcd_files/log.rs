@@ -11,6 +11,7 @@ use std::path::Path;
 use crc32c::crc32c_append;
 use prost::Message;
 
+use super::replay::Transaction;
 use super::{damage, require};
 
 const IDENTITY: i64 = 1;
@@ -54,8 +55,10 @@ pub(super) struct Summary {
     unbroken_from: u64,
     pub(super) committed_index: u64,
     snapshots: Vec<Position>,
-    /// The request of each entry, by its index. It is empty for an entry that changes no key.
-    pub(super) requests: BTreeMap<u64, Vec<u8>>,
+    /// The entries before this index may have been overruled by another member's database.
+    pub(super) applied_from: u64,
+    /// The term and the request of each entry, by its index.
+    pub(super) requests: BTreeMap<u64, (u64, Transaction)>,
 }
 
 impl Summary {
@@ -150,14 +153,21 @@ impl Summary {
                 self.last_entry = Position { term, index };
                 // A leader's entry replaces one with the same index, and all after that.
                 self.requests.split_off(&index);
-                self.requests.insert(index, if kind == 0 { request } else { Vec::new() });
+                let request = Transaction::of(if kind == 0 { &request } else { &[] });
+                self.requests.insert(index, (term, request));
             }
             (STATE, 2..) => {
                 let State { vote, committed_index, .. } = State::decode(&**data)?;
                 require(!(1..=MOST_TERM).contains(&vote), misfit)?;
                 self.committed_index = committed_index;
             }
-            (SNAPSHOT, 2..) => self.snapshots.push(Position::decode(&**data)?),
+            (SNAPSHOT, 2..) => {
+                let snapshot = Position::decode(&**data)?;
+                if self.requests.get(&snapshot.index).is_none_or(|own| own.0 != snapshot.term) {
+                    self.applied_from = self.applied_from.max(snapshot.index.saturating_add(1));
+                }
+                self.snapshots.push(snapshot);
+            }
             _ => return Err(damage(misfit)),
         }
         Ok(())

@@ -1,9 +1,11 @@
 //! Reading the files of a member from when the ledger ran on etcd 3.4, so that it can move over.
 //!
 //! This is the only code that knows that format. It alters none of those files until it deletes
-//! them all, once this member serves in the new ledger. `database.rs` reads etcd's keys, `replay.rs`
-//! brings them up to the end of etcd's log, and `entries.rs` finds Skyweave's log among them.
+//! them all, once this member serves in the new ledger. `database.rs` reads etcd's keys,
+//! `agreement.rs` checks them against etcd's log, `replay.rs` brings them up to the end of that, and
+//! `entries.rs` finds Skyweave's log among them.
 
+mod agreement;
 mod bolt;
 mod database;
 mod entries;
@@ -19,6 +21,7 @@ use async_trait::async_trait;
 use skyweave_consensus::{End, Heritage, HeritageSummary, Stretch};
 
 use self::database::Database;
+use self::entries::Layout;
 
 const LOG: &str = "member/wal";
 const SNAPSHOTS: &str = "member/snap";
@@ -87,10 +90,14 @@ impl EtcdFiles {
         let me = database.members.iter().find(|listed| listed.name == self.name);
         require(me.is_none_or(|me| me.id == writer.member), "it is a copy of another member's")?;
 
+        let mut later = log.requests.split_off(&(applied + 1));
+        let own = log.requests.split_off(&log.applied_from).into_iter();
+        agreement::check(&database, &own.map(|(index, (_, request))| (index, request)).collect())?;
+
         let mut replay = |database: &mut Database, first: u64, last: u64| {
             (first..=last).try_for_each(|index| {
-                let request = log.requests.remove(&index);
-                database.apply(&request.ok_or_else(|| damage("an entry of the log is missing"))?)
+                let request = later.remove(&index).map(|(_, request)| request);
+                database.apply(request.ok_or_else(|| damage("an entry of the log is missing"))?)
             })
         };
         // Beyond what is known to be committed, sound members may differ.
@@ -100,7 +107,7 @@ impl EtcdFiles {
         replay(&mut database, committed + 1, end.index)?;
         let end = End { term: end.term, index: end.index };
         let summary = HeritageSummary { ledger: writer.ledger, end, digests };
-        Ok(Some((summary, entries::find(&database.keys)?)))
+        Ok(Some((summary, Layout::of(&database.keys)?.stretch()?)))
     }
 
     /// Each folder is renamed first, so that a crash leaves none half deleted under its own name.
@@ -144,3 +151,6 @@ fn damage(what: &str) -> io::Error {
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|cause| if cause.kind() == ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }
+
+#[cfg(test)]
+mod tests;

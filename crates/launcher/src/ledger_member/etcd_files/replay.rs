@@ -12,19 +12,11 @@ use super::database::Database;
 
 impl Database {
     /// A request that changes any key makes one revision, and any other makes none.
-    pub(super) fn apply(&mut self, request: &[u8]) -> io::Result<()> {
-        // What is not of this shape is in etcd's older protocol, in which it notes its own settings.
-        let Ok(Request { put, delete, transaction }) = Request::decode(request) else {
-            return Ok(());
-        };
-        let operations = match transaction {
-            None => vec![Operation { put, delete, transaction: None }],
-            Some(Transaction { tests, then, otherwise }) => {
-                let outcomes = tests.iter().map(|test| self.passes(test));
-                let outcomes = outcomes.collect::<io::Result<Vec<_>>>()?;
-                if outcomes.contains(&false) { otherwise } else { then }
-            }
-        };
+    pub(super) fn apply(&mut self, request: Transaction) -> io::Result<()> {
+        let written = |key| self.keys.get(key).map_or(0, |(_, revision)| *revision);
+        let outcomes = request.tests.iter().map(|test| test.is_met_by(written(&test.key)));
+        let outcomes = outcomes.collect::<io::Result<Vec<_>>>()?;
+        let operations = if outcomes.contains(&false) { request.otherwise } else { request.then };
         let revision = self.revision + 1;
         for Operation { put, delete, transaction } in operations {
             if transaction.is_some() {
@@ -45,17 +37,39 @@ impl Database {
         }
         Ok(())
     }
+}
 
-    fn passes(&self, test: &Test) -> io::Result<bool> {
+impl Transaction {
+    /// Any entry of the log. One that cannot change a key is a transaction that does nothing.
+    pub(super) fn of(request: &[u8]) -> Self {
+        // What is not of this shape is in etcd's older protocol, in which it notes its own settings.
+        let Request { put, delete, transaction } = Request::decode(request).unwrap_or_default();
+        let then = vec![Operation { put, delete, transaction: None }];
+        transaction.unwrap_or(Self { then, ..Self::default() })
+    }
+
+    /// What it writes if its tests pass.
+    pub(super) fn puts(&self) -> impl Iterator<Item = &Put> {
+        self.then.iter().filter_map(|operation| operation.put.as_ref())
+    }
+
+    pub(super) fn may_write(&self) -> bool {
+        let mut operations = self.then.iter().chain(&self.otherwise);
+        operations.any(|operation| operation.put.is_some() || operation.delete.is_some())
+    }
+}
+
+impl Test {
+    /// Whether it passes if its key was last `written` at that revision, which is 0 for no key.
+    pub(super) fn is_met_by(&self, written: u64) -> io::Result<bool> {
         const OF_THE_LAST_WRITE: i32 = 2;
-        let wanted = match (test.target, test.order) {
+        let wanted = match (self.target, self.order) {
             (OF_THE_LAST_WRITE, 0) => Ordering::Equal,
             (OF_THE_LAST_WRITE, 1) => Ordering::Greater,
             (OF_THE_LAST_WRITE, 2) => Ordering::Less,
             _ => return Err(not_ours()),
         };
-        let written = self.keys.get(&test.key).map_or(0, |(_, revision)| *revision);
-        Ok(written.cast_signed().cmp(&test.revision) == wanted)
+        Ok(written.cast_signed().cmp(&self.revision) == wanted)
     }
 }
 
@@ -76,9 +90,9 @@ struct Request {
 }
 
 #[derive(Message)]
-struct Transaction {
+pub(super) struct Transaction {
     #[prost(message, repeated, tag = 1)]
-    tests: Vec<Test>,
+    pub(super) tests: Vec<Test>,
     #[prost(message, repeated, tag = 2)]
     then: Vec<Operation>,
     #[prost(message, repeated, tag = 3)]
@@ -86,13 +100,13 @@ struct Transaction {
 }
 
 #[derive(Message)]
-struct Test {
+pub(super) struct Test {
     #[prost(int32, tag = 1)]
     order: i32,
     #[prost(int32, tag = 2)]
     target: i32,
     #[prost(bytes, tag = 3)]
-    key: Vec<u8>,
+    pub(super) key: Vec<u8>,
     #[prost(int64, tag = 6)]
     revision: i64,
 }
@@ -109,11 +123,11 @@ struct Operation {
 }
 
 #[derive(Message)]
-struct Put {
+pub(super) struct Put {
     #[prost(bytes, tag = 1)]
-    key: Vec<u8>,
+    pub(super) key: Vec<u8>,
     #[prost(bytes, tag = 2)]
-    value: Vec<u8>,
+    pub(super) value: Vec<u8>,
 }
 
 #[derive(Message)]
