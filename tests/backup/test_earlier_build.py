@@ -5,6 +5,8 @@ and filled by `history.live`, and a back-up of that in `vault`. It also made the
 `folded-by-5aa71dc.tar.xz`, by `live_past_a_checkpoint`.
 
 Commit 9d90355 made the same three, which are all in `written-by-9d90355.tar.xz`.
+
+Commit bff7e6a made the same `vault`, in `written-by-bff7e6a.tar.xz`. Its stores cannot be opened.
 """
 
 import shutil
@@ -19,6 +21,7 @@ import skyweave
 from tests.backup import history
 from tests.backup.commands import run
 from tests.embedded.test_wrong_ledger import described
+from tests.local_cluster import Cluster
 from tests.skies import all_sky, rows_of
 
 
@@ -50,9 +53,20 @@ def test_its_store_opens(earlier, expected):
     assert_same_and_goes_on(earlier / "store", expected)
 
 
+@pytest.mark.parametrize("earlier", ["bff7e6a", "5aa71dc", "9d90355"], indirect=True)
 def test_its_back_up_is_restored(earlier, expected):
     run(earlier / "copy", "restore", earlier / "vault")
     assert_same_and_goes_on(earlier / "copy", expected)
+
+
+@pytest.mark.parametrize("earlier", ["bff7e6a", "5aa71dc", "9d90355"], indirect=True)
+def test_its_back_up_is_restored_into_a_cluster(earlier, expected):
+    version, answers = expected
+    with Cluster(earlier / "cluster", "--nodes=5", "--racks=5", "--gateways=1") as cluster:
+        run(cluster, "restore", earlier / "vault")
+        with cluster.connect() as sky:
+            assert history.answers(sky, version) == answers
+            history.assert_goes_on_from(sky, version)
 
 
 def test_its_place_takes_another_back_up(earlier, expected):
