@@ -40,8 +40,8 @@ stale conversion beats every etcd log, all copy it, and all delete their old fil
 own log is not whole, because the stale conversion may be on a member that the old build never ran on again. Three members have a label before anyone converts, and the old build needs three, so one of them
 notices. `a_move_that_the_old_build_has_overtaken_...` tries both cases, and failed because the old files were deleted. The label's bytes changed, and no release has written one.
 
-**Still open.** The remedy is by hand, and must be applied to all five. If a person clears only the members that complain, or presumes them lost, a founder whose own old files did not
-change still offers its stale conversion. To close that, carry the converted end in the log's base, and have a cold start wait if any offered old files end later.
+That left a gap if a person cleared only the members that complained, or presumed them lost. So the log's base now carries the end of the old files, and neither a cold start
+nor a join goes on if some member's old files end later ([0155](0155-what-the-move-checks.md)).
 
 ### 3. A leader with a full or stuck disk can hand over to a dead member for ever
 
@@ -63,11 +63,10 @@ The converted log is one save, `flush` fails after `STUCK_AFTER`, and the founde
 Only m2, m3 and m4 have some entries. m3 is emptied, and a bit flips in m4's database. The digests differ one against one, so neither is outvoted
 (`heritage.rs`), and m4 wins by its place. A flipped value stops every gateway, and a flipped key drops its entry silently.
 
-**Fixed in part.** The members wait for a person if the founder's digest at some moment is contradicted by one member and confirmed by none. `a_move_waits_if_...` failed because
-the old files were deleted. Damage after the last moment that two members share is still not seen.
+**Fixed.** The members wait for a person if the founder's digest at some moment is contradicted by one member and confirmed by none. `a_move_waits_if_...` failed because
+the old files were deleted.
 
-**Also open.** Check each inline entry's own trailing xxh3, and the database against etcd's log where that still has the request (`l/etcd_files/entries.rs`).
-A flipped bit in the prefix of a stored `.../head` is reported as "several clusters share this etcd", so the member exits instead of counting as damaged.
+Each member now also checks its own database, entry by entry and against etcd's log, and a flipped bit in a prefix counts as damage ([0155](0155-what-the-move-checks.md)).
 
 ### 6. A gateway's bytes can exhaust a member's memory, or leave an entry that nobody can read
 
@@ -113,8 +112,8 @@ It keeps all that the leader sends in memory, and can cut nothing (`member/runni
 | `outlast_leaders`, both | `until_voting(&ALL)` removes all overlap of a return with the next blow. Wait only for the victim before last |
 | `catches_up_before_it_votes`, both | m1 and m2 now die after m0 votes, which 0075 does not say. Add that, killed earlier, it recovers once all five answer. The folder's mode 0700 is no longer checked |
 | `a_member_that_stopped_at_any_step_...`, `the_data_that_last_served_...`, `a_member_that_dies_while_returning_...` | Fixed steps became sleeps. Stop at each call of a `MemoryDisk`. The move's use of `etcd.previous`, `.incoming` and `.outgoing` is untested |
-| `a_record_..._passes_for_another_kind`, `..._lost_the_name_of_its_newest_snapshot`, `..._applies_entries_twice_is_outvoted` | They were deleted, but the move runs that code. Port them to the archive |
-| `a_damaged_chunk_is_refused`, `a_damaged_checkpoint_is_refused` | The same check in `l/etcd_files/entries.rs` has no test |
+| `a_record_..._passes_for_another_kind`, `..._lost_the_name_of_its_newest_snapshot`, `..._applies_entries_twice_is_outvoted` | **Mended.** They run on the archived clusters, in `l/etcd_files/tests.rs` |
+| `a_damaged_chunk_is_refused`, `a_damaged_checkpoint_is_refused` | **Mended** in the same file |
 | `assert_nothing_is_left`, in two tests of folding | It allows 13 MiB, and a leaked value is under 1 MB. Count the slots |
 | the audit's `fill` of members | A member has zeroed files in hand, and may never meet the full disk. Assert that it said "cannot write" |
 | the audit's `damage` and `cut_short` | They always spoil the label too, so a damaged log beside a sound label is never tried |

@@ -440,6 +440,7 @@ These are the [known issues](../docs/known-issues.md).
 - [How a member keeps, sends and serves its log](0072-the-log-of-a-member.md)
 - [Simulating the members of the ledger](0073-simulating-the-members.md)
 - [Moving a ledger from etcd's files](0074-moving-from-etcd.md)
+- [What the move from etcd checks before it deletes the old files](0155-what-the-move-checks.md)
 - [The tests that touched etcd, and what became of each](0075-tests-that-touched-etcd.md)
 - [The new ledger, measured against etcd](0076-the-ledger-measured.md)
 - [What an independent review of the new ledger found, and what is still open](0077-the-review-of-the-ledger.md)
