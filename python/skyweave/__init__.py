@@ -21,6 +21,7 @@ from skyweave.errors import (
     OutcomeUnknown,
     Unavailable,
 )
+from skyweave.matches import Match
 from skyweave.matching import match
 from skyweave.opening import connect, open
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
@@ -44,6 +45,7 @@ __all__ = [
     "Error",
     "Export",
     "InvalidInput",
+    "Match",
     "NotFound",
     "OutcomeUnknown",
     "Polygon",

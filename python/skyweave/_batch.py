@@ -6,11 +6,39 @@ from contextlib import contextmanager
 
 from skyweave import _arguments
 from skyweave._arguments import integer, radius_arcsec, text, wrong
-from skyweave.errors import Error, OutcomeUnknown, Unavailable
+from skyweave._question import Question
+from skyweave.errors import Error, InvalidInput, OutcomeUnknown, Unavailable
+from skyweave.matches import Match
 
 
-def matches(match: object, radius: object) -> list[tuple[str, float]]:
+def matches(match: object, radius: object) -> list[tuple[str, Question]]:
+    """The name of each table of a batch's receipt, and what it asks."""
+    if isinstance(match, Mapping) and radius is None:
+        wanted = [(text("a key of match", name), given) for name, given in match.items()]
+    elif _has_match(match) or _has_match(radius):
+        raise InvalidInput(
+            "each Match needs a name, and has its own radius; write "
+            "match={'optical': Match(1.0), 'infrared': 2.0}, and leave radius out"
+        )
+    else:
+        wanted = _radii(match, radius)
+    return [(name, _as_match(name, given)._asked(name)) for name, given in wanted]
+
+
+def _as_match(name: str, given: object) -> Match:
+    return given if isinstance(given, Match) else Match(radius_arcsec(f"match[{name!r}]", given))
+
+
+def _has_match(given: object) -> bool:
+    many = given.values() if isinstance(given, Mapping) else given
+    many = many if isinstance(given, Mapping | list | tuple) else [given]
+    return any(isinstance(item, Match) for item in many)
+
+
+def _radii(match: object, radius: object) -> list[tuple[str, float]]:
     """The catalogs that a batch is matched with, and the radius for each."""
+    if isinstance(match, Mapping):
+        raise wrong("radius", radius, "leave it out, for match has a radius for each catalog")
     catalogs = _arguments.texts("match", match)
     if not isinstance(radius, Mapping):
         if match is None and radius is not None:

@@ -1,6 +1,6 @@
 """The pairs of a receipt that did not come with it."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import pyarrow as pa
 
@@ -8,10 +8,10 @@ from skyweave.errors import Error, OutcomeUnknown
 
 
 class UnreadMatches(Mapping[str, pa.Table]):
-    """Reads the pairs with each catalog when they are first asked for, and then keeps them."""
+    """Reads each table that is None when it is first asked for, and then keeps it."""
 
-    def __init__(self, catalogs: Collection[str], read: Callable[[str], pa.Table]):
-        self._tables: dict[str, pa.Table | None] = dict.fromkeys(catalogs)
+    def __init__(self, tables: dict[str, pa.Table | None], read: Callable[[str], pa.Table]):
+        self._tables = tables
         self._read: Callable[[str], pa.Table] | None = read
 
     def __getstate__(self) -> dict[str, object]:

@@ -22,13 +22,14 @@ class Receipt:
         version: The first version that has the batch or, while parts are awaited, this part.
         rows: How many rows the batch has or, while parts are awaited, this part.
         parts_awaited: How many parts of a bulk load are still to come. At 0 the batch is visible.
-        matches: By catalog, the batch's pairs with all that was committed before it, in no
-            particular order: `left_id` (the batch's), `right_id` and `sep_arcsec`.
-        unread: The catalogs whose pairs did not come with the receipt, each with its radius in
-            arcseconds. It is empty unless the pairs were more than about eleven million, or could
-            not be found before the timeout. `matches` then reads a catalog's pairs when you first
-            ask for them, and raises `OutcomeUnknown` if it still can't. To count them, or to write
-            them to a file without holding them all, use `Sky.match` with `batch=key`.
+        matches: By name, the batch's pairs with all that was committed before it, in no
+            particular order: `left_id` (the batch's), `right_id`, `sep_arcsec`, and any columns
+            that a `Match` asked for.
+        unread: The matches whose pairs did not come with the receipt, each with its radius in
+            arcseconds. It is empty unless the pairs took over 256 MiB, or could not be found before
+            the timeout, or had a `where` that failed on some row. `matches` then reads them when
+            you first ask for them, and raises `OutcomeUnknown` if it still can't. To count them, or
+            to write them to a file without holding them all, use `Sky.match` with `batch=key`.
         expired: Whether its version has expired, so that `matches` is empty.
         timings: The seconds that each phase took.
         retracted: Whether the batch has been retracted since. Its rows are then not in the

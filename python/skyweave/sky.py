@@ -77,7 +77,7 @@ class Sky:
         null: Any = None,
         as_text: str | Sequence[str] | None = None,
         skip_invalid: bool = False,
-        match: str | Sequence[str] | None = None,
+        match: str | Sequence[str] | Mapping[str, Any] | None = None,
         radius: Any = None,
         part: tuple[int, int] | None = None,
         evolve: bool = False,
@@ -95,7 +95,8 @@ class Sky:
                 `retracted`. If none is given, a new one is made. If the call is then interrupted,
                 as by Ctrl-C, the traceback names it, and the exception has it as `key`.
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
-                itself, those include the pairs inside the batch, once each.
+                itself, those include the pairs inside the batch, once each. For columns, the
+                nearest rows or a filter, give a dict with a `Match` or a radius for each catalog.
             radius: One radius, or a dict of one for each catalog, which makes `match` optional.
             part: `(i, n)` makes this part i, from 0, of a bulk load. Its n parts share a key,
                 may be sent at once from anywhere, and become visible together.
@@ -234,12 +235,12 @@ class Sky:
     ) -> Receipt:
         # Like a result, a receipt goes on working once this has been closed.
         sky = Sky(native, self._place, self._progress, self._timeout)
-        digest = fields.pop("digest")
+        digest, queries = fields.pop("digest"), fields.pop("queries")
 
         def read(right: str) -> pa.Table:
-            pairing = Pairing(right, fields["unread"][right], "all", 1, "matched")
-            question = Question(catalog, pairing, None, [], [], fields["version"], fields["key"])
-            pairs = sky._ask(f"{catalog} x {right}", question, [], False, timeout, None)
+            pairs = sky._ask(
+                f"{catalog} x {right}", queries[right].in_catalog(catalog), [], False, timeout, None
+            )
             if digest is not None and pairs._answer.digest() not in (digest, None):
                 raise NotFound(
                     "this receipt is of another store, or of another copy of this one, which had "
@@ -248,7 +249,7 @@ class Sky:
             return pairs.to_arrow()
 
         if fields["unread"]:
-            fields["matches"] = UnreadMatches(fields["unread"], read)
+            fields["matches"] = UnreadMatches(fields["matches"], read)
         return Receipt(**fields, skipped=skipped)
 
     def batches(

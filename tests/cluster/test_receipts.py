@@ -56,6 +56,16 @@ def test_pairs_that_are_too_many_for_a_receipt_are_read_when_they_are_wanted(
     assert pq.read_metadata(tmp_path / "pairs/knot.parquet").num_rows == 6000 * len(VISIT)
 
 
+def test_a_table_that_is_read_later_still_has_its_columns_and_its_filter(sky):
+    sky.ingest("knot", stars := knot(6000))
+    wanted = skyweave.Match(30, keep="left", columns="*", where="right_id >= 3000", catalog="knot")
+    receipt = sky.ingest("night", VISIT, match={"half": wanted})
+    assert receipt.unread == {"half": 30}
+    pairs = receipt.matches["half"]
+    assert len(pairs) == 3000 * len(VISIT)
+    assert pairs["right_mag"] == stars["mag"].take(pairs["right_id"])
+
+
 def test_unread_pairs_can_be_read_after_closing(cluster):
     with cluster.connect() as sky:
         sky.ingest("knot", knot(6000))

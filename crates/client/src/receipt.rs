@@ -18,7 +18,7 @@ pub(crate) async fn look_up(
     let read = |(number, matches)| {
         let run = Run::new(receipt.query(catalog, matches), Want::Rows);
         let replies = stream::once(gateway.clone().run(run, Vec::new())).try_flatten();
-        replies.map_ok(move |reply| Sequel::Pairs(number, reply.batches))
+        replies.map(move |reply| Sequel::of_reply(number, reply))
     };
     let pairs: Vec<_> = receipt.matches.iter().enumerate().map(read).collect();
     let rest = stream::iter(pairs).flatten().boxed();

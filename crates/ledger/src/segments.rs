@@ -106,7 +106,8 @@ impl SegmentIndex {
         self.cut.get(&key).or_else(|| self.tail.get(&key))
     }
 
-    pub(crate) fn remove(&mut self, key: SegmentKey) -> Option<Segment> {
+    /// Takes out the segment that `key` finds.
+    pub fn remove(&mut self, key: SegmentKey) -> Option<Segment> {
         let Some(log) = self.tail.remove(&key) else { return self.cut.remove(&key) };
         for &home in log.homes() {
             self.footprints.remove(&(home, Some(key)));

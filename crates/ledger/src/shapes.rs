@@ -42,9 +42,9 @@ impl Places {
         Self { shared, others: ours[shared..].iter().map(|field| number(field.name())).collect() }
     }
 
-    /// The places of rows that have only the id, RA and declination of `layout`, in that order.
-    pub fn of_roles(layout: &Layout) -> Self {
-        Self { shared: 0, others: vec![layout.id, layout.ra, layout.dec] }
+    /// The places of rows that have only these `columns` of their catalog, in this order.
+    pub fn of_columns(columns: Vec<usize>) -> Self {
+        Self { shared: 0, others: columns }
     }
 
     /// How many columns the segment has before its keys.

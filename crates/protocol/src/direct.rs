@@ -15,8 +15,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Holder, Layout, Match, MatchList, Position, Segment, Version};
-use skyweave_query::{Task, Unit};
+use skyweave_ledger::{Fingerprint, Holder, Layout, MatchList, Position, Segment, Version};
+use skyweave_query::{Binding, Unit};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, DiskId, Epoch, StagingId};
 
@@ -109,15 +109,12 @@ pub struct Brief {
 }
 
 impl Brief {
-    /// For each of the visit's matches, its task, if the nodes are to match it.
-    pub fn tasks(&self) -> Result<Vec<Option<Task>>> {
+    /// The binding of each of the visit's matches that the nodes are to find, with its number.
+    pub fn bindings(&self) -> impl Iterator<Item = (usize, Binding)> {
         let Visit { catalog, matches, .. } = &self.visit;
-        let task = |(wanted, right): (&Match, &Option<Arc<Layout>>)| {
-            // The batch has no version yet, but whichever it gets is later than the plan's.
-            let (left, since) = ((&catalog[..], &self.layout), Version(self.planned.0 + 1));
-            right.as_ref().map(|right| Task::of_receipt(left, wanted, right, since))
-        };
-        matches.iter().zip(&self.matched).map(task).map(Option::transpose).collect()
+        matches.iter().zip(&self.matched).enumerate().filter_map(|(number, (wanted, right))| {
+            Some((number, Binding::of_receipt(catalog, wanted, [&self.layout, right.as_ref()?])))
+        })
     }
 }
 
@@ -194,7 +191,7 @@ pub struct Delivery {
 pub struct Delivered {
     /// For the sender, proof that enough other nodes have them too, unless too few answered.
     pub voucher: Option<Sealed<Voucher>>,
-    /// If the voucher says that they were matched, the pairs of each of the brief's tasks.
+    /// If the voucher says that they were matched, the pairs of each of the brief's bindings.
     #[serde(skip)]
     pub matches: Vec<RecordBatch>,
     /// Where the node's time went. Of what it did at once, each gets the time since the last ended.

@@ -12,7 +12,7 @@ use skyweave_ledger::{Digest, Match, Version, schema_bytes};
 use skyweave_query::Query;
 use skyweave_store::batch_bytes;
 
-use crate::{Era, Timings};
+use crate::{Era, Reply, Timings};
 
 /// A client gathers no more pairs than this for one receipt, which is about eleven million.
 const MOST_GATHERED_BYTES: usize = 256 << 20;
@@ -81,8 +81,22 @@ pub struct Acknowledgement {
 pub enum Sequel {
     /// More pairs, for the match that has this number.
     Pairs(usize, #[serde(skip)] Vec<RecordBatch>),
+    /// The match that has this number cannot be answered, as when its condition divides by zero.
+    /// Its [query](Receipt::query) says why.
+    Unanswerable(usize),
     /// Where the time went, which is known last.
     Timings(Timings),
+}
+
+impl Sequel {
+    /// What the next `reply` to the match with this `number` adds to its receipt. A match that is at
+    /// fault itself would fail every time, and must not keep the batch from its receipt.
+    pub fn of_reply(number: usize, reply: Result<Reply>) -> Result<Self> {
+        match reply {
+            Err(Error::InvalidInput(_)) => Ok(Self::Unanswerable(number)),
+            reply => Ok(Self::Pairs(number, reply?.batches)),
+        }
+    }
 }
 
 impl Acknowledgement {
@@ -94,7 +108,8 @@ impl Acknowledgement {
     /// The receipt with all its pairs or, if they are too many to hold, with none.
     pub async fn gather(self) -> Result<Receipt> {
         let Self { mut receipt, mut rest } = self;
-        let (mut gathered, mut bytes) = (vec![Vec::new(); receipt.matches.len()], 0);
+        let (mut gathered, mut bytes) = (vec![Some(Vec::new()); receipt.matches.len()], 0);
+        let unknown = || Error::internal("pairs came for a match that was not asked for");
         while let Some(sequel) = rest.try_next().await? {
             match sequel {
                 Sequel::Timings(timings) => receipt.timings = timings,
@@ -103,14 +118,17 @@ impl Acknowledgement {
                     if bytes > MOST_GATHERED_BYTES {
                         return Ok(receipt);
                     }
-                    let unknown =
-                        || Error::internal("pairs came for a match that was not asked for");
-                    gathered.get_mut(number).ok_or_else(unknown)?.extend(batches);
+                    if let Some(so_far) = gathered.get_mut(number).ok_or_else(unknown)? {
+                        so_far.extend(batches);
+                    }
+                }
+                Sequel::Unanswerable(number) => {
+                    *gathered.get_mut(number).ok_or_else(unknown)? = None
                 }
             }
         }
         for (matches, batches) in receipt.matches.iter_mut().zip(gathered) {
-            matches.batches = Some(batches);
+            matches.batches = batches;
         }
         Ok(receipt)
     }

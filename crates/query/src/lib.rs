@@ -7,6 +7,7 @@
 
 mod answer;
 mod backlog;
+mod carried;
 mod coercion;
 mod effort;
 mod failure;
@@ -16,6 +17,7 @@ mod fractions;
 mod functions;
 mod grammar;
 mod ids;
+mod meeting;
 mod moments;
 mod numbers;
 mod pace;
@@ -28,12 +30,15 @@ mod schedule;
 mod screen;
 mod sieve;
 mod sort_keys;
+mod spread;
 mod task;
+mod task_cache;
 mod unit;
 mod xor;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
+pub use carried::{Carried, MOST_SPREAD_BYTES};
 pub use coercion::{
     coerce, give_comparable_types, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
     unpacked,
@@ -55,4 +60,5 @@ pub use schedule::schedule;
 pub use skyweave_ledger::{Condition, Find, Keep, Side};
 pub use sort_keys::needs_sort_key;
 pub use task::{Binding, Output, Task};
+pub use task_cache::TaskCache;
 pub use unit::{Piece, Segments, Shown, Slice, Unit, slices_of, units_in_a_turn};

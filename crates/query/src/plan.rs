@@ -10,6 +10,7 @@ use crate::unit::bundled;
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
 
 /// A task, and the snapshot that it is to be answered from.
+#[derive(Clone)]
 pub struct Plan {
     /// What to do.
     pub task: Arc<Task>,
@@ -50,16 +51,23 @@ impl Plan {
         bundled(self.units(cell), usize::MAX)
     }
 
-    /// The units for the left rows that are at home in `cell`.
+    /// The units for the left rows that are at home in `cell`, or were spread to it.
     pub fn units(&self, cell: Cell) -> Vec<Unit> {
         // Left is home rows only. Their copies in other cells' margins own no pairs.
-        let left = self.slices(Side::Left, self.left_segments(cell), |_| cell.keys());
+        let is_spread = self.task.is_spread();
+        let left_keys = if is_spread { EVERY_KEY } else { cell.keys() };
+        let left = self.slices(Side::Left, self.left_segments(cell), |_| left_keys.clone());
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
             let radius = join.radius.angle();
-            right = self.within(radius, cell, Side::Right);
+            right =
+                if is_spread { self.at_home(cell) } else { self.within(radius, cell, Side::Right) };
             if join.find == Find::Mutual {
-                rivals = self.within(radius + radius, cell, Side::Left);
+                rivals = if is_spread {
+                    left.clone()
+                } else {
+                    self.within(radius + radius, cell, Side::Left)
+                };
             }
             kinds = match (join.find, join.keep) {
                 (_, Keep::Matched) if right.is_empty() => &[],
@@ -75,7 +83,19 @@ impl Plan {
             rivals: rivals.clone(),
             is_for_unmatched,
         };
-        kinds.iter().flat_map(|&kind| left.iter().map(move |left| unit(left, kind))).collect()
+        let each = kinds.iter().flat_map(|&kind| left.iter().map(move |left| unit(left, kind)));
+        let mut units = Vec::from_iter(each);
+        if is_spread && !rivals.is_empty() {
+            // The answers cannot meet without each cell's nearest row, whether it is mutual or not.
+            units.extend(units.clone().into_iter().map(|of| Unit { rivals: [].into(), ..of }));
+        }
+        units
+    }
+
+    /// Slices that hold just the right rows that are at home in `cell`.
+    fn at_home(&self, cell: Cell) -> Vec<Slice> {
+        let segments = self.sources[Side::Right as usize].segments.overlapping(cell);
+        self.slices(Side::Right, segments.filter(|of| of.home_rows > 0), |_| cell.keys())
     }
 
     /// The segments that may have left rows at home in `cell`. A saved result's are points in it.
@@ -89,7 +109,8 @@ impl Plan {
         let index = &self.sources[side as usize].segments;
         // A log segment has each of its rows once, wherever that is at home.
         let tail = index.tail_near(cell, distance);
-        if distance <= self.task.layout(side).margin.angle() {
+        let has_margins = side == Side::Right || self.task.carried_places().is_none();
+        if has_margins && distance <= self.task.layout(side).margin.angle() {
             return self.slices(side, index.containing(cell).chain(tail), |_| EVERY_KEY);
         }
         // The margins are too thin, so they are ignored: each row is read at its home instead.
@@ -113,6 +134,7 @@ impl Plan {
         keys: impl Fn(&Segment) -> Range<Key>,
     ) -> Vec<Slice> {
         let snapshot = &self.sources[side as usize];
+        let carried = self.task.carried_places().filter(|_| side == Side::Left);
         let slice = |segment: &Segment| {
             let versions = snapshot.versions.shared_with(segment.versions)?;
             let retracted = snapshot.retracted_among(versions);
@@ -129,7 +151,7 @@ impl Plan {
                 keys: keys(segment),
                 rows: 0..segment.rows(),
                 holders: segment.holders.clone(),
-                places: snapshot.shapes.places(segment.shape),
+                places: carried.cloned().or_else(|| snapshot.shapes.places(segment.shape)),
                 numbering,
             })
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use skyweave_ledger::{Members, NodeId, Nodes, Segment};
 use skyweave_sky::{Cell, Radius};
 
-use crate::{Find, Plan, Side};
+use crate::{Find, Plan, Side, Task};
 
 /// Costs are in rows swept by the join, each of which takes about this long.
 const NANOSECONDS_PER_SWEPT: u64 = 12;
@@ -100,7 +100,7 @@ impl Plan {
         }
         let most = rows_held.iter().map(|(_, held)| *held).max();
         let nodes = rows_held.iter().filter(|(_, held)| Some(*held) == most).map(|(node, _)| *node);
-        let built = answered.saturating_mul(self.words_per_row());
+        let built = answered.saturating_mul(self.task.words_per_row());
         let cost = checking.saturating_add(swept).saturating_add(built);
         let words = carried.saturating_add(if self.task.binding().is_count { 0 } else { built });
         Portion { cell, cost, words, nodes: nodes.collect(), checking }
@@ -148,11 +148,14 @@ impl Plan {
         let left = cells.by_ref().take(MOST_CELLS_WEIGHED).try_fold(allowed, spend)?;
         cells.next().is_none().then_some(left)
     }
+}
 
-    fn words_per_row(&self) -> u64 {
-        let widths = self.task.schema().fields().iter().map(|of| of.data_type().primitive_width());
+impl Task {
+    /// About how many words a row of the answer has.
+    pub(crate) fn words_per_row(&self) -> u64 {
+        let widths = self.schema().fields().iter().map(|of| of.data_type().primitive_width());
         let words = widths.map(|bytes| bytes.map_or(WORDS_OF_A_VARYING_VALUE, |of| of.div_ceil(8)));
-        if self.task.binding().is_count { 1 } else { words.sum::<usize>().max(1) as u64 }
+        if self.binding().is_count { 1 } else { words.sum::<usize>().max(1) as u64 }
     }
 }
 

@@ -89,3 +89,10 @@ pub struct Join {
     /// Which left rows appear.
     pub keep: Keep,
 }
+
+impl Join {
+    /// Whether each pair is in the answer whatever other partners its left row has, and nothing else is.
+    pub fn is_every_pair(&self) -> bool {
+        (self.find, self.keep) == (Find::All, Keep::Matched)
+    }
+}

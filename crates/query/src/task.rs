@@ -1,13 +1,14 @@
 //! A query bound to the columns of its sources: all that a node needs, besides a unit.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_batch::{columns_by_name, heading_bytes};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Layout, Match, Version};
+use skyweave_ledger::{Layout, Match, Places};
+use skyweave_store::fresh_id;
 use tokio_util::sync::CancellationToken;
 
 use crate::filter::Filter;
@@ -34,11 +35,14 @@ pub struct Binding {
     pub query: Query,
     /// The layout of each of [`Query::sources`].
     pub layouts: Vec<Arc<Layout>>,
-    /// No left row is older than this. If the left rows are one batch, it is that batch's version.
-    pub left_since: Version,
-    /// Whether the left rows are the batches of a group, each to be matched as for its own receipt.
-    /// The answer then has one more column, which is the version of each pair's left row.
+    /// Whether the left rows are those of one batch or of a few. Each is then matched as for its
+    /// receipt, and so with no later batch of its own catalog.
+    pub is_of_batches: bool,
+    /// Whether the answer has one more column, which is the version of each left row. By that, the
+    /// pairs of a group are dealt out to its batches.
     pub is_for_group: bool,
+    /// Whether this is a step of a match whose left rows are [spread](Task::spread) over the cells.
+    pub is_spread: bool,
     /// Whether only the number of rows is wanted.
     pub is_count: bool,
     /// Set if the query is part of a statement.
@@ -46,6 +50,13 @@ pub struct Binding {
 }
 
 impl Binding {
+    /// The table that is `wanted` for a batch of `catalog`, given the layouts of the two sides.
+    pub fn of_receipt(catalog: &str, wanted: &Match, layouts: [&Arc<Layout>; 2]) -> Self {
+        let (query, layouts) = (Query::of_match(catalog, wanted), layouts.map(Arc::clone).into());
+        let (is_for_group, is_spread, is_count, pushdown) = Default::default();
+        Self { query, layouts, is_of_batches: true, is_for_group, is_spread, is_count, pushdown }
+    }
+
     /// About how much memory a request for `units` takes, besides any uploaded rows in it.
     pub fn request_bytes(&self, units: &[Unit]) -> usize {
         let Self { query, layouts, .. } = self;
@@ -53,6 +64,31 @@ impl Binding {
         let region = query.region.as_ref().map_or(0, |region| region.bytes_in(cells));
         let headings: usize = layouts.iter().map(|layout| heading_bytes(&layout.schema)).sum();
         naming_bytes(units) + COPIES_OF_A_REQUEST * (region + headings)
+    }
+
+    /// See [`Task::is_receipt`].
+    pub fn is_receipt(&self) -> bool {
+        self.is_of_batches && self.query.batch.is_none()
+    }
+
+    fn sides(&self) -> Vec<(Side, &Layout)> {
+        [Side::Left, Side::Right].into_iter().zip(self.layouts.iter().map(AsRef::as_ref)).collect()
+    }
+
+    /// The columns that are only for the gateway, and follow those that were asked for.
+    pub(crate) fn bookkeeping(&self) -> Vec<Output> {
+        let identity = |side: Side| {
+            let layout = &self.layouts[side as usize];
+            [layout.version(), layout.place()].map(|column| Output::Column(side, column))
+        };
+        let [version, place] = identity(Side::Left);
+        match (&self.query.join, self.is_spread) {
+            (None, true) => vec![Output::Column(Side::Left, self.layouts[0].key()), place, version],
+            (Some(join), true) if !join.is_every_pair() => {
+                [[version, place], identity(Side::Right)].concat()
+            }
+            _ => Vec::from_iter(self.is_for_group.then_some(version)),
+        }
     }
 
     /// Whether making its task could take long. That is then no work for a thread that serves calls.
@@ -69,12 +105,17 @@ impl Binding {
 #[derive(Debug)]
 pub struct Task {
     binding: Binding,
-    filters: Vec<(Side, Filter)>,
-    pub(crate) pair_test: Option<Filter>,
+    filters: Arc<[(Side, Filter)]>,
+    pub(crate) pair_test: Option<Arc<Filter>>,
     pub(crate) outputs: Vec<Output>,
     /// The columns of the outputs, which are those of the answer unless there is a stage.
     pub(crate) built: SchemaRef,
     schema: SchemaRef,
+    /// A night's batches share a task, so each of these is worked out only once.
+    for_group: OnceLock<Result<Arc<Self>>>,
+    pub(crate) spread: OnceLock<Result<Arc<Self>>>,
+    carried_places: OnceLock<Arc<Places>>,
+    name: OnceLock<u128>,
 }
 
 /// Where a column of the answer comes from.
@@ -127,8 +168,6 @@ impl Task {
         if layouts.len() != query.sources().count() {
             return Err(Error::internal("a source has no layout"));
         }
-        let sides: Vec<_> =
-            [Side::Left, Side::Right].into_iter().zip(layouts.iter().map(AsRef::as_ref)).collect();
         if query.join.is_some() || query.region.is_some() || query.batch.is_some() {
             for (source, layout) in query.sources().zip(layouts) {
                 if let Source::Catalog(name) = source {
@@ -136,57 +175,70 @@ impl Task {
                 }
             }
         }
-        if let Some(Pushdown { filters, pair_test, outputs, stage }) = &binding.pushdown {
+        if let Some(Pushdown { filters, pair_test, .. }) = &binding.pushdown {
             let filter = |(side, test): &(Side, _)| Ok((*side, Filter::decode(test, layouts)?));
-            let built = Output::schema(outputs, layouts)?;
-            return Ok(Self {
-                filters: filters.iter().map(filter).collect::<Result<_>>()?,
-                pair_test: pair_test
-                    .as_ref()
-                    .map(|test| Filter::decode(test, layouts))
-                    .transpose()?,
-                outputs: outputs.clone(),
-                schema: stage.as_ref().map_or(Ok(built.clone()), Stage::schema)?,
-                built,
-                binding,
-            });
+            let filters = filters.iter().map(filter).collect::<Result<_>>()?;
+            let pair_test = pair_test.as_ref().map(|test| Filter::decode(test, layouts));
+            return Self::assemble(binding, filters, pair_test.transpose()?.map(Arc::new));
         }
         check_size(&query.conditions)?;
         let mut filters = Vec::new();
         for condition in &query.conditions {
-            filters.extend(Filter::compile(condition, &sides, stop)?);
+            filters.extend(Filter::compile(condition, &binding.sides(), stop)?);
         }
-        let mut chosen = choose_columns(query, &sides)?;
-        if binding.is_for_group {
-            let version = Output::Column(Side::Left, layouts[0].version());
-            chosen.push((version, Field::new("_version", DataType::UInt64, false)));
-        }
-        let (outputs, fields): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
-        let schema = Arc::new(Schema::new(fields));
-        Ok(Self { binding, filters, pair_test: None, outputs, built: schema.clone(), schema })
+        Self::assemble(binding, filters.into(), None)
     }
 
-    /// One table of a batch's receipt. `left` is the name and layout of the batch's catalog, `right`
-    /// is the layout of the other, and the batch is no older than `since`.
-    pub fn of_receipt(
-        left: (&str, &Arc<Layout>),
-        wanted: &Match,
-        right: &Arc<Layout>,
-        since: Version,
+    fn assemble(
+        binding: Binding,
+        filters: Arc<[(Side, Filter)]>,
+        pair_test: Option<Arc<Filter>>,
     ) -> Result<Self> {
-        Self::new(Binding {
-            query: Query::of_match(left.0, wanted),
-            layouts: vec![left.1.clone(), right.clone()],
-            left_since: since,
-            is_for_group: false,
-            is_count: false,
-            pushdown: None,
+        let (mut outputs, mut fields): (Vec<_>, Vec<_>) = match &binding.pushdown {
+            Some(Pushdown { outputs, .. }) => {
+                (outputs.clone(), Output::schema(outputs, &binding.layouts)?.fields().to_vec())
+            }
+            None => {
+                let chosen = choose_columns(&binding.query, &binding.sides())?;
+                chosen.into_iter().map(|(output, field)| (output, Arc::new(field))).unzip()
+            }
+        };
+        for output in binding.bookkeeping() {
+            outputs.push(output);
+            fields.push(Field::new(format!("_{}", fields.len()), DataType::UInt64, true).into());
+        }
+        let built = Arc::new(Schema::new(fields));
+        let stage = binding.pushdown.as_ref().and_then(|pushdown| pushdown.stage.as_ref());
+        let schema = stage.map_or(Ok(built.clone()), Stage::schema)?;
+        let (for_group, spread, carried_places, name) = Default::default();
+        Ok(Self {
+            binding,
+            filters,
+            pair_test,
+            outputs,
+            built,
+            schema,
+            for_group,
+            spread,
+            carried_places,
+            name,
         })
     }
 
-    /// The same [receipt](Self::of_receipt) for several batches at once. See [`Binding::is_for_group`].
-    pub fn for_group(self) -> Result<Self> {
-        Self::new(Binding { is_for_group: true, ..self.binding })
+    /// A task with this one's filters, which are not compiled again.
+    pub(crate) fn varied(&self, binding: Binding) -> Result<Arc<Self>> {
+        Self::assemble(binding, self.filters.clone(), self.pair_test.clone()).map(Arc::new)
+    }
+
+    /// The same [table](Binding::of_receipt) for several batches at once. See [`Binding::is_for_group`].
+    pub fn for_group(&self) -> Result<Arc<Self>> {
+        let make = || self.varied(Binding { is_for_group: true, ..self.binding.clone() });
+        self.for_group.get_or_init(make).clone()
+    }
+
+    /// A number that no other task has, by which a node that has been sent this one knows it again.
+    pub fn name(&self) -> u128 {
+        *self.name.get_or_init(|| fresh_id().as_u128())
     }
 
     /// What the task was made from.
@@ -205,7 +257,7 @@ impl Task {
     /// Whether this is for the matches of a batch whose sender is waiting. Anybody else who wants
     /// them names the batch in a query.
     pub fn is_receipt(&self) -> bool {
-        self.binding.left_since > Version::default() && self.binding.query.batch.is_none()
+        self.binding.is_receipt()
     }
 
     /// The columns of the answer.
@@ -239,7 +291,25 @@ impl Task {
         columns
     }
 
-    /// The same by the numbers of one slice's segment, which may lack some, or have versions too.
+    /// The columns that left rows need when they are [carried](crate::Carried), in order.
+    pub fn columns_carried(&self) -> Vec<usize> {
+        let Layout { id, ra, dec, .. } = *self.layout(Side::Left);
+        // A self-match asks whether a left row could be on the right too.
+        let filters =
+            self.filters.iter().filter(|(of, _)| *of == Side::Left || self.has_one_source());
+        let filtered = filters.flat_map(|(_, filter)| filter.columns.iter().copied());
+        let all = [id, ra, dec].into_iter().chain(filtered).chain(self.columns_built(Side::Left));
+        BTreeSet::from_iter(all).into_iter().collect()
+    }
+
+    /// Where the left rows have their columns, if they are [carried](crate::Carried).
+    pub(crate) fn carried_places(&self) -> Option<&Arc<Places>> {
+        let make = || Arc::new(Places::of_columns(self.columns_carried()));
+        (self.binding.is_for_group || self.is_spread())
+            .then(|| self.carried_places.get_or_init(make))
+    }
+
+    /// [`Self::columns_read`] by the numbers of one slice's segment, which may lack some, or have versions too.
     pub fn columns_of(&self, side: Side, slice: &Slice) -> Vec<usize> {
         let mut columns = self.columns_read(side);
         columns.extend(slice.has_version_column().then(|| self.layout(side).version()));
@@ -266,7 +336,9 @@ impl Task {
     pub(crate) fn columns_built(&self, side: Side) -> impl Iterator<Item = usize> {
         let sent = if self.binding.is_count { &[][..] } else { &self.outputs };
         sent.iter().chain(self.pair_inputs()).filter_map(move |output| match *output {
-            Output::Column(of, column) if of == side => Some(column),
+            Output::Column(of, column) if of == side && column < self.layout(of).key() => {
+                Some(column)
+            }
             _ => None,
         })
     }

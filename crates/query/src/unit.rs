@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
-use skyweave_sky::{Cell, Key};
+use skyweave_sky::{Cell, EVERY_KEY, Key};
 use skyweave_store::{Outline, SegmentId, blocks_with, pick_blocks};
 
 use crate::Side;
@@ -75,7 +75,8 @@ impl Shown {
     }
 }
 
-/// Some left rows, all at home in one cell, and everything that they may match.
+/// Some left rows, all at home in one cell, and everything that they may match. If the left rows were
+/// [spread](crate::Task::spread), it is the right rows that are all at home in one cell.
 ///
 /// Units share no pair, so the answer is their pieces one after another, in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,9 +92,15 @@ pub struct Unit {
 }
 
 impl Unit {
-    /// The cell that the left rows are at home in.
+    /// The keys of its [cell](Self::cell).
+    pub fn keys(&self) -> Range<Key> {
+        let right = self.right.first().filter(|_| self.left.keys == EVERY_KEY);
+        right.unwrap_or(&self.left).keys.clone()
+    }
+
+    /// The cell that the left rows are at home in or, if they were spread, that the right rows are.
     pub fn cell(&self) -> Cell {
-        let Range { start, end } = self.left.keys;
+        let Range { start, end } = self.keys();
         let spare_orders = (end.saturating_sub(start).trailing_zeros() / 2) as u8;
         Cell::containing(start, Cell::DEEPEST_ORDER.saturating_sub(spare_orders))
     }
@@ -155,7 +162,7 @@ pub(crate) fn bundled(units: Vec<Unit>, most_units: usize) -> Vec<Vec<Unit>> {
 /// cell go together, for they read the same segments, which are checked once in each turn.
 pub fn units_in_a_turn(units: &[Unit]) -> usize {
     let (mut count, mut rows) = (0, 0);
-    for of_cell in units.chunk_by(|a, b| a.left.keys == b.left.keys) {
+    for of_cell in units.chunk_by(|a, b| a.keys() == b.keys()) {
         let read = of_cell.iter().map(|unit| &unit.left).chain(&*of_cell[0].right);
         rows += read.map(|slice| slice.rows.len()).sum::<usize>();
         if count > 0 && rows > ROWS_PER_TURN {

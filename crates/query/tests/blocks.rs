@@ -161,9 +161,17 @@ fn task_of(query: Query) -> Task {
         Arc::new(Schema::new(fields.map(|(name, kind)| Field::new(name, kind, true)).to_vec()));
     let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
     let layouts = query.sources().map(|_| layout.clone()).collect();
-    let (left_since, is_count, pushdown) = Default::default();
-    Task::new(Binding { query, layouts, left_since, is_count, is_for_group: false, pushdown })
-        .unwrap()
+    let (is_of_batches, is_count, pushdown) = Default::default();
+    Task::new(Binding {
+        query,
+        layouts,
+        is_of_batches,
+        is_count,
+        is_for_group: false,
+        is_spread: false,
+        pushdown,
+    })
+    .unwrap()
 }
 
 fn matching(arcsec: f64, find: Find, keep: Keep, columns: &[&str]) -> Query {

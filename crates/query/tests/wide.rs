@@ -66,9 +66,17 @@ fn task_of(query: Query) -> Task {
     let schema = Arc::new(Schema::new(fields));
     let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
     let layouts = query.sources().map(|_| layout.clone()).collect();
-    let (left_since, is_count, pushdown) = Default::default();
-    Task::new(Binding { is_for_group: false, query, layouts, left_since, is_count, pushdown })
-        .unwrap()
+    let (is_of_batches, is_count, pushdown) = Default::default();
+    Task::new(Binding {
+        is_for_group: false,
+        is_spread: false,
+        query,
+        layouts,
+        is_of_batches,
+        is_count,
+        pushdown,
+    })
+    .unwrap()
 }
 
 /// How many rows the first piece has, how many segments it opened, and what it left.

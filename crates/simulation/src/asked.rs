@@ -6,7 +6,7 @@ use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Rows, Want};
 use skyweave_query::{Find, Keep, Query, Source};
 use skyweave_reference::{self as reference, Question};
-use skyweave_sky::Key;
+use skyweave_sky::{Key, Radius};
 
 use crate::checkers::{Promise, columns, completeness, exactness};
 use crate::stars::{claims, position, table};
@@ -83,18 +83,7 @@ impl Asked {
         let question = query.join.as_ref().map_or(search, |join| Question {
             // In SQL, a table that is joined with itself is two tables.
             right: (join.right != query.left || select.is_some()).then_some(&right),
-            radius_arcsec: join.radius.angle().arcsec(),
-            find: match join.find {
-                Find::All => reference::Find::All,
-                Find::Nearest(count) => reference::Find::Nearest(count.get().into()),
-                Find::Mutual => reference::Find::Mutual,
-            },
-            keep: match join.keep {
-                Keep::Matched => reference::Keep::Matched,
-                Keep::Left => reference::Keep::Left,
-                Keep::Unmatched => reference::Keep::Unmatched,
-            },
-            ..search
+            ..with_rules(search, join.radius, join.find, join.keep)
         });
         world.trace.count("statements checked", select.is_some().into());
         match (want, select.and_then(|select| select.expected(&question))) {
@@ -142,5 +131,28 @@ impl Asked {
 
     fn is_in_region(&self, row: &reference::Source) -> bool {
         self.query.region.as_ref().is_none_or(|of| of.contains(position(row).key(), position(row)))
+    }
+}
+
+/// `search` as a match with this radius and these rules.
+pub(crate) fn with_rules(
+    search: Question<'_>,
+    radius: Radius,
+    find: Find,
+    keep: Keep,
+) -> Question<'_> {
+    Question {
+        radius_arcsec: radius.angle().arcsec(),
+        find: match find {
+            Find::All => reference::Find::All,
+            Find::Nearest(count) => reference::Find::Nearest(count.get().into()),
+            Find::Mutual => reference::Find::Mutual,
+        },
+        keep: match keep {
+            Keep::Matched => reference::Keep::Matched,
+            Keep::Left => reference::Keep::Left,
+            Keep::Unmatched => reference::Keep::Unmatched,
+        },
+        ..search
     }
 }

@@ -48,8 +48,8 @@ impl Requests {
         let is_stored = |source: &Source| matches!(source, Source::Catalog(_));
         let tiling = world.history.lock().state.tiling.clone();
         let is_divided = work.task.binding().query.sources().all(is_stored)
-            && units.iter().any(|of| of.cell().order() > tiling.home(of.left.keys.start).order());
-        let has_several = units.iter().any(|unit| unit.left.keys != units[0].left.keys);
+            && units.iter().any(|of| of.cell().order() > tiling.home(of.keys().start).order());
+        let has_several = units.iter().any(|unit| unit.keys() != units[0].keys());
         let shapes = [
             (has_several, "requests of several cells", "failovers of several cells"),
             (is_divided, "requests of divided cells", "failovers of divided cells"),

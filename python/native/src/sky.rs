@@ -32,13 +32,12 @@ impl Outgoing {
         table: &Table,
         catalog: String,
         keys: (Option<String>, String),
-        matches: Vec<(String, f64)>,
+        matches: Vec<(String, Question<'_>)>,
         part: Option<(u32, u32)>,
         changes: (bool, Vec<String>),
     ) -> PyResult<Self> {
         let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
-        let matches =
-            matches.into_iter().map(|(name, arcsec)| Ok(Match::all_pairs(name, radius(arcsec)?)));
+        let matches = matches.into_iter().map(|(name, question)| question.into_match(name));
         let batch = Batch {
             catalog,
             input: table.0.clone(),
@@ -205,6 +204,7 @@ impl Sky {
         waiter: Waiter,
     ) -> PyResult<Answer> {
         let question: client::Question = match question {
+            Asked::Unread(table) => table.get().0.clone().into(),
             Asked::Query(query) => query.into_query()?.into(),
             Asked::Statement { text, uploads, at, is_filter } => {
                 let language = if is_filter { Language::Filter } else { Language::Sql };
@@ -220,9 +220,22 @@ impl Sky {
     }
 }
 
-/// From a `skyweave._question.Statement`, or else its `Question`.
+/// The query for a table that did not come with its receipt.
+#[pyclass(frozen, module = "skyweave._native")]
+struct UnreadTable(Query);
+
+#[pymethods]
+impl UnreadTable {
+    /// The same for a batch of `catalog`, which a receipt does not name.
+    fn in_catalog(&self, catalog: String) -> Self {
+        Self(Query { left: Source::Catalog(catalog), ..self.0.clone() })
+    }
+}
+
+/// From one of those, from a `skyweave._question.Statement`, or else from its `Question`.
 #[derive(FromPyObject)]
 enum Asked<'py> {
+    Unread(Bound<'py, UnreadTable>),
     Statement { text: String, uploads: Vec<String>, at: Option<u64>, is_filter: bool },
     Query(Question<'py>),
 }
@@ -256,6 +269,15 @@ enum NameOrUpload {
 }
 
 impl Question<'_> {
+    /// The table of a receipt that asks this about its batch.
+    fn into_match(self, name: String) -> PyResult<Match> {
+        let Query { join, columns, conditions, .. } = self.into_query()?;
+        let Some(Join { right: Source::Catalog(catalog), radius, find, keep }) = join else {
+            return Err(raise(client::Error::internal("a match names no catalog")));
+        };
+        Ok(Match { name, catalog, radius, find, keep, columns, conditions })
+    }
+
     fn into_query(self) -> PyResult<Query> {
         let side = |side: String| if side == "left" { Side::Left } else { Side::Right };
         let condition = |(name, sql): (Option<String>, _)| Condition { sql, side: name.map(side) };
@@ -302,14 +324,15 @@ fn radius(arcsec: f64) -> PyResult<Radius> {
 
 /// The fields of a `skyweave.Receipt`.
 pub(crate) fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, PyDict>> {
-    let [fields, matches, unread, timings] = [(); 4].map(|()| PyDict::new(python));
-    for pairs in receipt.matches {
-        match pairs.batches {
-            Some(batches) => {
-                matches.set_item(pairs.wanted.name, export(python, pairs.schema, batches)?)
-            }
-            None => unread.set_item(pairs.wanted.name, pairs.wanted.radius.angle().arcsec()),
-        }?;
+    let [fields, matches, unread, queries, timings] = [(); 5].map(|()| PyDict::new(python));
+    for pairs in &receipt.matches {
+        let Match { name, radius, .. } = &pairs.wanted;
+        let table = pairs.batches.clone().map(|all| export(python, pairs.schema.clone(), all));
+        if table.is_none() {
+            unread.set_item(name, radius.angle().arcsec())?;
+            queries.set_item(name, UnreadTable(receipt.query("", pairs)))?;
+        }
+        matches.set_item(name, table.transpose()?)?;
     }
     for (phase, took) in receipt.timings.0 {
         timings.set_item(phase, took.as_secs_f64())?;
@@ -320,6 +343,7 @@ pub(crate) fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<B
     fields.set_item("parts_awaited", receipt.parts_awaited)?;
     fields.set_item("matches", matches)?;
     fields.set_item("unread", unread)?;
+    fields.set_item("queries", queries)?;
     fields.set_item("digest", receipt.digest.map(|digest| digest.0))?;
     fields.set_item("expired", receipt.has_expired)?;
     fields.set_item("retracted", receipt.retracted.is_some())?;

@@ -3,10 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
-use arrow::array::RecordBatch;
-use skyweave_client::{
-    Batch, Call, Condition, Find, Join, Keep, Match, Query, Radius, Receipt, Side, Sky, Source,
-};
+use skyweave_client::{Batch, Call, Condition, Find, Match, Radius, Side, Sky};
 use skyweave_error::{Error, Result};
 use skyweave_synth::Measurement;
 
@@ -17,7 +14,7 @@ use super::tables::{measurements, wrong_column};
 use crate::astronomers::Kind;
 use crate::digest::{Claim, Digest};
 use crate::sender::{MOST_ROWS_DOWNLOADED, since_ms};
-use crate::threads::{several_at_once, sleep_until};
+use crate::threads::sleep_until;
 
 /// What became of a batch or a question.
 #[derive(Clone, Debug, Default)]
@@ -65,7 +62,6 @@ impl<'a> Caller<'a> {
         Answered { error: sent.err(), ..answered }
     }
 
-    /// A receipt has the tables of plain pairs. Each of the others is a match of the stored batch.
     fn ingest(
         &self,
         sky: &Sky,
@@ -74,31 +70,19 @@ impl<'a> Caller<'a> {
         batch: Batch,
         answered: &mut Answered,
     ) -> Result<()> {
-        let Plan { pipeline, wanted, .. } = self.plan;
-        let named = |of: &Wanted| {
-            Ok(Match::all_pairs(pipeline.catalog(of.table), Radius::from_arcsec(of.radius_arcsec)?))
-        };
-        let matches = wanted.iter().filter(|of| of.is_plain()).map(named).collect::<Result<_>>()?;
+        let wanted = &self.plan.wanted;
+        let matches =
+            wanted.iter().enumerate().map(|of| self.match_of(part, of)).collect::<Result<_>>()?;
         let receipt = sky.ingest(Batch { matches, ..batch }, self.call(due)?)?;
         answered.version = Some(receipt.version.0);
         self.newest.fetch_max(receipt.version.0, SeqCst);
 
-        let read = |(number, wanted): (usize, &Wanted)| {
-            if let Some(pairs) = pairs_in(&receipt, &pipeline.catalog(wanted.table), wanted) {
-                return Ok((number, pairs));
-            }
-            let query = Query { at: Some(receipt.version), ..self.match_of(part, wanted)? };
-            Ok((number, sky.query(query, Vec::new(), self.call(due)?)?.collect(self.call(due)?)?))
-        };
-        let calls = wanted.iter().filter(|wanted| !wanted.is_plain()).count();
-        let mut tables: Vec<_> = match calls {
-            0 | 1 => wanted.iter().enumerate().map(read).collect::<Result<_>>()?,
-            _ => several_at_once(calls, wanted.iter().enumerate(), read)?,
-        };
         let wait_ms = since_ms(due);
 
-        tables.sort_by_key(|(number, _)| *number);
-        for (wanted, (_, table)) in wanted.iter().zip(&tables) {
+        for (number, wanted) in wanted.iter().enumerate() {
+            let table = receipt.matches.get(number).and_then(|matches| matches.batches.as_ref());
+            let table = table
+                .ok_or_else(|| Error::OutcomeUnknown("a receipt came without its pairs".into()))?;
             answered.claims.push(Claim::Rows(Digest::of_pairs(table)?));
             answered.note(wrong_column(table, "right_", wanted.table, wanted.measurements)?);
         }
@@ -106,22 +90,18 @@ impl<'a> Caller<'a> {
         Ok(())
     }
 
-    fn match_of(&self, part: &Part, wanted: &Wanted) -> Result<Query> {
-        let stored = |table| Source::Catalog(self.plan.pipeline.catalog(table));
-        let join = Join {
-            right: stored(wanted.table),
-            radius: Radius::from_arcsec(wanted.radius_arcsec)?,
-            find: wanted.nearest.map_or(Find::All, Find::Nearest),
-            keep: Keep::Matched,
-        };
+    fn match_of(&self, part: &Part, (number, wanted): (usize, &Wanted)) -> Result<Match> {
         let columns = measurements(wanted.table, wanted.measurements);
         let recent = |mjd| Condition { sql: format!("mjd >= {mjd:?}"), side: Some(Side::Right) };
-        Ok(Query {
-            batch: Some(part.key.clone()),
-            join: Some(join),
+        Ok(Match {
+            name: number.to_string(),
+            find: wanted.nearest.map_or(Find::All, Find::Nearest),
             columns: columns.map(|column| format!("right_{}", column.name())).collect(),
             conditions: wanted.first_mjd(part).map(recent).into_iter().collect(),
-            ..Query::search(stored(DETECTIONS))
+            ..Match::all_pairs(
+                self.plan.pipeline.catalog(wanted.table),
+                Radius::from_arcsec(wanted.radius_arcsec)?,
+            )
         })
     }
 
@@ -190,10 +170,4 @@ impl Answered {
             self.mistake = Some(format!("the column {name} is wrong or missing"));
         }
     }
-}
-
-/// The table that is `wanted` of `catalog`, if the receipt has it.
-fn pairs_in(receipt: &Receipt, catalog: &str, wanted: &Wanted) -> Option<Vec<RecordBatch>> {
-    let matches = receipt.matches.iter().find(|matches| matches.wanted.name == catalog);
-    matches.filter(|_| wanted.is_plain())?.batches.clone()
 }

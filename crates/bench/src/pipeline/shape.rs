@@ -44,7 +44,7 @@ pub struct Pipeline {
     pub batches_per_second: f64,
     /// How many columns a detection has, with its id and position.
     pub columns: usize,
-    /// Whether to ask only for what a receipt of ids can hold: no columns, nearest rows or filter.
+    /// Whether to ask only for the ids of every pair: no columns, nearest rows or filter.
     pub is_ids_only: bool,
     /// How often somebody reads the light curve of a detection.
     pub light_curves_per_second: f64,
@@ -91,11 +91,6 @@ pub(super) struct Wanted {
 impl Wanted {
     pub(super) fn ids(table: u64, radius_arcsec: f64) -> Self {
         Self { table, radius_arcsec, measurements: 0, nearest: None, last_days: None }
-    }
-
-    /// Whether it is every pair, with nothing but ids and separations.
-    pub(super) fn is_plain(&self) -> bool {
-        self.measurements == 0 && self.nearest.is_none() && self.last_days.is_none()
     }
 }
 

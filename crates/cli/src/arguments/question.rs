@@ -45,17 +45,38 @@ pub(crate) struct QuestionOptions {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum FindChoice {
+pub(super) enum FindChoice {
     All,
     Nearest,
     Mutual,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum KeepChoice {
+pub(super) enum KeepChoice {
     Matched,
     Left,
     Unmatched,
+}
+
+impl FindChoice {
+    pub(super) fn with_k(find: Option<Self>, k: Option<NonZeroU16>) -> Result<Find> {
+        match (find, k) {
+            (None | Some(Self::All), None) => Ok(Find::All),
+            (Some(Self::Mutual), None) => Ok(Find::Mutual),
+            (None | Some(Self::Nearest), k) => Ok(Find::Nearest(k.unwrap_or(NonZeroU16::MIN))),
+            _ => Err(invalid!("-k counts nearest partners; use --find nearest, or leave -k out")),
+        }
+    }
+}
+
+impl From<KeepChoice> for Keep {
+    fn from(keep: KeepChoice) -> Self {
+        match keep {
+            KeepChoice::Matched => Self::Matched,
+            KeepChoice::Left => Self::Left,
+            KeepChoice::Unmatched => Self::Unmatched,
+        }
+    }
 }
 
 /// A match that has been checked and pinned to a version, but not yet computed.
@@ -74,16 +95,12 @@ impl QuestionOptions {
         watch: &Watch,
     ) -> Result<Asked> {
         // These fail in no time, whereas opening a CSV file reads all of it.
-        let (find, region) = (self.find()?, self.region.for_engine()?);
+        let (find, region) = (FindChoice::with_k(self.find, self.k)?, self.region.for_engine()?);
         output.file().map(Format::of).transpose()?;
 
         let sides = self.sides.open(&self.store, output, watch)?;
         let [left, right] = sides.sources.clone();
-        let keep = match self.keep {
-            KeepChoice::Matched => Keep::Matched,
-            KeepChoice::Left => Keep::Left,
-            KeepChoice::Unmatched => Keep::Unmatched,
-        };
+        let keep = self.keep.into();
         let join = Join { right, radius: self.radius, find, keep };
         let (conditions, at) = (self.conditions(), self.at.map(Version));
         let query = Query {
@@ -108,17 +125,6 @@ impl QuestionOptions {
             terms.iter().map(move |sql| Condition { sql: sql.clone(), side })
         });
         conditions.collect()
-    }
-
-    fn find(&self) -> Result<Find> {
-        match (self.find, self.k) {
-            (None | Some(FindChoice::All), None) => Ok(Find::All),
-            (Some(FindChoice::Mutual), None) => Ok(Find::Mutual),
-            (None | Some(FindChoice::Nearest), k) => {
-                Ok(Find::Nearest(k.unwrap_or(NonZeroU16::MIN)))
-            }
-            _ => Err(invalid!("-k counts nearest partners; use --find nearest, or leave -k out")),
-        }
     }
 }
 

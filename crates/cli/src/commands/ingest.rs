@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use arrow::array::RecordBatch;
 use serde_json::{Map, Value, json};
 use skyweave_batch::Purpose;
-use skyweave_client::{Batch, Match, MatchList, Matches, Part, Radius, Receipt, open_table};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_client::{Batch, Matches, Part, Radius, Receipt, open_table};
+use skyweave_error::{Error, Result};
 use skyweave_formats::write_file;
 
-use crate::arguments::{ColumnOptions, StoreOptions, values};
+use crate::arguments::{ColumnOptions, ReceiptOptions, StoreOptions, values};
 use crate::input::InputFile;
 use crate::{signals, terminal};
 
@@ -24,7 +24,10 @@ printed, and the command fails. In both cases, a new --key stores the rows.
 Examples:
   skyweave ingest optical data/optical --store sky
   skyweave ingest detections visit-0042.parquet --store sky --key visit-42 \\
-      --match optical --match infrared=2 --radius 1 -o matches";
+      --match optical --match infrared=2 --radius 1 -o matches
+  skyweave ingest detections visit-0043.parquet --store sky --key visit-43 \\
+      --match optical=1 --columns optical=right_mag \\
+      --match near:optical=30 -k near=3 --keep near=left -o matches";
 
 /// Store rows in a catalog, all or none, and match them as they arrive
 #[derive(clap::Args)]
@@ -37,14 +40,7 @@ pub(crate) struct Ingest {
     /// A name for the batch. Sending the same rows with the same key again adds nothing
     #[arg(long)]
     key: Option<String>,
-    /// Match the rows with this catalog; may be repeated
-    #[arg(long = "match", value_name = "CATALOG[=RADIUS]")]
-    matches: Vec<String>,
-    /// The radius of each match that has none, in arcseconds or with a unit
-    #[arg(short, long, requires = "matches")]
-    #[arg(value_parser = values::radius, allow_hyphen_values = true)]
-    radius: Option<Radius>,
-    /// Write the pairs of each match to FOLDER/CATALOG.parquet
+    /// Write the pairs of each match to FOLDER/NAME.parquet
     #[arg(short, long, value_name = "FOLDER", requires = "matches")]
     output: Option<PathBuf>,
     /// PATH is part I, from 0, of a load that appears once all N parts are in
@@ -60,13 +56,14 @@ pub(crate) struct Ingest {
     columns: ColumnOptions,
     #[command(flatten)]
     store: StoreOptions,
+    #[command(flatten)]
+    receipt: ReceiptOptions,
 }
 
 impl Ingest {
     pub(crate) fn run(self) -> Result<()> {
         let watch = self.store.watch();
-        let matches = self.matches.iter().map(|text| self.match_of(text));
-        let matches = matches.collect::<Result<MatchList>>()?;
+        let matches = self.receipt.matches()?;
         let unsent = |error| self.before_sending(error);
         let opening = self.columns.reading.with(Default::default());
         let table = open_table(&self.path, opening, watch.call()).map_err(unsent)?;
@@ -170,15 +167,6 @@ impl Ingest {
             )),
             (_, error) => error,
         }
-    }
-
-    fn match_of(&self, text: &str) -> Result<Match> {
-        let (catalog, radius) = match text.split_once('=') {
-            Some((catalog, radius)) => (catalog, values::radius(radius)),
-            None => (text, self.radius.ok_or_else(|| invalid!("add =RADIUS, or give --radius"))),
-        };
-        let radius = radius.map_err(|error| error.within(format_args!("--match {text}")))?;
-        Ok(Match::all_pairs(catalog, radius))
     }
 }
 

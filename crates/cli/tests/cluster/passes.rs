@@ -88,9 +88,10 @@ impl Forgery {
 pub(crate) fn empty_work(catalog: &str, layout: Arc<Layout>) -> Work {
     let task = Task::new(Binding {
         is_for_group: false,
+        is_spread: false,
         query: Query::search(Source::Catalog(catalog.into())),
         layouts: vec![layout],
-        left_since: Version(0),
+        is_of_batches: false,
         is_count: false,
         pushdown: None,
     });

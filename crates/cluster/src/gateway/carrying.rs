@@ -86,7 +86,7 @@ impl Gateway {
             let share = scratch.share();
             lacking.insert((columns, self.workers.blocking(move || Kept::new(rows, share)).await?));
         }
-        let lane = self.workers.lane(false).on_behalf_of(&job.asker());
+        let lane = self.lane_of(job);
         Shelf::new(None, HashMap::new(), segments).answer(lane, task.clone(), units).await
     }
 }

@@ -50,7 +50,7 @@ pub(super) struct Job {
     /// Known once its cells have been weighed.
     expected_time: OnceLock<Duration>,
     began: Instant,
-    _lease: Lease,
+    _lease: Arc<Lease>,
 }
 
 impl Job {
@@ -62,6 +62,14 @@ impl Job {
             asker.user = "(slow visits)".into();
         }
         asker
+    }
+
+    /// A job for one step of this one, whose plan reads the same state.
+    pub(super) fn step(&self, plan: Plan, uploads: HashMap<SegmentId, Arc<Kept>>) -> Self {
+        let (members, ticket, _lease) =
+            (self.members.clone(), self.ticket.clone(), self._lease.clone());
+        let (saving, expected_time) = Default::default();
+        Self { plan, members, uploads, ticket, saving, expected_time, began: self.began, _lease }
     }
 
     /// The same job, whose pieces the nodes store for `saving` if they can as they are.
@@ -87,7 +95,7 @@ impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
     pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
-        let (expected_time, _lease) = (OnceLock::new(), self.roster.lease(state));
+        let (expected_time, _lease) = (OnceLock::new(), self.roster.lease(state).into());
         Job {
             plan,
             members,

@@ -14,6 +14,7 @@ mod save;
 mod sharing;
 mod size;
 mod sorting;
+mod spreading;
 mod stalls;
 mod statement;
 mod stripes;
@@ -48,7 +49,7 @@ use self::stalls::rows_unless_stalled;
 use self::summary::summarise;
 use self::tally::Tally;
 pub use self::write::orders::DirectRoute;
-use self::write::{Stager, Writing, receipt};
+use self::write::{Stager, Writing};
 use crate::roster::Roster;
 use crate::steward::Steward;
 use crate::store_lock::Opening;
@@ -215,7 +216,7 @@ impl Service for Gateway {
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
-        receipt::look_up(&self.latest().await?, &catalog, &key)
+        self.look_up(&self.latest().await?, &catalog, &key).await
     }
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {

@@ -160,7 +160,7 @@ impl Gateway {
             tracing::info!(parent: &span, version = version.0, cells = cell_count, %timings, "answered");
         });
         let schema = job.plan.task.schema().clone();
-        let answer = |saving| self.dispatch(job.storing_for(saving), cells);
+        let answer = |saving| self.carry_out(job.storing_for(saving), cells);
         let replies = match save {
             Some(save) => self.save(save, &schema, ticket, |of| Ok(answer(Some(of)))).await?,
             None => answer(None),
@@ -230,8 +230,9 @@ impl Gateway {
         let intakes = self.intakes(&query, uploads, state)?;
         let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
-            left_since: if query.batch.is_some() { version } else { Version::default() },
+            is_of_batches: query.batch.is_some(),
             is_for_group: false,
+            is_spread: false,
             query,
             layouts,
             is_count: want != Want::Rows,

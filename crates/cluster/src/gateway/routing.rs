@@ -31,7 +31,7 @@ impl Gateway {
         carried: HashMap<SegmentId, RecordBatch>,
     ) -> Result<Piece> {
         let chosen = assignment.as_ref().and_then(|assignment| assignment.node);
-        let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
+        let sky = units.first().map_or(0..0, Unit::keys);
         let (work, holders) = self.address(job, units, chosen, carried)?;
         let (first, first_peer) = holders.first().ok_or_else(|| Error::internal("no holders"))?;
         let call = async |peer: NodePeer| {
@@ -101,7 +101,7 @@ impl Gateway {
                     if is_same_disk { slice.rows.len() } else { 0 };
             }
         }
-        let point = Cell::point(units.first().map_or(0, |unit| unit.left.keys.start));
+        let point = Cell::point(units.first().map_or(0, |unit| unit.keys().start));
         let peer = |&node: &NodeId| Ok((node, self.roster.peer(&job.members, node)?));
         let mut ranked = rows_held.keys().map(peer).collect::<Result<Vec<_>>>()?;
         ranked.sort_by_cached_key(|(node, peer)| {

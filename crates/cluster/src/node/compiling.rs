@@ -10,10 +10,11 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::User;
-use skyweave_query::{Binding, Task};
+use skyweave_query::{Binding, Task, TaskCache};
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
+use crate::Workers;
 use crate::lane::Lane;
 use crate::turns::Asker;
 
@@ -25,6 +26,8 @@ pub(super) struct Compiler {
     awaited: Mutex<BTreeMap<Vec<u8>, Weak<Compiled>>>,
     /// This one is kept among them, for its query is likely to send more requests.
     latest: Mutex<Arc<Compiled>>,
+    /// The tasks of receipts that have conditions, by the bytes of their bindings.
+    of_receipts: TaskCache<Vec<u8>>,
 }
 
 impl Compiler {
@@ -46,6 +49,25 @@ impl Compiler {
         Ok(task)
     }
 
+    /// The task for one table of a receipt, which the next visit is likely to ask for again.
+    pub(super) async fn task_of_receipt(
+        &self,
+        binding: Binding,
+        workers: &Workers,
+    ) -> Result<Arc<Task>> {
+        // Without conditions, it costs less to make than to look up.
+        if binding.query.conditions.is_empty() {
+            return Task::new(binding).map(Arc::new);
+        }
+        let key = postcard::to_stdvec(&binding).map_err(Error::internal)?;
+        match self.of_receipts.get(&key) {
+            Some(task) => Ok(task),
+            None => compile_for_visit(binding, workers)
+                .await
+                .inspect(|of| self.of_receipts.keep(key, of)),
+        }
+    }
+
     fn shared(&self, binding: Vec<u8>) -> Arc<Compiled> {
         let mut awaited = self.awaited.lock();
         awaited.retain(|_, compiled| compiled.strong_count() > 0);
@@ -54,6 +76,17 @@ impl Compiler {
         *place = Arc::downgrade(&compiled);
         compiled
     }
+}
+
+/// The task of `binding`, made in a turn at a core if that could take long.
+pub(crate) async fn compile_for_visit(binding: Binding, workers: &Workers) -> Result<Arc<Task>> {
+    metrics::counter!("skyweave_matches_compiled_total").increment(1);
+    if !binding.is_slow_to_compile() {
+        return Task::new(binding).map(Arc::new);
+    }
+    let stop = CancellationToken::new();
+    let _stop_if_dropped = stop.clone().drop_guard();
+    workers.lane(true).compute(move || Task::unless_stopped(binding, &stop).map(Arc::new)).await
 }
 
 #[cfg(test)]
@@ -68,15 +101,22 @@ mod tests {
     use skyweave_query::{Condition, Query, Source};
 
     use super::*;
-    use crate::Workers;
 
     fn binding(sql: String) -> Binding {
         let schema = Schema::new(vec![Field::new("n", DataType::Int64, true)]);
         let conditions = vec![Condition { sql, side: None }];
         let query = Query { conditions, ..Query::search(Source::Catalog("saved".into())) };
-        let (left_since, is_count, pushdown) = Default::default();
+        let (is_of_batches, is_count, pushdown) = Default::default();
         let layouts = vec![Arc::new(Layout::saved(schema.into()))];
-        Binding { is_for_group: false, query, layouts, left_since, is_count, pushdown }
+        Binding {
+            is_for_group: false,
+            is_spread: false,
+            query,
+            layouts,
+            is_of_batches,
+            is_count,
+            pushdown,
+        }
     }
 
     #[tokio::test]

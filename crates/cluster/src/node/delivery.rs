@@ -35,19 +35,21 @@ const MOST_PAIRS_BYTES: usize = 128 << 20;
 /// One of a visit's matches that a node is to find, with an order's units for it.
 type Matching<'a> = (Arc<Task>, &'a [Unit]);
 
-/// What there is to match for `order`, unless it is too much.
-fn matching<'a>(brief: &Brief, order: &'a Order) -> Option<Vec<Matching<'a>>> {
-    let each = brief.tasks().ok()?.into_iter().zip(&order.units);
-    let all =
-        each.filter_map(|(task, units)| Some((Arc::new(task?), &units[..]))).collect::<Vec<_>>();
-    (pairs_bytes(&all) <= MOST_PAIRS_BYTES).then_some(all)
-}
-
 fn pairs_bytes(matching: &[Matching<'_>]) -> usize {
     matching.iter().map(|(task, units)| task.piece_bytes(units)).sum()
 }
 
 impl StorageNode {
+    /// What there is to match for `order`, unless it is too much.
+    async fn matching<'a>(&self, brief: &Brief, order: &'a Order) -> Option<Vec<Matching<'a>>> {
+        let mut all = Vec::new();
+        for (number, binding) in Vec::from_iter(brief.bindings()) {
+            let task = self.compiler.task_of_receipt(binding, &self.workers).await.ok()?;
+            all.push((task, &order.units.get(number)?[..]));
+        }
+        (pairs_bytes(&all) <= MOST_PAIRS_BYTES).then_some(all)
+    }
+
     pub(super) async fn take_delivery(&self, mut delivery: Delivery) -> Result<Delivered> {
         let stopwatch = Mutex::new(Stopwatch::start());
         let seal = self.seal.as_ref().ok_or_else(|| invalid!("this node takes no deliveries"))?;
@@ -66,7 +68,7 @@ impl StorageNode {
         let stand_ins = order.stand_ins().filter(|_| !delivery.is_first);
         let here = order.stops.iter().chain(stand_ins).find(|stop| stop.disk == disk);
         let here = here.ok_or_else(|| self.other_disk())?;
-        let matching = if delivery.is_first { matching(&brief, &order) } else { None };
+        let matching = if delivery.is_first { self.matching(&brief, &order).await } else { None };
         let pairs_bytes = matching.as_deref().map_or(0, pairs_bytes);
         let _room = self.admit(&delivery, pairs_bytes).await?;
 

@@ -37,6 +37,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::chores::Unmergeable;
 use self::compiling::Compiler;
+pub(crate) use self::compiling::compile_for_visit;
 use self::fetch::Fetcher;
 use self::greeting::Greetings;
 use self::incarnation::Incarnation;
@@ -306,6 +307,9 @@ impl Node for StorageNode {
     }
 
     async fn compile(&self, binding: Binding, user: &User, held_bytes: usize) -> Result<Arc<Task>> {
+        if binding.is_receipt() {
+            return self.compiler.task_of_receipt(binding, &self.workers).await;
+        }
         if !binding.is_slow_to_compile() {
             return Task::new(binding).map(Arc::new);
         }

@@ -44,9 +44,7 @@ impl Traffic {
             return;
         }
         let user = (!task.is_receipt()).then_some(user);
-        units
-            .chunk_by(|a, b| a.left.keys == b.left.keys)
-            .for_each(|units| self.count_cell(units, user));
+        units.chunk_by(|a, b| a.keys() == b.keys()).for_each(|units| self.count_cell(units, user));
     }
 
     fn count_cell(&self, units: &[Unit], user: Option<&User>) {
@@ -93,13 +91,14 @@ mod tests {
     fn reading_a_saved_result_makes_no_cell_busy() {
         let schema = Schema::new(vec![Field::new("pairs", DataType::Int64, true)]);
         let query = Query::search(Source::Catalog("saved".into()));
-        let (left_since, is_count, pushdown, versions, shown, holders) = Default::default();
+        let (is_of_batches, is_count, pushdown, versions, shown, holders) = Default::default();
         let layouts = vec![Arc::new(Layout::saved(schema.into()))];
         let task = Task::new(Binding {
             is_for_group: false,
+            is_spread: false,
             query,
             layouts,
-            left_since,
+            is_of_batches,
             is_count,
             pushdown,
         })

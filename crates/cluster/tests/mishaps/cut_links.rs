@@ -86,10 +86,17 @@ async fn work_on_anothers_rows() -> Work {
     };
     let (query, layouts) =
         (Query::search(Source::Catalog("stars".into())), vec![stars.layout.clone()]);
-    let (left_since, is_count, pushdown) = Default::default();
-    let task =
-        Task::new(Binding { is_for_group: false, query, layouts, left_since, is_count, pushdown })
-            .unwrap();
+    let (is_of_batches, is_count, pushdown) = Default::default();
+    let task = Task::new(Binding {
+        is_for_group: false,
+        is_spread: false,
+        query,
+        layouts,
+        is_of_batches,
+        is_count,
+        pushdown,
+    })
+    .unwrap();
     Work {
         task: Arc::new(task),
         units: vec![Unit { left, right: [].into(), rivals: [].into(), is_for_unmatched: false }],

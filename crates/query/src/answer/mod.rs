@@ -56,31 +56,40 @@ const LEAST_PIECE_BYTES: usize = 256 << 10;
 /// A catalog may have many earlier detections of each star. The piece has room for this many of them.
 const MOST_COUNTERPARTS: f64 = 32.0;
 
-/// A pair of a receipt takes this much, if its ids are numbers: the join's, two ids and a separation.
-const BYTES_PER_PAIR_OF_A_RECEIPT: f64 = (BYTES_PER_PAIR + 24) as f64;
-
 impl Task {
     /// The size near which the piece for `units` is cut off.
     ///
     /// Hundreds of visits ask for pieces at once, and memory is set aside for each beforehand. So a
     /// receipt's piece is only as large as its left rows are likely to need.
     pub fn piece_bytes(&self, units: &[Unit]) -> usize {
-        let Some(join) = self.binding().query.join.as_ref().filter(|_| self.is_receipt()) else {
-            return PIECE_BYTES;
-        };
         // A unit that begins in mid-segment is the rest of one that had too many pairs.
-        if slices_of(units).any(|(_, slice)| slice.rows.start > 0) {
+        if !self.is_receipt() || slices_of(units).any(|(_, slice)| slice.rows.start > 0) {
             return PIECE_BYTES;
         }
-        let room_in_pairs = |alike: &[Unit]| {
+        self.bytes_for(units, SLACK_OF_A_RECEIPT, MOST_COUNTERPARTS)
+            .clamp(LEAST_PIECE_BYTES, PIECE_BYTES)
+    }
+
+    /// About how large the answer to `units` is.
+    pub fn expected_bytes(&self, units: &[Unit]) -> usize {
+        self.bytes_for(units, 1.0, 0.0)
+    }
+
+    /// Room for `slack` times the rows that are expected, or else for so many `counterparts` of each.
+    fn bytes_for(&self, units: &[Unit], slack: f64, counterparts: f64) -> usize {
+        let room_in_rows = |alike: &[Unit]| {
             let left = alike.iter().map(|unit| unit.left.rows.len()).sum::<usize>() as f64;
             let right = alike[0].right.iter().map(|slice| slice.rows.len()).sum::<usize>() as f64;
-            let expected = left * (1.0 + right * share_of_cell(join.radius, alike[0].cell()));
-            (SLACK_OF_A_RECEIPT * expected).max(right.min(MOST_COUNTERPARTS * left))
+            let Some(join) = &self.binding().query.join else { return slack * left };
+            let partners = 1.0 + right * share_of_cell(join.radius, alike[0].cell()).min(1.0);
+            match join.find {
+                Find::All => (slack * left * partners).max(right.min(counterparts * left)),
+                Find::Nearest(k) => slack * left * partners.max(counterparts).min(k.get().into()),
+                Find::Mutual => slack * left,
+            }
         };
-        let pairs: f64 = units.chunk_by(Unit::searches_like).map(room_in_pairs).sum();
-        let bytes = BYTES_PER_PAIR_OF_A_RECEIPT * pairs;
-        (bytes as usize).clamp(LEAST_PIECE_BYTES, PIECE_BYTES)
+        let rows: f64 = units.chunk_by(Unit::searches_like).map(room_in_rows).sum();
+        (rows * (BYTES_PER_PAIR as u64 + 8 * self.words_per_row()) as f64) as usize
     }
 
     /// Answers as much of `units` as fits in one piece, which shares no memory with the segments.
@@ -196,8 +205,8 @@ impl Task {
                 .as_ref()
                 .filter(|selected| selected.false_count() > 0)
             {
-                Some(selected) => filter(&run.column(column)?, selected).map_err(Error::internal),
-                None => detach(&run.column(column)?),
+                Some(selected) => filter(&run.output(column)?, selected).map_err(Error::internal),
+                None => detach(&run.output(column)?),
             };
             self.batch(run.selected_rows(), column, None)
         })?;

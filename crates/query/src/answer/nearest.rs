@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{interleave, take};
+use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
 use skyweave_sky::Points;
 use skyweave_sky::join::{Nearest, Neighbour, RunRow};
@@ -156,7 +157,13 @@ impl Job<'_> {
             let Some(partners) = self.any_partners(&right.runs, effort)? else { return Ok(None) };
             rows.extend(left.selected_rows().map(|row| (row, partners[row])));
         } else {
-            let nearest = self.search(left, |row| identities.of(row), right, k)?;
+            let (is_self_match, is_of_batches) =
+                (self.task.is_self_match(), self.task.binding().is_of_batches);
+            let is_barred = |row, other: Identity| {
+                let own = identities.of(row);
+                other == own || (is_of_batches && other.0 > own.0)
+            };
+            let nearest = self.search(left, is_self_match.then_some(is_barred), right, k)?;
             effort.add_measured(nearest.measured());
             if nearest.has_given_up() {
                 return Ok(None);
@@ -196,8 +203,17 @@ impl Job<'_> {
         let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
         let runs = self.rivals.runs_near(points, self.radius)?;
         let rivals = Ranked::of(&runs)?;
-        let nearest =
-            self.search(points, |partner| right.identity(partners[partner]), &rivals, 1)?;
+        let (is_self_match, is_for_group) =
+            (self.task.is_self_match(), self.task.binding().is_for_group);
+        let suitors =
+            Vec::from_iter(rows.iter().filter(|(_, of)| of.is_some()).map(|(row, _)| *row));
+        // The other batches of a group are not on the left of this batch's match.
+        let is_barred = |partner: usize, rival: Identity| {
+            (is_self_match && rival == right.identity(partners[partner]))
+                || (is_for_group && rival.0 != left.of(suitors[partner]).0)
+        };
+        let is_barred = (is_self_match || is_for_group).then_some(is_barred);
+        let nearest = self.search(points, is_barred, &rivals, 1)?;
         effort.add_measured(nearest.measured());
         if nearest.has_given_up() {
             return Ok(None);
@@ -217,18 +233,17 @@ impl Job<'_> {
     fn search<'p>(
         &self,
         probing: Points<'p>,
-        identity: impl Fn(usize) -> Identity,
+        is_barred: Option<impl Fn(usize, Identity) -> bool>,
         searched: &'p Ranked<'_>,
         k: usize,
     ) -> Result<Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering>> {
         let break_tie = move |a, b| searched.rank(a).cmp(&searched.rank(b));
         let mut nearest = Nearest::new(probing, self.radius, k, break_tie);
-        let is_self_match = self.task.is_self_match();
         for (number, (run, identities)) in (0..).zip(searched.runs.iter().zip(&searched.identities))
         {
             self.segments.check_wanted()?;
             nearest.search(number, run.points(), |row, other| {
-                is_self_match && identity(row) == identities.of(other)
+                is_barred.as_ref().is_some_and(|is_barred| is_barred(row, identities.of(other)))
             });
         }
         nearest.finish();
@@ -250,15 +265,16 @@ impl Job<'_> {
         let right_rows: Vec<_> =
             partners().map(|partner| partner.map_or((right.runs.len(), 0), &mut place)).collect();
         let wanted: Vec<_> = wanted.into_iter().map(UInt32Array::from).collect();
-        let column = |side, column| {
+        let column = |side, column: usize| {
             if side == Side::Left {
-                return take(&self.left.column(column)?, &left_rows, None).map_err(Error::internal);
+                return take(&self.left.output(column)?, &left_rows, None).map_err(Error::internal);
             }
-            let null = new_null_array(self.task.layout(side).schema.field(column).data_type(), 1);
+            let field = self.task.layout(side).schema.fields().get(column);
+            let null = new_null_array(field.map_or(&DataType::UInt64, |of| of.data_type()), 1);
             // Text is copied out of its file, so no more of it is kept than is taken.
             let read = |(run, rows): (&&Run<'_>, &UInt32Array)| match rows.len() {
                 0 => Ok(null.clone()),
-                _ => take(&run.column(column)?, rows, None).map_err(Error::internal),
+                _ => take(&run.output(column)?, rows, None).map_err(Error::internal),
             };
             let mut arrays: Vec<ArrayRef> =
                 right.runs.iter().zip(&wanted).map(read).collect::<Result<_>>()?;

@@ -74,7 +74,7 @@ impl Job<'_> {
                 let column = |side, column| {
                     let run = if side == Side::Left { left } else { right };
                     let rows = if side == prober { &probing } else { &searched };
-                    take(&run.column(column)?, rows, None).map_err(Error::internal)
+                    take(&run.output(column)?, rows, None).map_err(Error::internal)
                 };
                 self.task.batch(
                     found,
@@ -92,34 +92,37 @@ impl Job<'_> {
     }
 
     fn join(&self, right: &Run<'_>, prober: Side, enough: usize) -> Result<Pairs> {
-        let left_since = self.task.binding().left_since;
-        if !self.task.is_self_match() || right.slice.versions.newest < left_since {
+        let Slice { versions, shown, .. } = self.left.slice;
+        let oldest_left = shown.as_ref().map_or(versions.oldest, |shown| shown.versions.oldest);
+        let is_of_batches = self.task.binding().is_of_batches;
+        let is_earlier = is_of_batches && right.slice.versions.newest < oldest_left;
+        if !self.task.is_self_match() || is_earlier {
             return Ok(self.join_if(right, prober, enough, |_, _| true));
         }
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
-        // Each batch of a group is matched with what came before it, and with itself once.
-        if self.task.binding().is_for_group {
-            return Ok(self.join_if(right, prober, enough, |left_row, right_row| {
-                let (left, right) = (left_ranks.of(left_row), right_ranks.of(right_row));
-                let (left_version, right_version) = (left.1.0, right.1.0);
-                right_version < left_version || (right_version == left_version && left < right)
-            }));
-        }
+        // A batch is paired with every row of an earlier batch, and with none of a later one.
+        let by_age = |left_row, right_row| {
+            let (left, right) =
+                (left_ranks.identity(left_row).0, right_ranks.identity(right_row).0);
+            (is_of_batches && left != right).then_some(right < left)
+        };
         // Every left row must appear on the left, so each gets all its partners.
         if self.task.binding().query.join.as_ref().is_some_and(|join| join.keep == Keep::Left) {
             return Ok(self.join_if(right, prober, enough, |left_row, right_row| {
-                left_ranks.identity(left_row) != right_ranks.identity(right_row)
+                by_age(left_row, right_row).unwrap_or_else(|| {
+                    left_ranks.identity(left_row) != right_ranks.identity(right_row)
+                })
             }));
         }
-        // Each pair is also met the other way round, unless one row is kept off its side, by a
-        // filter or by being older than a receipt's batch.
+        // Each pair is also met the other way round, unless one row is kept off its side by a filter.
         let (may_be_right, may_be_left) = (self.left.swappable()?, right.swappable()?);
         let passes =
             |passing: Option<&[bool]>, row: usize| passing.is_none_or(|passing| passing[row]);
         Ok(self.join_if(right, prober, enough, |left_row, right_row| {
-            left_ranks.of(left_row) < right_ranks.of(right_row)
-                || right_ranks.identity(right_row).0 < left_since
-                || !(passes(may_be_right, left_row) && passes(may_be_left, right_row))
+            by_age(left_row, right_row).unwrap_or_else(|| {
+                left_ranks.of(left_row) < right_ranks.of(right_row)
+                    || !(passes(may_be_right, left_row) && passes(may_be_left, right_row))
+            })
         }))
     }
 

@@ -3,8 +3,9 @@
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
 use skyweave_batch::as_type;
@@ -241,6 +242,15 @@ impl<'a> Run<'a> {
             Ok(read(self.segments, self.slice, self.blocks.as_ref(), &[stored])?.swap_remove(0))
         };
         self.slice.stored(column, self.task.layout(self.side)).map(read).transpose()
+    }
+
+    /// A column for the answer. Every row has a version there, however its segment tells them.
+    pub(super) fn output(&self, column: usize) -> Result<ArrayRef> {
+        if column != self.task.layout(self.side).version() {
+            return self.column(column);
+        }
+        let alike = || vec![self.slice.versions.oldest.0; self.rows.len()].into();
+        Ok(Arc::new(UInt64Array::new(self.versions()?.unwrap_or_else(alike), None)))
     }
 
     pub(super) fn ranks(&self) -> Result<&Ranks> {

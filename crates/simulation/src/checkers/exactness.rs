@@ -2,15 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use skyweave_ledger::Match;
+use skyweave_ledger::{Find, Keep, Match};
 use skyweave_protocol::Receipt;
 use skyweave_reference::{Claim, Question, Report, Source};
 
-use super::{Promise, completeness};
+use super::{Promise, columns, completeness};
+use crate::asked::with_rules;
 use crate::history::Parcel;
-use crate::stars::claims;
+use crate::stars::{claims, id};
 use crate::statements::Sums;
 use crate::world::World;
+
+/// The one condition that a receipt may put on its right side.
+pub(crate) const CONDITION: &str = "id % 3 > 0";
 
 pub(crate) fn on_report(world: &World, what: &str, report: &Report) {
     world.trace.count("rows checked", report.rows);
@@ -40,21 +44,36 @@ pub(crate) fn on_receipt(world: &World, parcel: &Parcel, asked: &[Match], receip
         return;
     }
     let own: BTreeSet<_> = parcel.rows.iter().map(|row| &row.id).collect();
-    for Match { name, catalog, radius, .. } in asked {
-        let matches = receipt.matches.iter().filter(|matches| matches.wanted.name == *name);
-        let claims =
-            matches.flat_map(|matches| claims(matches.batches.as_deref().unwrap_or_default()));
-        let (inner, outer): (Vec<Claim>, _) =
-            claims.partition(|claim| claim.right_id.as_ref().is_some_and(|id| own.contains(id)));
-        let mut others: Vec<Source> = world.history.lock().rows(catalog, receipt.version);
-        others.retain(|row| !own.contains(&row.id));
-        let radius_arcsec = radius.angle().arcsec();
-        let within = if *catalog == parcel.catalog { &parcel.rows[..] } else { &[] };
-        let report = Question::between(&parcel.rows, &others, radius_arcsec).check(&outer);
-        on_report(
-            world,
-            &what,
-            &report.merge(Question::within(within, radius_arcsec).check(&inner)),
-        );
+    for wanted in asked {
+        let Match { name, catalog, columns, conditions, .. } = wanted;
+        let what = format!("{wanted:?} in {what}");
+        let table = receipt.matches.iter().find(|matches| matches.wanted.name == *name);
+        let batches = table.and_then(|table| table.batches.as_deref()).unwrap_or_default();
+        if !columns.is_empty() {
+            columns::on_rows(world, (&parcel.catalog, receipt.version), "left_", batches);
+            columns::on_rows(world, (catalog, receipt.version), "right_", batches);
+        }
+        let mut right: Vec<Source> = world.history.lock().rows(catalog, receipt.version);
+        right.retain(|row| conditions.is_empty() || id(row) % 3 > 0);
+        let check = |question: Question<'_>, claims: &[Claim]| {
+            with_rules(question, wanted.radius, wanted.find, wanted.keep).check(claims)
+        };
+        let report = if *catalog != parcel.catalog {
+            check(Question::between(&parcel.rows, &right, 0.0), &claims(batches))
+        } else if (wanted.find, wanted.keep) == (Find::All, Keep::Matched) {
+            let is_inner =
+                |claim: &Claim| claim.right_id.as_ref().is_some_and(|id| own.contains(id));
+            let (inner, outer): (Vec<Claim>, _) = claims(batches).into_iter().partition(is_inner);
+            right.retain(|row| !own.contains(&row.id));
+            let report = check(Question::between(&parcel.rows, &right, 0.0), &outer);
+            report.merge(check(Question::within(&parcel.rows, 0.0), &inner))
+        } else {
+            let selected = Vec::from_iter(right.iter().map(|row| own.contains(&row.id)));
+            check(
+                Question { selected: Some(&selected), ..Question::within(&right, 0.0) },
+                &claims(batches),
+            )
+        };
+        on_report(world, &what, &report);
     }
 }

@@ -1,12 +1,13 @@
 //! Visits, keys that are sent again with the same rows or with others, and bulk loads in parts.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
-use skyweave_ledger::{Change, Match, Part};
+use skyweave_ledger::{Change, Condition, Find, Keep, Match, Part, Side};
 use skyweave_protocol::Ingest;
 use tokio::time::sleep;
 
@@ -41,7 +42,7 @@ impl Client {
             parcels[1].replaces = vec![earlier.key.clone()];
         }
         let matched = ["night", "stars"].into_iter().filter(|_| !dice.one_in(3));
-        let matches: Vec<_> = matched.map(|name| Match::all_pairs(name, self.radius())).collect();
+        let matches: Vec<_> = matched.map(|name| self.any_match(&catalog, name)).collect();
         let send = async |parcel: Parcel| match dice.within(0..6) {
             0 => self.send(parcel.into()).await,
             _ => self.send_matching(parcel.into(), matches.clone()).await,
@@ -78,11 +79,8 @@ impl Client {
         };
         let visit = async {
             sleep(Duration::from_millis(dice.within(0..20))).await;
-            self.send_matching(
-                parcel("night".into()),
-                vec![Match::all_pairs(stars(), self.radius())],
-            )
-            .await;
+            self.send_matching(parcel("night".into()), vec![self.any_match("night", "stars")])
+                .await;
         };
         join(visit, change).await;
     }
@@ -127,10 +125,31 @@ impl Client {
         let mut matches = Vec::new();
         for other in ["night", "stars"].into_iter().filter(|_| parcel.part.is_none()) {
             if self.world.dice.one_in(3) {
-                matches.push(Match::all_pairs(other, self.radius()));
+                matches.push(self.any_match(&parcel.catalog, other));
             }
         }
         self.send_matching(parcel, matches).await;
+    }
+
+    /// A table for a batch of the catalog `own`. Half of them are plain.
+    fn any_match(&self, own: &str, right: &str) -> Match {
+        let (dice, plain) = (&self.world.dice, Match::all_pairs(right, self.radius()));
+        if dice.one_in(2) {
+            return plain;
+        }
+        // The reference cannot give a self-match other rows on its two sides, as these would need.
+        let (last, has_filter) =
+            if own == right { (Find::All, false) } else { (Find::Mutual, dice.one_in(2)) };
+        let nearest = Find::Nearest(NonZeroU16::MIN.saturating_add(dice.within(0..3)));
+        let condition = Condition { sql: exactness::CONDITION.into(), side: Some(Side::Right) };
+        Match {
+            name: format!("some {right}"),
+            find: dice.pick(&[Find::All, nearest, last]),
+            keep: dice.pick(&[Keep::Matched, Keep::Left, Keep::Unmatched]),
+            columns: Vec::from_iter(dice.one_in(2).then(|| "*".to_owned())),
+            conditions: Vec::from_iter(has_filter.then_some(condition)),
+            ..plain
+        }
     }
 
     async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<Match>) {

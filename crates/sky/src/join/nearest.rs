@@ -75,12 +75,13 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         &self.neighbours[row * self.k..][..self.counts[row] as usize]
     }
 
-    /// Searches one more run. `is_itself` tells whether a probing row and a row of the run are one.
+    /// Searches one more run. `is_barred` tells whether a probing row must pass over a row of the run,
+    /// as it must over itself.
     pub fn search(
         &mut self,
         run: u32,
         searched: Points<'_>,
-        is_itself: impl Fn(usize, usize) -> bool,
+        is_barred: impl Fn(usize, usize) -> bool,
     ) {
         let at = |row: usize| RunRow { run, row: row as u32 };
         let (probing, full_reach) = (self.probing, Reach::new(self.radius));
@@ -96,7 +97,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
             }
             let key = probing.keys[row];
             let is_eligible =
-                |other: &usize| searched.is_selected(*other) && !is_itself(row, *other);
+                |other: &usize| searched.is_selected(*other) && !is_barred(row, *other);
             let separation =
                 |other: usize| probing.position(row).separation(searched.position(other));
             let mut limit = self.limit(row);
@@ -142,7 +143,12 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
                     unknown.insert((position, one.of(0).to_vec()))
                 }
             };
-            for &neighbour in shared.iter().filter(|one| is_eligible(&(one.at.row as usize))) {
+            let eligible = shared.iter().filter(|one| is_eligible(&(one.at.row as usize)));
+            if shared.len() > self.k && eligible.clone().count() < self.k {
+                self.descend(tree, run, row, limit, is_eligible);
+                continue;
+            }
+            for &neighbour in eligible {
                 self.offer(row, neighbour);
             }
         }
@@ -157,15 +163,21 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         limit: Angle,
         is_eligible: impl Fn(&usize) -> bool,
     ) {
+        let mut passed_over = 0;
+        let mut is_eligible = |other: u32| {
+            let is_eligible = is_eligible(&(other as usize));
+            passed_over += usize::from(!is_eligible);
+            is_eligible
+        };
         let measured = tree.search(self.probing.position(row), limit, |separation, pile| {
             // A pile is in order, so after one row of it is refused, all the rest would be.
-            let mut others = pile.iter().filter(|&&other| is_eligible(&(other as usize)));
+            let mut others = pile.iter().filter(|&&other| is_eligible(other));
             others.all(|&other| {
                 self.offer(row, Neighbour { separation, at: RunRow { run, row: other } })
             });
             limit.min(self.limit(row))
         });
-        self.measured += measured;
+        self.measured += measured + passed_over;
     }
 
     /// How far a row may be and still become a neighbour of `row`.

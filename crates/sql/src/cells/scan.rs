@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, Tab
 use datafusion::physical_expr::create_physical_expr;
 use datafusion::physical_plan::ExecutionPlan;
 use skyweave_error::Result;
-use skyweave_ledger::{Layout, Version};
+use skyweave_ledger::Layout;
 use skyweave_query::{
     Binding, Find, Join, Keep, Output, Pushdown, Query, Side, Source, Test, carry, explain,
 };
@@ -115,12 +115,13 @@ impl Scan {
         if let Some(matching) = &self.matching {
             pushdown.pair_test = self.test(&matching.tests)?;
         }
-        let (layouts, left_since) = (self.layouts.clone(), Version::default());
+        let (layouts, is_of_batches) = (self.layouts.clone(), false);
         Ok(Binding {
             is_for_group: false,
+            is_spread: false,
             query,
             layouts,
-            left_since,
+            is_of_batches,
             is_count: false,
             pushdown: Some(pushdown),
         })

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use tonic::transport::ClientTlsConfig;
 
 use super::Request;
+use super::known_tasks::{SentTasks, TaskNote};
 use super::work::{PieceNote, WorkNote};
 use crate::exchange::{call, single};
 use crate::link::Link;
@@ -50,12 +51,18 @@ pub fn connect_as_sender(access: &Access) -> Connect {
 fn connect(tls: ClientTlsConfig, pass: Option<Arc<str>>, rules: Option<Rules>) -> Connect {
     Arc::new(move |address| {
         let link = Link::new(address, Some(&tls))?;
-        Ok(Arc::new(RemoteNode { link, pass: pass.clone(), rules: rules.clone() }))
+        Ok(Arc::new(RemoteNode {
+            link,
+            pass: pass.clone(),
+            rules: rules.clone(),
+            tasks: SentTasks::default(),
+        }))
     })
 }
 
 #[derive(Clone)]
 struct RemoteNode {
+    tasks: SentTasks,
     link: Link,
     pass: Option<Arc<str>>,
     rules: Option<Rules>,
@@ -144,16 +151,27 @@ impl Node for RemoteNode {
     }
 
     async fn answer(&self, work: Work) -> Result<Piece> {
-        let (work, carried) = WorkNote::split(work);
+        let (work, carried) = WorkNote::split(&work, TaskNote::once(&work.task, &work.units));
         let (piece, batches) = self.ask(Request::Answer(work.into()), &carried).await?;
         Ok(PieceNote::join(piece, batches))
     }
 
     async fn answer_all(&self, works: Vec<Work>) -> Result<Vec<Piece>> {
-        let (works, carried) = WorkNote::split_all(works);
-        let (names, carried): (_, Vec<_>) = carried.into_iter().unzip();
-        let (pieces, batches) = self.ask(Request::AnswerAll(works, names), &carried).await?;
-        PieceNote::join_all(pieces, batches)
+        // A node that has restarted, or is short of room, has forgotten its tasks.
+        for is_retry in [false, true] {
+            let note_for = |task: &_| {
+                if is_retry { SentTasks::in_full(task) } else { self.tasks.note_for(task) }
+            };
+            let (notes, carried) = WorkNote::split_all(&works, note_for);
+            let (names, carried): (_, Vec<_>) = carried.into_iter().unzip();
+            if let (Some(pieces), batches) =
+                self.ask(Request::AnswerAll(notes, names), &carried).await?
+            {
+                self.tasks.add(works.iter().map(|work| &work.task));
+                return PieceNote::join_all(pieces, batches);
+            }
+        }
+        Err(Error::internal("a node did not know the tasks that came with its request"))
     }
 
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {

@@ -1,6 +1,7 @@
 //! Calls to a node, always over TLS, in which gateways and nodes show their certificates.
 
 mod client;
+mod known_tasks;
 mod server;
 mod work;
 

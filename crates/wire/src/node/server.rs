@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use tonic::service::Routes;
 
 use super::Request;
+use super::known_tasks::KnownTasks;
 use super::work::{PieceNote, WorkNote};
 use crate::door::{self, Caller, Calls, Door, Identity};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
@@ -29,7 +30,8 @@ pub async fn serve_node(
     secrets: &NodeSecrets,
 ) -> Result<()> {
     let (tls, passes) = (Some(secrets.server_tls()?), secrets.passes());
-    let routes = Routes::new(exchange::service(Port(node, passes.clone()))).into_axum_router();
+    let routes = Routes::new(exchange::service(Port(node, passes.clone(), KnownTasks::default())))
+        .into_axum_router();
     // Only senders are charged, and they have the same memory on either kind of connection.
     let calls = Calls::new(routes, Inflow::of_a_node());
     let identify = Box::new(move |pass: Option<&str>| {
@@ -40,7 +42,7 @@ pub async fn serve_node(
         .await
 }
 
-struct Port(Arc<dyn Node>, Passes);
+struct Port(Arc<dyn Node>, Passes, KnownTasks);
 
 #[async_trait]
 impl Handler for Port {
@@ -106,12 +108,17 @@ impl Handler for Port {
             Request::Metrics => single(&self.0.metrics().await?, &[]),
             Request::AnswerAll(works, names) => {
                 let carried = names.into_iter().zip(batches).collect();
-                let works = WorkNote::join_all(works, carried, &*self.0).await?;
+                let Some(works) = WorkNote::join_all(works, carried, &*self.0, &self.2).await?
+                else {
+                    return Ok(single(&None::<()>, &[]));
+                };
                 let (pieces, batches) = PieceNote::split_all(self.0.answer_all(works).await?);
-                single(&pieces, &batches)
+                single(&Some(pieces), &batches)
             }
             Request::Answer(work) => {
-                let work = work.join(batches, &*self.0).await?;
+                let work = work.join(batches, &*self.0, &self.2).await?;
+                let work =
+                    work.ok_or_else(|| Error::internal("a request came without its task"))?;
                 let (piece, batches) = PieceNote::split(self.0.answer(work).await?);
                 single(&piece, &batches)
             }

@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Addresses, Destination, Node, User, Work};
-use skyweave_query::{Binding, Piece, Slice, Unit};
+use skyweave_query::{Piece, Slice, Task, Unit};
 use skyweave_store::{SegmentId, batch_bytes};
+
+use super::known_tasks::{KnownTasks, TaskNote};
 
 /// All of a [`Work`] but its rows.
 #[derive(Serialize, Deserialize)]
 pub(super) struct WorkNote {
-    binding: Binding,
+    task: TaskNote,
     units: Units,
     carried: Vec<SegmentId>,
     addresses: Addresses,
@@ -27,52 +29,76 @@ pub(super) struct WorkNote {
 }
 
 impl WorkNote {
-    pub(super) fn split(work: Work) -> (Self, Vec<RecordBatch>) {
-        let Work { task, units, carried, addresses, user, job, expected_time, destination } = work;
-        let (binding, (carried, batches)) = (task.binding_for(&units), carried.into_iter().unzip());
-        let units = Units::of(&units);
-        (
-            Self { binding, units, carried, addresses, user, job, expected_time, destination },
-            batches,
-        )
+    pub(super) fn split(work: &Work, task: TaskNote) -> (Self, Vec<RecordBatch>) {
+        let &Work { job, expected_time, destination, .. } = work;
+        let (carried, batches) = work.carried.clone().into_iter().unzip();
+        let (units, addresses, user) =
+            (Units::of(&work.units), work.addresses.clone(), work.user.clone());
+        (Self { task, units, carried, addresses, user, job, expected_time, destination }, batches)
     }
 
     /// The notes of `works`, and the segments that they carry, each once.
-    pub(super) fn split_all(works: Vec<Work>) -> (Vec<Self>, BTreeMap<SegmentId, RecordBatch>) {
+    pub(super) fn split_all(
+        works: &[Work],
+        note_for: impl Fn(&Task) -> TaskNote,
+    ) -> (Vec<Self>, BTreeMap<SegmentId, RecordBatch>) {
         let mut carried = BTreeMap::new();
-        let split = |work| {
-            let (note, batches) = Self::split(work);
+        let split = |work: &Work| {
+            let (note, batches) = Self::split(work, note_for(&work.task));
             carried.extend(note.carried.iter().copied().zip(batches));
             note
         };
-        (works.into_iter().map(split).collect(), carried)
+        (works.iter().map(split).collect(), carried)
     }
 
+    /// None if a task is given by a name that is not `known`.
     pub(super) async fn join_all(
         notes: Vec<Self>,
         carried: BTreeMap<SegmentId, RecordBatch>,
         node: &dyn Node,
-    ) -> Result<Vec<Work>> {
+        known: &KnownTasks,
+    ) -> Result<Option<Vec<Work>>> {
         let mut works = Vec::new();
         for note in notes {
             let batches: Option<_> =
                 note.carried.iter().map(|id| carried.get(id).cloned()).collect();
             let batches =
                 batches.ok_or_else(|| Error::internal("a carried segment did not come"))?;
-            works.push(note.join(batches, node).await?);
+            works.push(note.join(batches, node, known).await?);
         }
-        Ok(works)
+        Ok(works.into_iter().collect())
     }
 
-    pub(super) async fn join(self, batches: Vec<RecordBatch>, node: &dyn Node) -> Result<Work> {
-        let Self { binding, units, carried, addresses, user, job, expected_time, destination } =
-            self;
+    /// None if its task is given by a name that is not `known`.
+    pub(super) async fn join(
+        self,
+        batches: Vec<RecordBatch>,
+        node: &dyn Node,
+        known: &KnownTasks,
+    ) -> Result<Option<Work>> {
+        let Self { task, units, carried, addresses, user, job, expected_time, destination } = self;
         let (units, carried_bytes) =
             (units.apart(), batches.iter().map(batch_bytes).sum::<usize>());
-        let held_bytes = binding.request_bytes(&units) + carried_bytes;
-        let task = node.compile(binding, &user, held_bytes).await?;
+        let task = match task {
+            TaskNote::Named(name) => known.get(&name),
+            TaskNote::Whole(binding, name) => {
+                let held_bytes = binding.request_bytes(&units) + carried_bytes;
+                let task = node.compile(*binding, &user, held_bytes).await?;
+                name.into_iter().for_each(|name| known.keep(name, &task));
+                Some(task)
+            }
+        };
         let carried = carried.into_iter().zip(batches).collect();
-        Ok(Work { task, units, carried, addresses, user, job, expected_time, destination })
+        Ok(task.map(|task| Work {
+            task,
+            units,
+            carried,
+            addresses,
+            user,
+            job,
+            expected_time,
+            destination,
+        }))
     }
 }
 

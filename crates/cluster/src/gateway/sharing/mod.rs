@@ -21,7 +21,8 @@ use skyweave_store::budget;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use self::account::{Account, Holding};
+use self::account::Account;
+pub(super) use self::account::Holding;
 pub(super) use self::pool::Pool;
 use self::rota::Rota;
 use self::streams::Debtor;
@@ -186,7 +187,10 @@ impl Desk {
         let accounts =
             Accounts::of_stocks([answer_memory_bytes, working_memory_bytes, upload_disk_bytes]);
         let (shares, tickets) = Default::default();
-        let receipts = (Accounts::of_stocks([RECEIPT_MEMORY_BYTES, 0, 0]).open(), Arc::default());
+        let receipts = (
+            Accounts::of_stocks([RECEIPT_MEMORY_BYTES, RECEIPT_MEMORY_BYTES / 2, 0]).open(),
+            Arc::default(),
+        );
         let places = Account::of_stock(limits.queries);
         Self { limits, places, accounts, shares, tickets, receipts }
     }

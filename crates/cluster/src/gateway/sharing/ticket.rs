@@ -120,6 +120,11 @@ impl Ticket {
         })
     }
 
+    /// Memory for rows that the gateway works on, if the user's share has so much.
+    pub(crate) fn hold_rows(&self, bytes: usize) -> Option<Holding> {
+        self.accounts.working_memory.try_take(bytes)
+    }
+
     /// Waits for memory to encode a reply of wide rows. A user who holds none has it at once, and
     /// so never waits for another user's reader.
     pub(super) async fn hold_wide_rows(&self, bytes: usize) -> Holding {

@@ -122,7 +122,7 @@ impl Gateway {
                     return;
                 }
             };
-        let mut matches = GroupMatches::new(&members[0].commit.catalog, &rows, &layout, numbering);
+        let mut matches = GroupMatches::new(&members[0].commit.catalog, rows, numbering);
         for ((number, member), verdict) in (0..).zip(members).zip(each) {
             let stored = verdict.map(|version| Stored {
                 shared: matches.add(number, &member.commit),
@@ -130,7 +130,6 @@ impl Gateway {
             });
             let _ = member.verdict.send((stored, member.stopwatch));
         }
-        drop(rows);
         self.match_group(matches, &state).await;
     }
 

@@ -64,7 +64,7 @@ impl Gateway {
         settled.sort_unstable();
         let of_match = |matched: &Option<_>| if matched.is_some() { &settled[..] } else { &[] };
         let settled: Vec<_> = brief.matched.iter().map(of_match).collect();
-        let acknowledgement = self.acknowledge(&ingest, stored, &settled, arrival)?;
+        let acknowledgement = self.acknowledge(&ingest, stored, &settled, arrival).await?;
         metrics::counter!("skyweave_direct_visits_total").increment(1);
         Ok(Remainder { acknowledgement, standing })
     }

@@ -11,6 +11,7 @@ use super::commit::{Stored, commit_of, replaced_by};
 use super::receipt::catalog_for_batch;
 use super::reruns;
 use super::staging::{Staging, as_cut};
+use super::tasks::check_matches;
 use crate::gateway::Gateway;
 use crate::gateway::sorting::{Incoming, Sorted};
 use crate::turns::Asker;
@@ -40,7 +41,7 @@ impl Gateway {
         self.tidy_if_embedded(ingest).await;
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
-        self.acknowledge(ingest, stored, &[], arrival)
+        self.acknowledge(ingest, stored, &[], arrival).await
     }
 
     /// Commits the batch, unless the same is there already.
@@ -55,6 +56,13 @@ impl Gateway {
         self.check_era(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
         reruns::check_key(&state, ingest)?;
+        let matched_at = earlier.map_or(state.version(), |(version, _)| version);
+        if !ingest.matches.is_empty() && matched_at >= state.calendar.horizon {
+            let then = earlier.and(state.catalogs.at(&ingest.catalog, matched_at).ok());
+            let own =
+                (&ingest.catalog[..], then.map_or(&intake.layout, |of| of.layout_at(matched_at)));
+            self.tasks_of(own, &ingest.matches, (&state, matched_at)).await?;
+        }
         let target = match state.catalogs.get(&ingest.catalog) {
             Some(catalog) if catalog.layout == intake.layout => {
                 Target::Existing(catalog.created, state.version())
@@ -230,18 +238,7 @@ pub(in crate::gateway) fn check_names(catalog: &str, key: &str) -> Result<()> {
 
 pub(super) fn check_batch(catalog: &str, key: &str, matches: &[Match]) -> Result<()> {
     check_names(catalog, key)?;
-    // The ledger and every gateway keep their names.
-    const MOST_MATCHES: usize = 100;
-    if matches.len() > MOST_MATCHES {
-        return Err(invalid!(
-            "a batch can be matched with {MOST_MATCHES} catalogs as it arrives; match it with the others afterwards"
-        ));
-    }
-    let mut named = std::collections::HashSet::new();
-    if let Some(twice) = matches.iter().map(|of| &of.name).find(|&name| !named.insert(name)) {
-        return Err(invalid!("'{twice}' is to be matched twice; name it once"));
-    }
-    Ok(())
+    check_matches(matches)
 }
 
 fn check(Ingest { catalog, key, matches, part, replaces, .. }: &Ingest) -> Result<()> {

@@ -24,6 +24,9 @@ mod repeats;
 mod reruns;
 pub(super) mod staging;
 mod stand_ins;
+mod tables;
+mod tasks;
+mod together;
 mod waits;
 
 use std::sync::Arc;
@@ -33,6 +36,7 @@ use self::flush::Flushing;
 use self::group::Groups;
 use self::pacing::Pacing;
 use self::records::Records;
+use self::tasks::Tasks;
 use self::waits::Waits;
 use crate::Workers;
 use crate::roster::Roster;
@@ -44,6 +48,7 @@ pub(super) struct Writing {
     flushing: Flushing,
     pacing: Pacing,
     records: Records,
+    tasks: Tasks,
     waits: Waits,
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use skyweave_batch::heading_bytes;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Catalog, Match, Members, NodeId, Nodes, Segment, Snapshot, State};
+use skyweave_ledger::{Catalog, Find, Match, Members, NodeId, Nodes, Segment, Snapshot, State};
 use skyweave_protocol::{
     Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Stop, Visit,
 };
-use skyweave_query::Plan;
+use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::StagingId;
 
@@ -70,19 +70,25 @@ impl Gateway {
         if state.version() < outline.visit.created {
             state = self.latest().await?;
         }
-        self.workers.lane(true).compute(move || gateway.route_in(&state, outline, &seal)).await
+        let Catalog { name, layout, .. } = charted(&state, &outline.visit)?;
+        let tasks = self
+            .tasks_of((name, layout), &outline.visit.matches, (&state, state.version()))
+            .await?;
+        self.workers
+            .lane(true)
+            .compute(move || gateway.route_in(&state, outline, tasks, &seal))
+            .await
     }
 
-    fn route_in(&self, state: &State, outline: Outline, seal: &Seal) -> Result<Route> {
+    fn route_in(
+        &self,
+        state: &State,
+        outline: Outline,
+        tasks: Vec<Arc<Task>>,
+        seal: &Seal,
+    ) -> Result<Route> {
         let Outline { visit, cuts } = outline;
-        if state.cluster != Some(visit.cluster) {
-            return Err(invalid!("the chart is of another cluster; get another"));
-        }
-        let catalog = state.catalogs.at(&visit.catalog, state.version())?;
-        catalog.check_has_positions()?;
-        if catalog.created != visit.created {
-            return Err(invalid!("the chart is of a catalog that has been dropped; get another"));
-        }
+        let catalog = charted(state, &visit)?;
         let policy = self.tiling_policy(state);
         if cuts.len() > MOST_CUTS
             || !self.has_credit(
@@ -115,7 +121,7 @@ impl Gateway {
             return Ok(Route::default());
         }
 
-        let rights = matched_on_nodes(state, &visit)?;
+        let rights = matched_on_nodes(state, catalog, &visit)?;
         let headings = rights.iter().flatten().map(|right| heading_bytes(&right.layout.schema));
         if headings.sum::<usize>() > MOST_HEADING_BYTES {
             return Ok(Route::default());
@@ -132,10 +138,23 @@ impl Gateway {
         };
         let mut tiling = state.tiling.clone();
         cuts.iter().for_each(|&(cell, ..)| tiling.refine_to(cell));
-        let orders = orders(&brief, groups, rights, &tiling, members, is_suspect)?;
+        let orders = orders(&brief, groups, (tasks, rights), &tiling, members, is_suspect)?;
         let orders = orders.map(|order| seal.close(&order)).collect::<Result<_>>()?;
         Ok(Route { finer, orders: Some((seal.close(&brief)?, orders)) })
     }
+}
+
+/// The catalog whose chart `visit` was cut by.
+fn charted<'a>(state: &'a State, visit: &Visit) -> Result<&'a Catalog> {
+    if state.cluster != Some(visit.cluster) {
+        return Err(invalid!("the chart is of another cluster; get another"));
+    }
+    let catalog = state.catalogs.at(&visit.catalog, state.version())?;
+    catalog.check_has_positions()?;
+    if catalog.created != visit.created {
+        return Err(invalid!("the chart is of a catalog that has been dropped; get another"));
+    }
+    Ok(catalog)
 }
 
 /// None if a cell is too full for one segment, or has no nodes yet.
@@ -170,12 +189,18 @@ fn group<'a>(
 
 /// For each of a visit's matches, its catalog if the nodes can find the pairs. Those with the
 /// visit's own catalog depend on its version, and those beyond the margin on other nodes.
-fn matched_on_nodes<'a>(state: &'a State, visit: &Visit) -> Result<Vec<Option<&'a Catalog>>> {
-    let right = |Match { catalog: name, radius, .. }: &Match| {
+fn matched_on_nodes<'a>(
+    state: &'a State,
+    own: &Catalog,
+    visit: &Visit,
+) -> Result<Vec<Option<&'a Catalog>>> {
+    let right = |Match { catalog: name, radius, find, .. }: &Match| {
         let right = state.catalogs.at(name, state.version())?;
         right.check_has_positions()?;
         let is_local = *name != visit.catalog && radius.angle() <= right.layout.margin.angle();
-        Ok(is_local.then_some(right))
+        let has_rivals =
+            *find != Find::Mutual || radius.angle() + radius.angle() <= own.layout.margin.angle();
+        Ok((is_local && has_rivals).then_some(right))
     };
     visit.matches.iter().map(right).collect()
 }
@@ -184,18 +209,18 @@ fn matched_on_nodes<'a>(state: &'a State, visit: &Visit) -> Result<Vec<Option<&'
 fn orders(
     brief: &Brief,
     groups: Groups<'_>,
-    rights: Vec<Option<&Catalog>>,
+    (tasks, rights): (Vec<Arc<Task>>, Vec<Option<&Catalog>>),
     tiling: &Tiling,
     members: &Members,
     is_suspect: impl Fn(NodeId) -> bool + Copy,
 ) -> Result<impl Iterator<Item = Order>> {
     let segments = groups.values().flatten().cloned().collect();
     let left = Snapshot { segments, ..Snapshot::default() };
-    let plan = |(task, right): (Option<_>, Option<&Catalog>)| {
+    let plan = |(task, right): (_, Option<&Catalog>)| {
         let sources = vec![left.clone(), right?.at(brief.planned)];
-        Some(Plan { task: Arc::new(task?), tiling: tiling.clone(), sources })
+        Some(Plan { task, tiling: tiling.clone(), sources })
     };
-    let plans: Vec<_> = brief.tasks()?.into_iter().zip(rights).map(plan).collect();
+    let plans: Vec<_> = tasks.into_iter().zip(rights).map(plan).collect();
 
     let order = move |((own, nodes), segments): ((&Nodes, Nodes), Vec<Segment>)| {
         let stop = |&node: &NodeId| {

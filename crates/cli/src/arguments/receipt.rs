@@ -1,0 +1,139 @@
+//! The tables that a batch's receipt is to have.
+
+use std::num::NonZeroU16;
+
+use clap::ValueEnum;
+use skyweave_client::{Condition, Keep, Match, MatchList, Radius, Side};
+use skyweave_error::{Result, invalid};
+
+use super::question::{FindChoice, KeepChoice};
+use super::values;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Matches")]
+pub(crate) struct ReceiptOptions {
+    /// Match the rows with this catalog; may be repeated. The match's NAME is the catalog's by default
+    #[arg(long = "match", value_name = "[NAME:]CATALOG[=RADIUS]")]
+    matches: Vec<String>,
+    /// The radius of each match that has none, in arcseconds or with a unit
+    #[arg(short, long, requires = "matches")]
+    #[arg(value_parser = values::radius, allow_hyphen_values = true)]
+    radius: Option<Radius>,
+    /// Add these columns to a match's pairs, as in 'optical=right_mag,left_flux'
+    #[arg(long, value_name = "NAME=COLUMNS")]
+    columns: Vec<String>,
+    /// Which partners count in a match: all, nearest or mutual [default: all, or nearest with -k]
+    #[arg(long, value_name = "NAME=FIND")]
+    find: Vec<String>,
+    /// How many of the nearest count in a match [default: 1]
+    #[arg(short, long, value_name = "NAME=K")]
+    k: Vec<String>,
+    /// Which of the rows appear in a match: matched, left or unmatched [default: matched]
+    #[arg(long, value_name = "NAME=KEEP")]
+    keep: Vec<String>,
+    /// Filter each side of a match that has these columns, as in 'optical=mag < 20'
+    #[arg(long = "where", value_name = "NAME=SQL")]
+    either_where: Vec<String>,
+    /// Filter the rows for a match. All of them are still stored
+    #[arg(long, value_name = "NAME=SQL")]
+    left_where: Vec<String>,
+    /// Filter the catalog of a match
+    #[arg(long, value_name = "NAME=SQL")]
+    right_where: Vec<String>,
+}
+
+impl ReceiptOptions {
+    pub(crate) fn matches(&self) -> Result<MatchList> {
+        let plain = self.matches.iter().map(|text| self.plain(text)).collect::<Result<Vec<_>>>()?;
+        let options = [
+            ("--columns", &self.columns),
+            ("--find", &self.find),
+            ("-k", &self.k),
+            ("--keep", &self.keep),
+            ("--where", &self.either_where),
+            ("--left-where", &self.left_where),
+            ("--right-where", &self.right_where),
+        ];
+        for (option, texts) in options {
+            let is_stray = |text: &&String| plain.iter().all(|of| value_for(of, text).is_none());
+            if let Some(stray) = texts.iter().find(is_stray) {
+                let name = plain.first().map_or("NAME", |first| &first.name);
+                return Err(invalid!(
+                    "{option} '{stray}' does not say which match it is for; begin it with the name of a --match, as in '{name}=...'"
+                ));
+            }
+        }
+        let complete = |of: &Match| {
+            self.complete(of).map_err(|error| error.within(format_args!("the match '{}'", of.name)))
+        };
+        plain.iter().map(complete).collect()
+    }
+
+    fn plain(&self, text: &str) -> Result<Match> {
+        let (names, radius) = match text.split_once('=') {
+            Some((names, radius)) => (names, values::radius(radius)),
+            None => (text, self.radius.ok_or_else(|| invalid!("add =RADIUS, or give --radius"))),
+        };
+        let radius = radius.map_err(|error| error.within(format_args!("--match {text}")))?;
+        let (name, catalog) = names.split_once(':').unwrap_or((names, names));
+        // The name becomes that of a file.
+        if name != catalog && (name.trim().is_empty() || name.contains(['/', '\\'])) {
+            return Err(invalid!(
+                "--match {text}: give a name before the colon, with no slash in it"
+            ));
+        }
+        Ok(Match { name: name.trim().into(), ..Match::all_pairs(catalog.trim(), radius) })
+    }
+
+    /// `plain` with all that the other options say about it.
+    fn complete(&self, plain: &Match) -> Result<Match> {
+        let given = |texts| values_for(plain, texts);
+        let find = only("--find", given(&self.find), "all, nearest or mutual", |of| {
+            FindChoice::from_str(of, true)
+        })?;
+        let k = only("-k", given(&self.k), "a number from 1 to 65535", str::parse::<NonZeroU16>)?;
+        let keep = only("--keep", given(&self.keep), "matched, left or unmatched", |of| {
+            KeepChoice::from_str(of, true)
+        })?;
+        let columns = given(&self.columns).flat_map(|list| list.split(',')).map(str::trim);
+        let sides = [
+            (None, &self.either_where),
+            (Some(Side::Left), &self.left_where),
+            (Some(Side::Right), &self.right_where),
+        ];
+        let conditions = sides.into_iter().flat_map(|(side, texts)| {
+            given(texts).map(move |sql| Condition { sql: sql.into(), side })
+        });
+        Ok(Match {
+            find: FindChoice::with_k(find, k)?,
+            keep: keep.map_or(Keep::Matched, Keep::from),
+            columns: columns.filter(|name| !name.is_empty()).map(String::from).collect(),
+            conditions: conditions.collect(),
+            ..plain.clone()
+        })
+    }
+}
+
+/// What follows `NAME=` in `text`, if that names `wanted`.
+fn value_for<'a>(wanted: &Match, text: &'a str) -> Option<&'a str> {
+    let (name, value) = text.split_once('=')?;
+    (name.trim() == wanted.name).then_some(value.trim())
+}
+
+fn values_for<'a>(wanted: &Match, texts: &'a [String]) -> impl Iterator<Item = &'a str> {
+    texts.iter().filter_map(|text| value_for(wanted, text))
+}
+
+/// The value of an `option` that a match may have once.
+fn only<'a, Value, Why>(
+    option: &str,
+    mut texts: impl Iterator<Item = &'a str>,
+    choices: &str,
+    parse: impl Fn(&str) -> Result<Value, Why>,
+) -> Result<Option<Value>> {
+    let Some(text) = texts.next() else { return Ok(None) };
+    if texts.next().is_some() {
+        return Err(invalid!("{option} is given twice; give it once"));
+    }
+    parse(text).map(Some).map_err(|_| invalid!("{option} is '{text}'; give {choices}"))
+}

@@ -1,0 +1,126 @@
+//! Carrying out a match whose left rows are [spread](skyweave_query::Task::spread) over the cells.
+//!
+//! This is a short cut, and gives no row until it is sure to finish. If it would take too much of the
+//! gateway's memory, the left rows are matched in their own cells, whose nodes fetch what they lack.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_protocol::Reply;
+use skyweave_query::{Carried, Join, MOST_SPREAD_BYTES, Piece};
+use skyweave_sky::Cell;
+use skyweave_store::batch_bytes;
+
+use super::Gateway;
+use super::dispatch::Job;
+use super::sharing::{Holding, Ticket};
+use crate::lane::Lane;
+use crate::shelf::Kept;
+
+type Replies = BoxStream<'static, Result<Reply>>;
+
+/// Something that is charged to its user's share of the gateway's memory.
+pub(super) type Charged<T> = (T, Vec<Holding>);
+
+impl Gateway {
+    /// The answer for the left rows of `cells`, by whichever way moves fewer rows.
+    pub(super) fn carry_out(self: &Arc<Self>, job: Job, cells: Vec<Cell>) -> Replies {
+        let Some(rounds) = job.plan.rounds(&cells).filter(|_| job.saving.is_none()) else {
+            return self.dispatch(job, cells);
+        };
+        let (gateway, job, count) = (self.clone(), Arc::new(job), rounds.len() as f64);
+        let round = move |(before, cells): (usize, Vec<Cell>)| {
+            let (gateway, job) = (gateway.clone(), job.clone());
+            async move {
+                let replies = gateway.try_spreading(&job, &cells).await?.unwrap_or_else(|| {
+                    gateway.dispatch(job.step(job.plan.clone(), job.uploads.clone()), cells)
+                });
+                let overall = move |of: Reply| Reply {
+                    progress: (before as f64 + of.progress) / count,
+                    ..of
+                };
+                Ok::<_, Error>(replies.map_ok(overall))
+            }
+        };
+        stream::iter(rounds.into_iter().enumerate()).then(round).try_flatten().boxed()
+    }
+
+    async fn try_spreading(self: &Arc<Self>, job: &Job, cells: &[Cell]) -> Result<Option<Replies>> {
+        let Some(rows) = self.left_rows(job, cells).await? else { return Ok(None) };
+        let Some((left, held)) = self.spread(job, &rows.0).await? else { return Ok(None) };
+        drop(rows);
+        let kept =
+            |rows: &RecordBatch| Kept { rows: rows.clone().into(), scratch: self.scratch.share() };
+        let carried = left.rows.iter().map(|(id, rows)| (*id, Arc::new(kept(rows)))).collect();
+        let replies =
+            self.dispatch(job.step(job.plan.spread(&left, cells)?, carried), left.cells());
+        let task = job.plan.task.clone();
+        if task.binding().query.join.as_ref().is_some_and(Join::is_every_pair) {
+            let while_held = move |_: &Result<Reply>| {
+                let _held = &held;
+            };
+            return Ok(Some(replies.inspect(while_held).boxed()));
+        }
+        let Some((answers, held)) = collect(replies, &job.ticket).await? else { return Ok(None) };
+        let Piece { batches, rows, .. } =
+            self.lane_of(job).compute(move || task.meet(&answers)).await?;
+        let reply = Reply { batches, rows, progress: 1.0, ..Reply::default() };
+        Ok(Some(stream::iter([(reply, held)]).map(|(reply, _)| Ok(reply)).boxed()))
+    }
+
+    /// The left rows of `cells`, as they are carried, unless they are too many to hold.
+    pub(super) async fn left_rows(
+        self: &Arc<Self>,
+        job: &Job,
+        cells: &[Cell],
+    ) -> Result<Option<Charged<RecordBatch>>> {
+        let search = job.step(job.plan.left_rows()?, job.uploads.clone());
+        let (task, replies) = (search.plan.task.clone(), self.dispatch(search, cells.to_vec()));
+        let Some((batches, held)) = collect(replies, &job.ticket).await? else { return Ok(None) };
+        Ok(Some((
+            self.lane_of(job).compute(move || Carried::in_order(&task, &batches)).await?,
+            held,
+        )))
+    }
+
+    /// A segment of the left `rows` for each cell that they reach, unless the copies are too many.
+    pub(super) async fn spread(
+        &self,
+        job: &Job,
+        rows: &RecordBatch,
+    ) -> Result<Option<Charged<Carried>>> {
+        let Some(radius) = job.plan.task.wide_radius() else { return Ok(None) };
+        let (rows, versions, tiling) =
+            (rows.clone(), job.plan.sources[0].versions, job.plan.tiling.clone());
+        let spread = move || Carried::spread(&rows, versions, &tiling, radius);
+        Ok(self.lane_of(job).compute(spread).await?.and_then(|left| {
+            let held = job.ticket.hold_rows(left.rows.values().map(batch_bytes).sum())?;
+            Some((left, vec![held]))
+        }))
+    }
+
+    pub(super) fn lane_of(&self, job: &Job) -> Lane {
+        self.workers.lane(job.plan.task.is_receipt()).on_behalf_of(&job.asker())
+    }
+}
+
+/// All the rows of `replies`, unless they are too many to hold.
+async fn collect(
+    mut replies: Replies,
+    ticket: &Ticket,
+) -> Result<Option<Charged<Vec<RecordBatch>>>> {
+    let (mut all, mut held, mut all_bytes) = (Vec::new(), Vec::new(), 0);
+    while let Some(Reply { batches, .. }) = replies.try_next().await? {
+        let bytes: usize = batches.iter().map(batch_bytes).sum();
+        all_bytes += bytes;
+        // They are copied twice: once to be joined up, and once to be put in order.
+        match ticket.hold_rows(3 * bytes).filter(|_| all_bytes <= MOST_SPREAD_BYTES) {
+            Some(holding) => held.push(holding),
+            None => return Ok(None),
+        }
+        all.extend(batches);
+    }
+    Ok(Some((all, held)))
+}
