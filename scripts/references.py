@@ -17,6 +17,7 @@ PYTHON_CHAPTERS = {
     "Storing and asking": ["Sky"],
     "Answers": ["Result"],
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
+    "The tables of a receipt": ["Match"],
     "Records": ["Receipt", "Batch", "Change", "Catalog", "Catalogs", "Export", "RunningQuery"],
 }
 PYTHON_OPENING = """# Python

@@ -30,7 +30,8 @@ def roomy(tmp_path):
 def test_a_visit_that_goes_straight_to_the_nodes_gets_the_same_tables(roomy):
     cluster, sky = roomy
     sky.ingest("stars", STARS)
-    rows, wanted = visit(2, 4500, spread_arcsec=60)[1400:], every_kind(2, ["stars", "night"])
+    rows, wanted = visit(2, 12_000, spread_arcsec=60)[3800:], every_kind(2, ["stars", "night"])
+    rows = rows.filter(rows["dec"].to_numpy() > 89)  # A visit in many places would be relayed.
 
     def send():
         receipt = sky.ingest("night", rows, match=wanted)
