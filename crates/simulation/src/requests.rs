@@ -14,8 +14,9 @@ use crate::world::World;
 #[derive(Default)]
 pub(crate) struct Requests {
     sent: u64,
-    /// The tasks that are under way, as of their first requests.
-    tasks: Vec<(Weak<Task>, Planned)>,
+    /// The tasks that are under way, as of their first requests. Receipts share their tasks, so each
+    /// comes with the number of its job.
+    tasks: Vec<(Weak<Task>, u64, Planned)>,
     unanswered: BTreeMap<u64, Request>,
     /// The segments that nodes have made of their own pieces.
     pub(crate) stored: BTreeSet<SegmentId>,
@@ -23,6 +24,7 @@ pub(crate) struct Requests {
 
 struct Request {
     task: Weak<Task>,
+    job: u64,
     units: Vec<Unit>,
     /// What to count if its units go elsewhere.
     failovers: Vec<&'static str>,
@@ -32,14 +34,19 @@ impl Requests {
     /// Counts a request, has it checked, and gives it a number.
     pub(crate) fn note(&mut self, world: &World, from: Host, work: &Work) -> u64 {
         let (task, units) = (Arc::downgrade(&work.task), work.units.clone());
-        self.tasks.retain(|(task, _)| task.strong_count() > 0);
-        if let Some((_, planned)) = self.tasks.iter().find(|(of, _)| of.ptr_eq(&task)) {
+        self.tasks.retain(|(task, ..)| task.strong_count() > 0);
+        let is_same = |of: &Weak<Task>, job: u64| of.ptr_eq(&task) && job == work.job;
+        if let Some((.., planned)) = self.tasks.iter().find(|(of, job, _)| is_same(of, *job)) {
             planned.on_progress(world, "requests that outlasted a lease");
         } else if let Host::Gateway(gateway) = from {
-            self.tasks.push((task.clone(), Planned::new(world, gateway, world.trace.now_ms())));
+            self.tasks.push((
+                task.clone(),
+                work.job,
+                Planned::new(world, gateway, world.trace.now_ms()),
+            ));
         }
         self.unanswered.retain(|_, earlier| {
-            let is_repeated = earlier.task.ptr_eq(&task)
+            let is_repeated = is_same(&earlier.task, earlier.job)
                 && units.first().is_some_and(|of| earlier.units.contains(of));
             earlier.failovers.iter().for_each(|what| world.trace.count(what, is_repeated.into()));
             !is_repeated && earlier.task.strong_count() > 0
@@ -58,7 +65,7 @@ impl Requests {
         shapes.iter().for_each(|&(is_so, what, _)| world.trace.count(what, is_so.into()));
         let failovers = shapes.iter().filter(|shape| shape.0).map(|shape| shape.2).collect();
         self.sent += 1;
-        self.unanswered.insert(self.sent, Request { task, units, failovers });
+        self.unanswered.insert(self.sent, Request { task, job: work.job, units, failovers });
         self.sent
     }
 

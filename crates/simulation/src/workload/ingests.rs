@@ -42,7 +42,8 @@ impl Client {
             parcels[1].replaces = vec![earlier.key.clone()];
         }
         let matched = ["night", "stars"].into_iter().filter(|_| !dice.one_in(3));
-        let matches: Vec<_> = matched.map(|name| self.any_match(&catalog, name)).collect();
+        let matches: Vec<_> = matched.map(|name| Match::all_pairs(name, self.radius())).collect();
+        let matches = self.and_others(&catalog, matches);
         let send = async |parcel: Parcel| match dice.within(0..6) {
             0 => self.send(parcel.into()).await,
             _ => self.send_matching(parcel.into(), matches.clone()).await,
@@ -79,8 +80,8 @@ impl Client {
         };
         let visit = async {
             sleep(Duration::from_millis(dice.within(0..20))).await;
-            self.send_matching(parcel("night".into()), vec![self.any_match("night", "stars")])
-                .await;
+            let matches = self.and_others("night", vec![Match::all_pairs(stars(), self.radius())]);
+            self.send_matching(parcel("night".into()), matches).await;
         };
         join(visit, change).await;
     }
@@ -125,18 +126,22 @@ impl Client {
         let mut matches = Vec::new();
         for other in ["night", "stars"].into_iter().filter(|_| parcel.part.is_none()) {
             if self.world.dice.one_in(3) {
-                matches.push(self.any_match(&parcel.catalog, other));
+                matches.push(Match::all_pairs(other, self.radius()));
             }
         }
+        let matches = self.and_others(&parcel.catalog, matches);
         self.send_matching(parcel, matches).await;
     }
 
-    /// A table for a batch of the catalog `own`. Half of them are plain.
-    fn any_match(&self, own: &str, right: &str) -> Match {
-        let (dice, plain) = (&self.world.dice, Match::all_pairs(right, self.radius()));
-        if dice.one_in(2) {
-            return plain;
-        }
+    /// The `plain` tables for a batch of the catalog `own`, and then another kind of some of them.
+    fn and_others(&self, own: &str, plain: Vec<Match>) -> Vec<Match> {
+        let twice = plain.iter().filter(|_| self.world.dice.one_in(2));
+        let others = Vec::from_iter(twice.map(|plain| self.any_kind_of(own, plain.clone())));
+        [plain, others].concat()
+    }
+
+    fn any_kind_of(&self, own: &str, plain: Match) -> Match {
+        let (dice, right) = (&self.world.dice, &plain.catalog);
         // The reference cannot give a self-match other rows on its two sides, as these would need.
         let (last, has_filter) =
             if own == right { (Find::All, false) } else { (Find::Mutual, dice.one_in(2)) };

@@ -17,7 +17,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Run, Running, User};
-use skyweave_store::budget;
+use skyweave_store::{budget, fresh_id};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -199,7 +199,9 @@ impl Desk {
     pub(super) fn issue_for_receipt(&self) -> Arc<Ticket> {
         let (accounts, debtor) = self.receipts.clone();
         let idle = self.limits.idle.min(LONGEST_STALL_OF_A_RECEIPT);
-        Arc::new(Ticket::blank(accounts, debtor, Limits { idle, ..self.limits }))
+        let mut ticket = Ticket::blank(accounts, debtor, Limits { idle, ..self.limits });
+        ticket.id = Ticket::listed_id(fresh_id().as_u64_pair().1);
+        Arc::new(ticket)
     }
 
     /// A ticket for `run`, by which it can be listed and cancelled from now on.
