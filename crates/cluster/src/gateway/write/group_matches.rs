@@ -8,12 +8,12 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::array::{AsArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::UInt64Type;
-use skyweave_batch::committed_rows;
+use skyweave_batch::{as_type, committed_rows};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Match, Numbering, State, Version, Versions};
+use skyweave_ledger::{Commit, Layout, Match, Numbering, State, Version, Versions};
 use skyweave_query::{Carried, PIECE_BYTES, Plan};
 use skyweave_store::{batch_bytes, nameless};
 use tokio::sync::oneshot;
@@ -71,12 +71,26 @@ impl GroupMatches {
         commit.matches.iter().map(ask).collect()
     }
 
-    /// The rows of the batches with these `versions`, which are in order, with only these `columns`.
-    fn rows(&self, versions: &[Version], columns: &[usize]) -> Result<RecordBatch> {
-        let all = self.log.columns();
-        let columns = columns.iter().map(|&column| &all[column]).chain(&all[all.len() - 3..]);
+    /// The rows of the batches with these `versions`, which are in order, with these `columns` of `layout`.
+    fn rows(
+        &self,
+        versions: &[Version],
+        columns: &[usize],
+        layout: &Layout,
+    ) -> Result<RecordBatch> {
+        let (sent, added) = self.log.columns().split_at(self.log.num_columns() - 3);
+        // Another batch may have added or widened columns since these were checked.
+        let convert = |&column: &usize| {
+            let kind = layout.schema.field(column).data_type();
+            match sent.get(column) {
+                Some(values) if values.data_type() == kind => Ok(values.clone()),
+                Some(values) => as_type(values, kind),
+                None => Ok(new_null_array(kind, self.log.num_rows())),
+            }
+        };
+        let columns = columns.iter().map(convert).chain(added.iter().cloned().map(Ok));
         let is_wanted = |version| versions.binary_search(&version).is_ok();
-        nameless(committed_rows(&Vec::from_iter(columns.cloned()), &self.numbering, is_wanted)?)
+        nameless(committed_rows(&columns.collect::<Result<Vec<_>>>()?, &self.numbering, is_wanted)?)
     }
 }
 
@@ -153,7 +167,7 @@ impl Gateway {
         let (left, at_home) = match lefts.entry((versions, task.columns_carried())) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
-                let rows = group.rows(&new.key().0, &new.key().1)?;
+                let rows = group.rows(&new.key().0, &new.key().1, own.layout_at(newest))?;
                 let at_home = Carried::at_home(&rows, Versions { oldest, newest }, &state.tiling);
                 new.insert((Left::from((rows, Vec::new())), Arc::new(at_home)))
             }
