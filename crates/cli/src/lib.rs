@@ -1,5 +1,6 @@
 //! The `skyweave` command. Data goes to standard output, and all else to standard error.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod config;
@@ -14,15 +15,16 @@ use std::ffi::OsString;
 use std::process::{self, ExitCode};
 
 use clap::{CommandFactory, Parser};
-use mimalloc::MiMalloc;
 pub use skyweave_launcher::program::set_script;
 use skyweave_store::budget::Counted;
 
+pub use crate::allocator::Paged;
+
 /// The type of [`ALLOCATOR`].
-pub type Allocator = Counted<MiMalloc>;
+pub type Allocator = Counted<Paged>;
 
 /// Whatever calls [`run`] must make this its global allocator, or servers have no memory budget.
-pub const ALLOCATOR: Allocator = Counted(MiMalloc);
+pub const ALLOCATOR: Allocator = Counted(Paged);
 
 /// Cross-matches catalogs of the sky, exactly.
 #[derive(Parser)]
