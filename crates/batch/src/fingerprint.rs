@@ -11,7 +11,7 @@ use arrow::compute::take_arrays;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, UInt64Type};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, Ids, Layout, Version};
-use skyweave_sky::{Cell, rows_in};
+use skyweave_sky::{Cell, rows_in, with_vectors};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// The fingerprint of rows that have stored types, of which the first is at `first_place`.
@@ -108,8 +108,8 @@ fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item:
             let (Some(width), data) = (other.primitive_width(), column.to_data()) else { return };
             let values = &data.buffers()[0][data.offset() * width..];
             match width {
-                4 => mix_bytes(hashes, |row| values.as_chunks::<4>().0[row]),
-                8 => mix_bytes(hashes, |row| values.as_chunks::<8>().0[row]),
+                4 => mix_words::<4>(hashes, values),
+                8 => mix_words::<8>(hashes, values),
                 _ => mix_bytes(hashes, |row| &values[row * width..][..width]),
             }
         }
@@ -124,9 +124,26 @@ fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item:
 #[inline]
 fn mix_bytes<Bytes: AsRef<[u8]>>(hashes: &mut [u64], value: impl Fn(usize) -> Bytes) {
     for (row, so_far) in hashes.iter_mut().enumerate() {
-        // Scrambling the seed first keeps a place and a value from cancelling, as in ids 0, 1, 2.
-        *so_far = hash(value(row).as_ref(), hash(&so_far.to_le_bytes(), 0));
+        *so_far = mixed(*so_far, value(row).as_ref());
     }
+}
+
+/// The same for values of one short width, of which the compiler can hash several at once.
+fn mix_words<const WIDTH: usize>(hashes: &mut [u64], values: &[u8]) {
+    with_vectors(
+        #[inline(always)]
+        || {
+            for (so_far, value) in hashes.iter_mut().zip(values.as_chunks::<WIDTH>().0) {
+                *so_far = mixed(*so_far, value);
+            }
+        },
+    );
+}
+
+#[inline(always)]
+fn mixed(so_far: u64, value: &[u8]) -> u64 {
+    // Scrambling the seed first keeps a place and a value from cancelling, as in ids 0, 1, 2.
+    hash(value, hash(&so_far.to_le_bytes(), 0))
 }
 
 fn mix_lists(hashes: &mut [u64], first_item: u64, items: impl Fn(usize) -> ArrayRef) {

@@ -174,8 +174,7 @@ impl Intake {
         let seen = columns.iter().map(seen_in).collect();
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
-        let key = |(&ra, &dec)| Position::new(ra, dec).map_or(0, Position::key);
-        let keys = UInt64Array::from_iter_values(ra.values().iter().zip(dec.values()).map(key));
+        let keys = UInt64Array::from(skyweave_sky::keys_of(ra.values(), dec.values()));
         let order = sort::order(keys.values());
         columns.push(Arc::new(keys));
         let mut columns = columns

@@ -6,7 +6,7 @@ use arrow::array::{AsArray, RecordBatch, UInt64Array};
 use arrow::datatypes::Float64Type;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Layout, Segment};
-use skyweave_sky::{Position, rows_in};
+use skyweave_sky::{keys_of, rows_in};
 
 use crate::{check_rows, check_unpacked, convertible, unpacked_bytes};
 
@@ -28,11 +28,12 @@ pub fn with_keys(rows: &RecordBatch, layout: &Layout, segment: &Segment) -> Resu
     if [layout.id, layout.ra, layout.dec].iter().any(|&column| columns[column].null_count() > 0) {
         return Err(refuse("lacks an id or a position"));
     }
-    let mut keys = Vec::with_capacity(rows.num_rows());
-    for (&ra_deg, &dec_deg) in ra.values().iter().zip(dec.values()) {
-        let position = Position::new(ra_deg, dec_deg).ok().filter(|of| of.ra_deg() == ra_deg);
-        keys.push(position.ok_or_else(|| refuse("has a position that is off the sky"))?.key());
+    if !ra.values().iter().all(|degrees| (0.0..360.0).contains(degrees))
+        || !dec.values().iter().all(|degrees| degrees.abs() <= 90.0)
+    {
+        return Err(refuse("has a position that is off the sky"));
     }
+    let keys = keys_of(ra.values(), dec.values());
     if !keys.is_sorted()
         || keys.len() != segment.rows() as usize
         || rows_in(&keys, segment.cell.keys()).len() != segment.home_rows as usize

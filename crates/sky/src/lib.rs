@@ -17,19 +17,24 @@
 mod angle;
 mod cell;
 pub mod join;
+mod keys;
 mod margin;
 mod points;
 mod position;
 mod reach;
 mod region;
+mod separations;
 mod tiling;
 mod trigonometry;
+mod vectors;
 mod window;
 
 pub use angle::{Angle, Radius};
 pub use cell::{Cell, EVERY_KEY, Key};
+pub use keys::keys_of;
 pub use margin::margin_copies;
 pub use points::{Points, rows_in};
 pub use position::Position;
 pub use region::{Overlap, Region};
 pub use tiling::{Tiling, TilingPolicy};
+pub use vectors::with_vectors;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::trigonometry::{arcsine, cosine, sine};
+use crate::trigonometry::{SMALL, arcsine, arcsine_of_small, cosine, sine, sine_of_small};
 use crate::{Angle, Cell, Key};
 
 /// An ICRS position, with RA in `[0, 360)` and declination in `[-90, 90]` degrees.
@@ -61,9 +61,7 @@ impl Position {
     /// small separation keeps its relative precision and mirrored neighbours tie exactly.
     #[inline]
     pub fn separation(self, other: Self) -> Angle {
-        let (west, east) = (self.ra_deg.min(other.ra_deg), self.ra_deg.max(other.ra_deg));
-        let across_deg = (east - west).min((360.0 - east) + west);
-        let along_deg = (self.dec_deg - other.dec_deg).abs();
+        let (across_deg, along_deg) = self.differences_deg(other);
         // On a meridian or the equator, a trip through sine and arcsine could only add error.
         if across_deg == 0.0 || (self.dec_deg == 0.0 && other.dec_deg == 0.0) {
             return Angle::from_degrees(across_deg + along_deg);
@@ -74,6 +72,28 @@ impl Position {
             return Angle::from_degrees(along_deg);
         }
         Angle::from_radians(2.0 * arcsine((along * along + narrowing * (across * across)).sqrt()))
+    }
+
+    /// The [separation](Self::separation) of two near positions that are no special case, and NaN for
+    /// any others. It takes the same steps with no branch, so the compiler can do many at once.
+    #[inline(always)]
+    pub(crate) fn usual_separation(self, other: Self) -> Angle {
+        let (across_deg, along_deg) = self.differences_deg(other);
+        let (across, along) = (sine_of_small(across_deg / 2.0), sine_of_small(along_deg / 2.0));
+        let narrowing = cosine(self.dec_deg) * cosine(other.dec_deg);
+        let sine = (along * along + narrowing * (across * across)).sqrt();
+        let is_small = |degrees: f64| degrees / 2.0 < SMALL.to_degrees();
+        let is_near = is_small(across_deg) & is_small(along_deg) & (sine < SMALL);
+        let is_special = (across_deg == 0.0) | (self.dec_deg == 0.0) | (narrowing == 0.0);
+        let radians = 2.0 * arcsine_of_small(sine);
+        Angle::from_radians(if is_near & !is_special { radians } else { f64::NAN })
+    }
+
+    /// How far apart two positions are in RA, the shorter way round, and in declination.
+    #[inline(always)]
+    fn differences_deg(self, other: Self) -> (f64, f64) {
+        let (west, east) = (self.ra_deg.min(other.ra_deg), self.ra_deg.max(other.ra_deg));
+        ((east - west).min((360.0 - east) + west), (self.dec_deg - other.dec_deg).abs())
     }
 
     /// The direction as a vector of length 1.

@@ -89,7 +89,7 @@ fn is_in_belt(window: Window) -> bool {
 
 /// Moves bit `n` of `value` to bit `2n`.
 #[inline]
-fn spread(value: u32) -> Key {
+pub(crate) fn spread(value: u32) -> Key {
     [16, 8, 4, 2, 1]
         .into_iter()
         .fold(Key::from(value), |bits, by| (bits | bits << by) & (Key::MAX / ((1 << by) + 1)))

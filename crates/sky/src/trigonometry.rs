@@ -18,7 +18,7 @@ const SINE_TERMS: [f64; 10] = {
 };
 
 /// Below this many radians (103"), two terms of a series are exact: the next is under 5e-21 of it.
-const SMALL: f64 = 5e-4;
+pub(crate) const SMALL: f64 = 5e-4;
 
 #[inline]
 fn sine_series(degrees: f64, terms: &[f64]) -> f64 {
@@ -30,28 +30,38 @@ fn sine_series(degrees: f64, terms: &[f64]) -> f64 {
 /// The sine of an angle of at most 90 degrees either way.
 #[inline]
 pub(crate) fn sine(degrees: f64) -> f64 {
-    if degrees.abs() < SMALL.to_degrees() {
-        sine_series(degrees, &SINE_TERMS[..2])
-    } else {
-        sine_series(degrees, &SINE_TERMS)
-    }
+    if degrees.abs() < SMALL.to_degrees() { sine_of_small(degrees) } else { sine_of_any(degrees) }
+}
+
+/// The same for an angle that is [`SMALL`].
+#[inline]
+pub(crate) fn sine_of_small(degrees: f64) -> f64 {
+    sine_series(degrees, &SINE_TERMS[..2])
+}
+
+/// The same with no short cut, and so with no branch.
+#[inline]
+pub(crate) fn sine_of_any(degrees: f64) -> f64 {
+    sine_series(degrees, &SINE_TERMS)
 }
 
 /// The cosine of an angle of at most 180 degrees either way. It is exactly 0 at a pole.
 #[inline]
 pub(crate) fn cosine(degrees: f64) -> f64 {
-    sine_series(90.0 - degrees.abs(), &SINE_TERMS)
+    sine_of_any(90.0 - degrees.abs())
 }
 
 /// The arcsine, in radians, of a sine that is not negative but may have been rounded past 1.
 #[inline]
 pub(crate) fn arcsine(sine: f64) -> f64 {
-    if sine < SMALL {
-        let square = sine * sine;
-        sine + sine * square * (1.0 / 6.0 + square * (3.0 / 40.0))
-    } else {
-        libm::asin(sine.min(1.0))
-    }
+    if sine < SMALL { arcsine_of_small(sine) } else { libm::asin(sine.min(1.0)) }
+}
+
+/// The same for a sine that is [`SMALL`].
+#[inline]
+pub(crate) fn arcsine_of_small(sine: f64) -> f64 {
+    let square = sine * sine;
+    sine + sine * square * (1.0 / 6.0 + square * (3.0 / 40.0))
 }
 
 #[cfg(test)]

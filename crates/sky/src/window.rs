@@ -6,15 +6,21 @@
 
 use std::ops::ControlFlow;
 
-use crate::{Cell, Key};
+use crate::{Cell, Key, with_vectors};
 
 /// The bits of a key that hold x.
 pub(crate) const X: Key = 0x0155_5555_5555_5555;
 /// The bits of a key that hold y.
 pub(crate) const Y: Key = X << 1;
 
-/// A scan that has met this many rows outside its window cuts the window in two instead.
-const MISSES_BEFORE_CUTTING: usize = 8;
+/// A window with no more rows than this between its corners is scanned a row at a time.
+const FEW_ROWS: usize = 2;
+
+/// Any other is scanned so many rows at a time, with vector instructions and no branch for a row.
+const ROWS_AT_ONCE: usize = 32;
+
+/// A scan that ends on this many rows outside its window cuts the window in two instead.
+const MISSES_BEFORE_CUTTING: u32 = 16;
 
 /// A rectangle inside one face, given by the keys of two corners, both included.
 ///
@@ -58,14 +64,12 @@ impl Window {
         mut row: usize,
         visit: &mut impl FnMut(usize) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        let mut misses = 0;
+        if keys.get(row + FEW_ROWS).is_some_and(|&key| key <= self.high) {
+            return self.scan_many(keys, row, visit);
+        }
         while let Some(&key) = keys.get(row).filter(|&&key| key <= self.high) {
             if self.holds(key) {
                 visit(row)?;
-            } else if misses == MISSES_BEFORE_CUTTING {
-                return self.scan_halves(keys, row, visit);
-            } else {
-                misses += 1;
             }
             row += 1;
         }
@@ -73,15 +77,45 @@ impl Window {
     }
 
     #[inline(never)]
-    fn scan_halves(
+    fn scan_many(
         self,
         keys: &[Key],
-        row: usize,
+        mut row: usize,
         visit: &mut impl FnMut(usize) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        self.halves()
-            .into_iter()
-            .try_for_each(|half| half.scan(keys, seek_forwards(keys, row, half.low), visit))
+        loop {
+            let some = &keys[row..keys.len().min(row + ROWS_AT_ONCE)];
+            let mut held = match <&[Key; ROWS_AT_ONCE]>::try_from(some) {
+                Ok(all) => with_vectors(
+                    #[inline(always)]
+                    || self.held_among(all),
+                ),
+                Err(_) => self.held_among(some),
+            };
+            let last_misses = held.leading_zeros();
+            while held != 0 {
+                visit(row + held.trailing_zeros() as usize)?;
+                held &= held - 1;
+            }
+            row += some.len();
+            if keys.get(row).is_none_or(|&key| key > self.high) {
+                return ControlFlow::Continue(());
+            }
+            if last_misses >= MISSES_BEFORE_CUTTING {
+                let scan = |half: Self| half.scan(keys, seek_forwards(keys, row, half.low), visit);
+                return self.halves().into_iter().try_for_each(scan);
+            }
+        }
+    }
+
+    /// A bit for each of `keys` that is in the window. None of them is below its low corner.
+    #[inline(always)]
+    fn held_among(self, keys: &[Key]) -> u32 {
+        let mut held = 0;
+        for (bit, &key) in keys.iter().enumerate() {
+            held |= u32::from((key <= self.high) & self.holds(key)) << bit;
+        }
+        held
     }
 }
 

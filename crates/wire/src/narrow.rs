@@ -13,6 +13,7 @@ use std::io::{self, Write};
 
 use arrow::buffer::{Buffer, MutableBuffer};
 use bytes::{Buf, BufMut};
+use skyweave_sky::with_vectors;
 
 /// Shorter blocks follow sorted rows more closely, and spend more on bases.
 const BLOCK_BYTES: usize = 1024;
@@ -51,6 +52,7 @@ impl Narrower {
         body
     }
 
+    #[inline(always)]
     fn put_block(&mut self, block: &[u8]) {
         self.body.put_u16_le(block.len() as u16);
         let sample = &block[..block.len().min(SAMPLE_BYTES)];
@@ -67,6 +69,7 @@ impl Narrower {
     }
 
     /// Does nothing, and says so, if the block would be no shorter.
+    #[inline(always)]
     fn put_words<const WORD: usize>(&mut self, block: &[u8]) -> bool {
         let (base, bits) = span::<WORD>(block);
         let bytes = (block.len() / WORD * bits).div_ceil(8);
@@ -90,7 +93,12 @@ impl Narrower {
 
 impl Write for Narrower {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        bytes.chunks(BLOCK_BYTES).for_each(|block| self.put_block(block));
+        for block in bytes.chunks(BLOCK_BYTES) {
+            with_vectors(
+                #[inline(always)]
+                || self.put_block(block),
+            );
+        }
         self.wide_bytes += bytes.len();
         Ok(bytes.len())
     }
@@ -101,6 +109,7 @@ impl Write for Narrower {
 }
 
 /// Words are signed, so that small numbers on both sides of zero lie close together.
+#[inline(always)]
 fn words<const WORD: usize>(block: &[u8]) -> impl Iterator<Item = i64> {
     block.as_chunks::<WORD>().0.iter().map(|word| {
         let mut bytes = [0; 8];
@@ -110,11 +119,12 @@ fn words<const WORD: usize>(block: &[u8]) -> impl Iterator<Item = i64> {
 }
 
 /// The least word, and the bits that the offset of the greatest takes.
+#[inline(always)]
 fn span<const WORD: usize>(block: &[u8]) -> (i64, usize) {
-    let (least, greatest) = words::<WORD>(block)
-        .fold((i64::MAX, i64::MIN), |(least, greatest), word| {
-            (least.min(word), greatest.max(word))
-        });
+    let (mut least, mut greatest) = (i64::MAX, i64::MIN);
+    for word in words::<WORD>(block) {
+        (least, greatest) = (least.min(word), greatest.max(word));
+    }
     (least, (u64::BITS - greatest.abs_diff(least).leading_zeros()) as usize)
 }
 

@@ -7,6 +7,7 @@ use super::MOST_MEASURED;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
 use crate::reach::Reach;
+use crate::separations::{self, PAIRS_AT_ONCE};
 use crate::{Angle, Points};
 
 /// Candidates are gathered this many at a time and then measured together: the measuring loop has
@@ -37,14 +38,21 @@ impl Pairs {
         let candidates = self.separation_arcsec.len()..self.probing.len();
         let mut kept = candidates.start;
         self.separation_arcsec.resize(self.probing.len(), 0.0);
+        let (rows, partners) = (&mut self.probing[..], &mut self.searched[..]);
+        let arcsec = &mut self.separation_arcsec[..];
+        for start in candidates.clone().step_by(PAIRS_AT_ONCE) {
+            let some = start..candidates.end.min(start + PAIRS_AT_ONCE);
+            let positions = |(&row, &partner): (&u32, &u32)| {
+                [probing.position(row as usize), searched.position(partner as usize)]
+            };
+            let pairs = rows[some.clone()].iter().zip(&partners[some.clone()]);
+            separations::measure(pairs.map(positions), radius, &mut arcsec[some]);
+        }
         for candidate in candidates {
-            let (row, partner) = (self.probing[candidate], self.searched[candidate]);
-            let separation =
-                probing.position(row as usize).separation(searched.position(partner as usize));
-            self.probing[kept] = row;
-            self.searched[kept] = partner;
-            self.separation_arcsec[kept] = separation.arcsec();
-            kept += usize::from(separation <= radius);
+            let separation = arcsec[candidate];
+            (rows[kept], partners[kept]) = (rows[candidate], partners[candidate]);
+            arcsec[kept] = separation;
+            kept += usize::from(separation <= radius.arcsec());
         }
         self.probing.truncate(kept);
         self.searched.truncate(kept);

@@ -5,6 +5,7 @@
 
 mod cells;
 mod join;
+mod keys;
 mod margins;
 mod places;
 mod regions;
