@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
+use arrow::datatypes::DataType;
 use futures::future::{FutureExt, try_join_all};
 use parking_lot::Mutex;
 use skyweave_batch::{Audit, with_keys};
@@ -31,6 +32,9 @@ pub(super) const fn hedge() -> Hedge {
 
 /// A visit that names so many catalogs that its pairs may take more than this is matched by a gateway.
 const MOST_PAIRS_BYTES: usize = 128 << 20;
+
+/// A pass over this much takes about 0.2 ms, which is what it costs to wake another thread and be woken.
+const MOST_BYTES_ON_THIS_THREAD: usize = 512 << 10;
 
 /// One of a visit's matches that a node is to find, with an order's units for it.
 type Matching<'a> = (Arc<Task>, &'a [Unit]);
@@ -134,7 +138,7 @@ impl StorageNode {
         let layout = brief.layout.clone();
         let segments = delivery.rows.clone().into_iter().zip(order.segments.clone());
         let restore = move |(rows, segment)| with_keys(&rows, &layout, &segment);
-        self.workers.lane(true).compute(move || segments.map(restore).collect()).await
+        self.pass_over(&delivery.rows, move || segments.map(restore).collect()).await
     }
 
     async fn audit(
@@ -153,7 +157,25 @@ impl StorageNode {
                 segments.iter().map(|(cell, rows)| Audit::of(rows, *cell, &layout, &tiling, key));
             Ok(Audit::total(&each.collect::<Result<Vec<_>>>()?))
         };
-        self.workers.lane(true).compute(audit).await
+        self.pass_over(rows, audit).await
+    }
+
+    /// Does `work` that reads `rows` once, and touches no disk. If they are few, it is done on this thread.
+    async fn pass_over<T: Send + 'static>(
+        &self,
+        rows: &[RecordBatch],
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        // A few bytes of any other type, such as a list of nulls, can stand for very many values.
+        let is_plain =
+            |of: &DataType| of.is_primitive() || matches!(of, DataType::Boolean | DataType::Utf8);
+        let mut columns = rows.iter().flat_map(RecordBatch::columns);
+        if columns.all(|column| is_plain(column.data_type()))
+            && rows.iter().map(batch_bytes).sum::<usize>() <= MOST_BYTES_ON_THIS_THREAD
+        {
+            return work();
+        }
+        self.workers.lane(true).compute(work).await
     }
 
     /// Has each of the other stops store the rows, or else a spare, or else its rack mate.
