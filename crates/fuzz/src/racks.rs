@@ -189,6 +189,7 @@ impl Racks {
                 is_first: true,
                 slow: Vec::new(),
                 stored_as: None,
+                packed_rows: None,
                 rows,
             });
         }

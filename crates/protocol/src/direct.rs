@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result};
@@ -184,6 +185,10 @@ pub struct Delivery {
     /// Each of the order's segments, without its keys, which follow from its positions.
     #[serde(skip)]
     pub rows: Vec<RecordBatch>,
+    /// The same rows as they came over the wire, if they did. A node passes these bytes on, and so
+    /// need not pack the rows again for each copy.
+    #[serde(skip)]
+    pub packed_rows: Option<Bytes>,
 }
 
 /// What came of a delivery, whose rows are on that node's disk.
@@ -223,8 +228,7 @@ pub struct Handover {
     pub as_of: Version,
     /// How long its sender has been at it already. This is only ever shown.
     pub waited: Duration,
-    /// The era in which the sender heard of `as_of`. An earlier build does not say.
-    #[serde(deserialize_with = "crate::trailer")]
+    /// The era in which the sender heard of `as_of`.
     pub era: Option<Era>,
 }
 

@@ -10,6 +10,7 @@ use arrow_flight::{
     HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
 };
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::Serialize;
@@ -52,6 +53,15 @@ impl Inbox {
     ) -> Result<(Note, Vec<RecordBatch>)> {
         let parcel = self.receive().await?;
         self.open(parcel)
+    }
+
+    /// The same, with the bytes that the batches were decoded from.
+    pub(crate) async fn parcel_and_body<Note: DeserializeOwned>(
+        &mut self,
+    ) -> Result<((Note, Vec<RecordBatch>), Bytes)> {
+        let parcel = self.receive().await?;
+        let body = parcel.data_body.clone();
+        Ok((self.open(parcel)?, body))
     }
 
     /// A parcel's note alone. Whatever rows came with it are never decoded.

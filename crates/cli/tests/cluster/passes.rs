@@ -79,6 +79,7 @@ impl Forgery {
             is_first: true,
             slow: Vec::new(),
             stored_as: None,
+            packed_rows: None,
             rows: Vec::new(),
         }
     }

@@ -43,6 +43,7 @@ impl Round {
                     is_first: true,
                     slow,
                     stored_as: None,
+                    packed_rows: None,
                     rows,
                 })
                 .await

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow_flight::FlightData;
 use async_trait::async_trait;
+use futures::stream::{self, StreamExt};
 use serde::de::DeserializeOwned;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
@@ -25,6 +27,7 @@ use super::known_tasks::{SentTasks, TaskNote};
 use super::work::{PieceNote, WorkNote};
 use crate::exchange::{call, single};
 use crate::link::Link;
+use crate::parcel::pack;
 
 /// For calls whose answers nobody waits for.
 const UNAWAITED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,13 +77,23 @@ impl RemoteNode {
         request: Request,
         batches: &[RecordBatch],
     ) -> Result<(Note, Vec<RecordBatch>)> {
+        self.send(&request, pack(&request, batches)).await
+    }
+
+    /// Sends the parcel that was made of `request`, on the connection that it belongs on.
+    async fn send<Note: DeserializeOwned>(
+        &self,
+        request: &Request,
+        parcel: Result<FlightData>,
+    ) -> Result<(Note, Vec<RecordBatch>)> {
         let Link { address, pings, .. } = &self.link;
         let channel = if matches!(request, Request::Ping | Request::Greet(..) | Request::Metrics) {
             pings
         } else {
             self.link.data(Priority::current())
         };
-        call(channel, address, self.pass.as_deref(), single(&request, batches), Error::Unavailable)
+        let outbox = stream::iter([parcel]).boxed();
+        call(channel, address, self.pass.as_deref(), outbox, Error::Unavailable)
             .await?
             .parcel()
             .await
@@ -131,7 +144,12 @@ impl Node for RemoteNode {
 
     async fn deliver(&self, mut delivery: Delivery) -> Result<Delivered> {
         let rows = std::mem::take(&mut delivery.rows);
-        let (delivered, matches) = self.ask(Request::Deliver(delivery), &rows).await?;
+        let (packed_rows, request) = (delivery.packed_rows.take(), Request::Deliver(delivery));
+        let parcel = match packed_rows {
+            Some(body) => pack(&request, &[]).map(|parcel| parcel.with_data_body(body)),
+            None => pack(&request, &rows),
+        };
+        let (delivered, matches) = self.send(&request, parcel).await?;
         Ok(Delivered { matches, ..delivered })
     }
 

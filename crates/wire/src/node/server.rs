@@ -51,7 +51,7 @@ impl Handler for Port {
             Caller::Member(role) => Some(role),
             Caller::Outsider(_) => None,
         };
-        let (request, batches) = inbox.parcel().await?;
+        let ((request, batches), body) = inbox.parcel_and_body().await?;
         Ok(match request {
             Request::Ping => single(&self.0.ping().await?, &[]),
             Request::Warm => single(&(), &[]),
@@ -59,7 +59,8 @@ impl Handler for Port {
                 return Err(Error::Denied("only a node may pass a delivery on".into()));
             }
             Request::Deliver(delivery) => {
-                let delivered = self.0.deliver(Delivery { rows: batches, ..delivery }).await?;
+                let delivery = Delivery { rows: batches, packed_rows: Some(body), ..delivery };
+                let delivered = self.0.deliver(delivery).await?;
                 single(&delivered, &delivered.matches)
             }
             _ if role.is_none() => return Err(Error::Denied(GATEWAYS_ONLY.into())),
