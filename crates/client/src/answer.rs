@@ -162,7 +162,7 @@ impl Answer {
         self.version
     }
 
-    /// Stands for all that the catalogs held at that version. An earlier build's gateway gives none.
+    /// Stands for all that the catalogs held at that version.
     pub fn digest(&self) -> Option<Digest> {
         self.digest
     }

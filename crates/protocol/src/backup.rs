@@ -14,7 +14,7 @@ pub struct Shipment {
     /// What the version has. It names no holders.
     pub contents: Contents,
     /// An entry that the store's log had by then, by which it is known from a copy of its folder.
-    /// A cluster gives none, nor does an earlier build, and a restore needs none.
+    /// A cluster gives none, and a restore needs none.
     pub mark: Option<Mark>,
     /// Its segments, in any order.
     pub segments: SegmentRows,

@@ -19,7 +19,6 @@ mod seal;
 mod service;
 pub mod stock;
 mod timings;
-mod trailer;
 mod user;
 
 pub use backup::{SegmentRows, Shipment};
@@ -43,5 +42,4 @@ pub use service::{
     Run, Save, Service, Want,
 };
 pub use timings::{Stopwatch, Timings};
-pub use trailer::trailer;
 pub use user::User;

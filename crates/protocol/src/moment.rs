@@ -24,12 +24,11 @@ pub struct Era {
 pub struct Moment {
     /// The version.
     pub version: Version,
-    /// The era in which the gateway told of it. An earlier build does not say.
-    #[serde(deserialize_with = "crate::trailer")]
+    /// The era in which the gateway told of it.
     pub era: Option<Era>,
 }
 
-/// The version, as a build that knows of no eras would name it.
+/// The version, in no particular era.
 impl From<Version> for Moment {
     fn from(version: Version) -> Self {
         Self { version, era: None }

@@ -37,12 +37,9 @@ pub struct Receipt {
     pub retracted: Option<Version>,
     /// Where the time went, on the gateway and on the direct route.
     pub timings: Timings,
-    /// The era in which the batch was acknowledged. A receipt that is looked up has none, and nor
-    /// has one from an earlier build.
-    #[serde(deserialize_with = "crate::trailer")]
+    /// The era in which the batch was acknowledged. A receipt that is looked up has none.
     pub era: Option<Era>,
     /// That of its version, if it has matches. Pairs that are read later must come from the same.
-    #[serde(deserialize_with = "crate::trailer")]
     pub digest: Option<Digest>,
 }
 

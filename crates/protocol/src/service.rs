@@ -145,8 +145,7 @@ pub struct Ingest {
     pub part: Option<Part>,
     /// Any version that the sender knows of. If the catalog was dropped since, this is refused.
     pub as_of: Version,
-    /// The era in which `as_of` was heard of. This travels at the end of the request.
-    #[serde(skip)]
+    /// The era in which `as_of` was heard of.
     pub era: Option<Era>,
     /// How long its sender has been at it already. This is only ever shown.
     pub waited: Duration,
@@ -220,11 +219,9 @@ pub struct Prepared {
     pub upload_columns: Vec<Vec<String>>,
     /// If the answer may be large, keys in order at which it can be cut into runs of like size.
     pub cuts: Vec<Key>,
-    /// The snapshot again, with the store or cluster that has it. An earlier build does not say.
-    #[serde(deserialize_with = "crate::trailer")]
+    /// The snapshot again, with the store or cluster that has it.
     pub origin: Option<Origin>,
-    /// What the catalogs held in that snapshot. An earlier build does not say.
-    #[serde(deserialize_with = "crate::trailer")]
+    /// What the catalogs held in that snapshot.
     pub digest: Option<Digest>,
 }
 
@@ -244,11 +241,9 @@ pub struct Run {
     /// If set, the rows are stored as a table instead of being sent.
     pub save: Option<Save>,
     /// The snapshot that it was prepared at. A gateway refuses it if its own version of that number
-    /// is another. This travels at the end of the request.
-    #[serde(skip)]
+    /// is another.
     pub origin: Option<Origin>,
-    /// What the catalogs held in that snapshot. It is checked, and travels, with the `origin`.
-    #[serde(skip)]
+    /// What the catalogs held in that snapshot. It is checked with the `origin`.
     pub digest: Option<Digest>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
@@ -264,8 +259,7 @@ pub struct Save {
     pub key: String,
     /// Any version that the caller knows of. If the name was dropped since, this is refused.
     pub as_of: Version,
-    /// The era in which `as_of` was heard of. This travels at the end of the request.
-    #[serde(skip)]
+    /// The era in which `as_of` was heard of.
     pub era: Option<Era>,
 }
 

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Digest, Origin, Version};
-use skyweave_protocol::{Prepared, Run, Service, trailer};
+use skyweave_protocol::{Prepared, Run, Service};
 use skyweave_query::{Question, Statement};
 use tonic::Status;
 
@@ -32,9 +32,7 @@ struct Handle {
 struct Pinned {
     text: String,
     version: Version,
-    #[serde(deserialize_with = "trailer")]
     origin: Option<Origin>,
-    #[serde(deserialize_with = "trailer")]
     digest: Option<Digest>,
 }
 

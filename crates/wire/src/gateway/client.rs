@@ -15,7 +15,7 @@ use skyweave_store::{DiskCondition, SegmentId};
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
 
-use super::{Request, RunTrailer, receive_series, receive_shipment, send_series, send_shipment};
+use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
 use crate::exchange::{Inbox, Outbox, call, single};
 use crate::link::Link;
 
@@ -83,9 +83,7 @@ impl Ping for RemoteGateway {
 #[async_trait]
 impl Service for RemoteGateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
-        let era = ingest.era;
-        let inbox =
-            self.ask(Request::Ingest(ingest, rows.heading.clone(), era), vec![rows]).await?;
+        let inbox = self.ask(Request::Ingest(ingest, rows.heading.clone()), vec![rows]).await?;
         receive_acknowledgement(inbox).await
     }
 
@@ -165,8 +163,7 @@ impl Service for RemoteGateway {
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let trailer = RunTrailer::of(&run);
-        let inbox = self.ask(Request::Run(run, headings, trailer), uploads).await?;
+        let inbox = self.ask(Request::Run(run, headings), uploads).await?;
         Ok(receive_series(Arc::new(Mutex::new(inbox)))
             .map_ok(|(reply, batches)| Reply { batches, ..reply })
             .boxed())

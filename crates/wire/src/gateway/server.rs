@@ -9,8 +9,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
 use skyweave_protocol::stock::{Holding, Stock};
 use skyweave_protocol::{
-    Acknowledgement, Heading, Ingest, MOST_BATCHES, Priority, Receipt, Remainder, Rows, Run,
-    Sequel, Service, User,
+    Acknowledgement, Heading, MOST_BATCHES, Priority, Receipt, Remainder, Rows, Run, Sequel,
+    Service, User,
 };
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
@@ -175,8 +175,7 @@ impl Port {
         };
         Ok(match request {
             Request::Ping => single(&gateway.ping().await?, &[]),
-            Request::Ingest(ingest, heading, era) => {
-                let ingest = Ingest { era, ..ingest };
+            Request::Ingest(ingest, heading) => {
                 send_acknowledgement(readable(gateway.ingest(ingest, rows(heading)).await?))
             }
             Request::Chart(catalog) => {
@@ -221,8 +220,8 @@ impl Port {
             Request::Running => single(&gateway.running(whose()).await?, &[]),
             Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
             Request::Reading(id) => single(&gateway.note_reading(id, whose()).await?, &[]),
-            Request::Run(run, headings, trailer) => {
-                let run = Run { user, ..trailer.complete(run) };
+            Request::Run(run, headings) => {
+                let run = Run { user, ..run };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;
                 send_series(replies.map_ok(|mut reply| {
                     let batches = std::mem::take(&mut reply.batches);
