@@ -34,6 +34,8 @@ pub struct Overview {
     pub unreachable_segments: u64,
     /// The latest batches and their waits, whichever gateways committed them.
     pub tonight: Tonight,
+    /// The versions of those that have since been retracted, or dropped with their catalog, in order.
+    pub withdrawn: Vec<Version>,
 }
 
 /// A node, as of its last greeting.

@@ -1,5 +1,7 @@
 // Building the page. Names come from users, so text only ever goes in as text.
 
+import { recalled } from "./choices.js";
+
 export const byId = (id) => document.getElementById(id);
 
 function fill(element, attributes, children) {
@@ -29,7 +31,7 @@ export function showFigures(list, figures) {
 export function offer(select, names, preferred) {
   const offered = new Map(Array.from(select.options, (option) => [option.value, option]));
   if (JSON.stringify([...offered.keys()]) === JSON.stringify(names)) return;
-  const chosen = names.includes(select.value) ? select.value : preferred;
+  const chosen = [select.value, recalled(select)].find((name) => names.includes(name)) ?? preferred;
   // Options that stay are the same elements, for somebody may be about to click on one.
   select.replaceChildren(...names.map((name) => offered.get(name) ?? new Option(name, name)));
   select.selectedIndex = Math.max(names.indexOf(chosen), 0);

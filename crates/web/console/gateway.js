@@ -7,6 +7,13 @@ export class Refusal extends Error {
   }
 }
 
+export const NO_ANSWER = "This gateway does not answer.";
+
+/** A browser has its own words for a broken connection, such as "Failed to fetch". */
+export function inPlainWords(problem) {
+  return ["TypeError", "TimeoutError"].includes(problem.name) ? NO_ANSWER : problem.message;
+}
+
 export const token = {
   get: () => sessionStorage.getItem("token"),
   set: (text) => sessionStorage.setItem("token", text),

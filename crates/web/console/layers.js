@@ -6,6 +6,8 @@ import { brief } from "./figures.js";
 export const RAMP = ["#111a3d", "#1f3a7d", "#2a6aa8", "#3fa0ba", "#8fcfb5", "#f0dc96", "#fffbea"];
 const STOPS = RAMP.map((hex) => [1, 3, 5].map((at) => parseInt(hex.slice(at, at + 2), 16)));
 const EMPTY = [7, 10, 18];
+/** A catalog in more cells than this is large enough to be seen without rings. */
+const MOST_CELLS_TO_RING = 500;
 
 function colour(fraction) {
   const place = Math.min(1, Math.max(0, fraction)) * (STOPS.length - 1);
@@ -28,7 +30,10 @@ export function densityLayer(cells) {
   const low = Math.min(percentile(0.01), high / 10);
   const colourOf = (cell) =>
     densities[cell] > 0 ? colour(Math.log(densities[cell] / low) / Math.log(high / low)) : EMPTY;
-  return layer(cells, colourOf, [brief(low), `${brief(high)} rows per deg²`], false);
+  const legend = [brief(low), `${brief(high)} rows per deg²`];
+  const filled = sorted.length > MOST_CELLS_TO_RING ? [] : [...densities.keys()];
+  const rangeOf = (cell) => (densities[cell] > 0 ? [cells.starts[cell], cells.starts[cell + 1]] : []);
+  return { ...layer(cells, colourOf, legend, false), specks: filled.flatMap(rangeOf) };
 }
 
 export function orderLayer(cells) {

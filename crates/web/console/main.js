@@ -1,7 +1,8 @@
 // The console: it signs in if it must, and then keeps its panels up to date while it can be seen.
 
+import { keepChoices } from "./choices.js";
 import { byId } from "./elements.js";
-import { askJson, token } from "./gateway.js";
+import { NO_ANSWER, askJson, inPlainWords, token } from "./gateway.js";
 import { MatchPanel } from "./match.js";
 import { showNodes } from "./nodes.js";
 import { SkyPanel } from "./sky.js";
@@ -10,6 +11,10 @@ import { TonightPanel } from "./tonight.js";
 
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 20_000;
+/** A gateway that is frozen or cut off refuses nothing, so its silence must be noticed. */
+const LATE_MS = 6000;
+
+for (const form of ["map-options", "match-form"]) keepChoices(byId(form));
 
 const panels = document.querySelector("main");
 const sky = new SkyPanel((direction) => match.pick(direction));
@@ -18,7 +23,8 @@ const tonight = new TonightPanel();
 
 async function refresh() {
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const overview = await askJson("overview", {}, signal);
+  const late = setTimeout(showStale, LATE_MS, NO_ANSWER);
+  const overview = await askJson("overview", {}, signal).finally(() => clearTimeout(late));
   [panels.hidden, panels.className, byId("sign-out").hidden] = [false, "", !token.get()];
   const largestFirst = overview.catalogs
     .toSorted((a, b) => b.rows - a.rows)
@@ -28,6 +34,11 @@ async function refresh() {
   sky.show(overview, largestFirst);
   match.show(overview, largestFirst);
   await tonight.show(overview, signal);
+}
+
+function showStale(reason) {
+  panels.className = "stale";
+  say("bad", [reason, "What you see may be out of date. Any other gateway has the same console."]);
 }
 
 function signIn(refusal) {
@@ -59,11 +70,7 @@ for (;;) {
       await signIn(problem);
       continue;
     }
-    panels.className = "stale";
-    say("bad", [
-      `This gateway does not answer (${problem.message}).`,
-      "Any other has the same console.",
-    ]);
+    showStale(inPlainWords(problem));
   }
   await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
   // A tab that is hidden is given no frames, and so asks nothing.

@@ -26,6 +26,7 @@ export class SkyMap {
     canvas.onpointerdown = (event) => {
       draggedPixels = 0;
       canvas.setPointerCapture(event.pointerId);
+      onPoint(this.#view.directionAt(pixel(event)));
     };
     canvas.onpointermove = (event) => {
       if (event.buttons) {
@@ -34,7 +35,10 @@ export class SkyMap {
       }
       onPoint(this.#view.directionAt(pixel(event)));
     };
-    canvas.onpointerleave = () => onPoint(null);
+    // A finger leaves as soon as it is lifted, and what it pointed at must stay to be read.
+    canvas.onpointerleave = ({ pointerType }) => {
+      if (pointerType !== "touch") onPoint(null);
+    };
     canvas.onclick = (event) => {
       const direction = this.#view.directionAt(pixel(event));
       if (direction && draggedPixels <= LONGEST_CLICK_PIXELS) onPick(direction);
@@ -96,7 +100,8 @@ export class SkyMap {
     }
     pen.restore();
     drawGrid(pen, view);
-    drawSpecks(pen, view, this.#unreachable);
+    drawSpecks(pen, view, this.#layer?.specks ?? [], "#f0dc96");
+    drawSpecks(pen, view, this.#unreachable, "#ff5d73");
     if (this.#cone) drawCone(pen, view, this.#cone);
   }
 }

@@ -4,7 +4,7 @@ import { drawAxes, drawEmpty, linear } from "./chart.js";
 import { download } from "./download.js";
 import { byId, html, offer, svg } from "./elements.js";
 import { brief, counted, exact, rounded, wait } from "./figures.js";
-import { ask, linesOf } from "./gateway.js";
+import { ask, inPlainWords, linesOf } from "./gateway.js";
 import { QuestionForm, describe } from "./question.js";
 
 /** The browser holds a file until it is whole, and this many pairs are about half a gigabyte. */
@@ -74,7 +74,7 @@ export class MatchPanel {
     try {
       await work(signal);
     } catch (problem) {
-      const how = signal.aborted ? "was cancelled." : `failed: ${problem.message}`;
+      const how = signal.aborted ? "was cancelled." : `failed: ${inPlainWords(problem)}`;
       this.#report(html("span", { class: signal.aborted ? "" : "problem" }, `${what} ${how}`));
       if (!this.#tally?.is_whole) this.#tally = null;
       this.#plot();

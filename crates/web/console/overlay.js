@@ -1,4 +1,4 @@
-// What is drawn over the map in lines: the grid, the cone, and rings round specks of lost sky.
+// What is drawn over the map in lines: the grid, the cone, and rings round specks too small to see.
 
 import { SQUARE_DEGREES_PER_KEY, vectorOf } from "./healpix.js";
 import { circle, vector } from "./sphere.js";
@@ -68,11 +68,12 @@ export function drawCone(pen, view, cone) {
   }
 }
 
-export function drawSpecks(pen, view, unreachable) {
-  Object.assign(pen, { strokeStyle: "#ff5d73", lineWidth: 1.5 });
+/** `ends` has the first key of each range, and then the key after its last. */
+export function drawSpecks(pen, view, ends, strokeStyle) {
+  Object.assign(pen, { strokeStyle, lineWidth: 1.5 });
   const pixelsPerKey = view.pixelsPerSquareDegree() * SQUARE_DEGREES_PER_KEY;
-  for (let index = 0; index < unreachable.length; index += 2) {
-    const [start, end] = [unreachable[index], unreachable[index + 1]];
+  for (let index = 0; index < ends.length; index += 2) {
+    const [start, end] = [ends[index], ends[index + 1]];
     if ((end - start) * pixelsPerKey > SPECK_PIXELS) continue;
     pen.beginPath();
     pen.arc(...view.pixelOf(vectorOf((start + end) / 2)), 3.5, 0, 2 * Math.PI);

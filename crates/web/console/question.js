@@ -1,6 +1,7 @@
 // The Match panel's form: the question that it asks, or what is wrong with each of its fields.
 
 import { readAngle } from "./angle.js";
+import { remember } from "./choices.js";
 import { byId } from "./elements.js";
 import { angles } from "./sphere.js";
 
@@ -61,6 +62,7 @@ export class QuestionForm {
     [ra.value, dec.value, cone.value] = direction
       ? [...angles(direction).map((angle) => angle.toFixed(3)), cone.value || USUAL_CONE_DEG]
       : ["", "", ""];
+    [ra, dec, cone].forEach(remember);
   }
 
   get hasCone() {

@@ -2,7 +2,7 @@
 
 import { byId, html, offer } from "./elements.js";
 import { brief, exact, rounded } from "./figures.js";
-import { askJson } from "./gateway.js";
+import { askJson, inPlainWords } from "./gateway.js";
 import {
   Cells,
   FINE_KEYS_PER_KEY,
@@ -78,7 +78,7 @@ export class SkyPanel {
       }
     } catch (problem) {
       if (signal.aborted) return;
-      say(problem.message);
+      say(inPlainWords(problem));
       byId("map-update").hidden = false;
     }
     this.#paint();

@@ -1,6 +1,7 @@
 // The Tonight panel: the visits that any gateway has committed, and how long their senders waited.
 
 import { drawAxes, drawEmpty, linear, logarithmic } from "./chart.js";
+import { recalled, remember } from "./choices.js";
 import { byId, html, offer, showFigures, svg } from "./elements.js";
 import { ago, brief, exact, wait } from "./figures.js";
 import { askJson } from "./gateway.js";
@@ -18,7 +19,10 @@ export class TonightPanel {
   #now;
 
   constructor() {
-    this.#catalog.onchange = () => this.#draw();
+    this.#catalog.onchange = () => {
+      remember(this.#catalog);
+      this.#draw();
+    };
     new ResizeObserver(() => this.#draw()).observe(byId("visits"));
   }
 
@@ -27,7 +31,12 @@ export class TonightPanel {
     if (revision !== this.#revision) this.#visits = await askJson("visits", {}, signal);
     [this.#revision, this.#now] = [revision, now];
     const names = [...new Set(this.#visits.map(({ catalog }) => catalog))].sort();
-    offer(this.#catalog, names, this.#visits.at(-1)?.catalog);
+    const latest = this.#visits.at(-1)?.catalog;
+    offer(this.#catalog, names, latest);
+    // Until the user chooses a catalog, the panel follows the one that visits are arriving in.
+    if (!names.includes(recalled(this.#catalog)) && document.activeElement !== this.#catalog) {
+      this.#catalog.value = latest;
+    }
     this.#draw();
   }
 

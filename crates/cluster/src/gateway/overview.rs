@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::Result;
-use skyweave_ledger::{Catalog, Member, NodeId, Segment, State, Status};
+use skyweave_ledger::{Arrival, Catalog, Member, NodeId, Segment, State, Status};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::{SegmentId, Usage};
 use tokio::sync::Mutex;
@@ -99,6 +99,12 @@ fn overview(
     let mut catalogs: Vec<_> =
         state.catalogs.iter().filter_map(|catalog| catalog_overview(catalog, &lost)).collect();
     catalogs.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    let is_withdrawn = |arrival: &&Arrival| {
+        let catalog = state.catalogs.get(&arrival.catalog);
+        catalog.is_none_or(|of| {
+            !of.is_in(arrival.version) || of.retracted.contains_key(&arrival.version)
+        })
+    };
     Overview {
         version: state.version(),
         now: state.calendar.now,
@@ -111,6 +117,7 @@ fn overview(
         endangered_segments,
         unreachable_segments: lost.len() as u64,
         tonight: state.tonight.clone(),
+        withdrawn: state.tonight.iter().filter(is_withdrawn).map(|of| of.version).collect(),
     }
 }
 

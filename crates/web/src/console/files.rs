@@ -21,7 +21,7 @@ pub(crate) fn files() -> Router {
     let parts = embed! {
         "image/svg+xml": "icon.svg";
         "text/css": "page.css", "panels.css";
-        "text/javascript": "angle.js", "chart.js", "download.js", "elements.js", "figures.js",
+        "text/javascript": "angle.js", "chart.js", "choices.js", "download.js", "elements.js", "figures.js",
             "gateway.js", "healpix.js", "layers.js", "main.js", "map.js", "match.js", "nodes.js",
             "overlay.js", "question.js", "raster.js", "sky.js", "sphere.js", "status.js",
             "tonight.js", "view.js";

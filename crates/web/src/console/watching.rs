@@ -21,13 +21,14 @@ pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
         "segments": overview.segments,
         "endangered_segments": overview.endangered_segments,
         "unreachable_segments": overview.unreachable_segments,
-        "tonight_revision": overview.tonight.revision(),
+        "tonight_revision": format!("{}-{}", overview.tonight.revision(), overview.withdrawn.len()),
     }))
 }
 
 pub(super) async fn visits(caller: Caller) -> Result<Response, Refusal> {
     let overview = caller.site.gateway.overview().await?;
     let visits = overview.tonight.iter().filter(|batch| batch.rows <= MOST_ROWS_OF_A_VISIT);
+    let visits = visits.filter(|visit| overview.withdrawn.binary_search(&visit.version).is_err());
     let visits = visits.map(|visit| {
         json!({
             "catalog": visit.catalog,
