@@ -12,7 +12,7 @@ batch, even an empty one, has a record with its key and the names of the catalog
 limited those.
 
 **Fix.** Gateways refuse a new load once the columns of all loads would take 128 MiB (`gateway/headings.rs`), and a new
-batch once all records take 1 GiB (`gateway/records.rs`). A repeat is still acknowledged. A batch may be matched with
+batch once all records take 1 GiB (since replaced by [key files](0130-keys-in-files.md)). A repeat is still acknowledged. A batch may be matched with
 100 catalogs.
 
 **Test.** `test_unfinished_loads_are_refused_before_their_columns_fill_the_gateway` and

@@ -9,7 +9,7 @@ and to over 4 GiB with two. The full size was not run.
 **Cause.** A back-up writes the records of all batches into one message, which is then copied for the network. An ordinary record is far smaller when it is written
 than it is in memory, but a long key is not, and the limit counted it only once.
 
-**Fix.** A record counts as the larger of what it takes in memory, and three times its key, its names and its fingerprints (`gateway/records.rs`).
+**Fix.** A record counts as the larger of what it takes in memory, and three times its key, its names and its fingerprints (since replaced by [key files](0130-keys-in-files.md)).
 Those now come to a third of a gibibyte at most. Ordinary batches count as they did.
 
 **Test.** `batches_are_refused_before_their_records_fill_the_gateway`, in `crates/cluster/tests/requests.rs`, now allows 5 to 7 such keys in 20,000 bytes. It used to demand 10 to 20.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Contents, Fingerprint, Version};
-use skyweave_protocol::Service;
+use skyweave_protocol::{Cursor, Poll, Service, Start};
 
 use crate::manifest::Manifest;
 use crate::{Place, manifest};
@@ -43,7 +43,7 @@ pub(crate) struct Source<'a> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Likeness {
     Same,
-    /// One has a change in a catalog that the other has dropped and forgotten.
+    /// One has a change that the other has moved to a file, or has dropped and forgotten.
     Unknown,
     Different,
 }
@@ -108,20 +108,47 @@ async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -
     match (likeness, theirs.mark.filter(|_| source.has_marks && is_reached)) {
         (Likeness::Different, _) => Ok(true),
         (Likeness::Unknown, Some(mark)) => Ok(!source.gateway.clone().has_had(mark).await?),
+        (Likeness::Unknown, None) if is_reached => {
+            has_other_digest(ours, &theirs.contents, source).await
+        }
         (Likeness::Unknown, None) | (Likeness::Same, _) => Ok(false),
     }
 }
 
+/// Whether the source had other rows than `theirs` at that version. It cannot tell once that has expired.
+async fn has_other_digest(ours: &Contents, theirs: &Contents, source: Source<'_>) -> Result<bool> {
+    let Some(catalog) = ours.catalogs.iter().find(|catalog| catalog.dropped.is_none()) else {
+        return Ok(false);
+    };
+    let follows = async |digest| {
+        let (version, created) = (theirs.origin.version, Some(catalog.created));
+        let start = Start::After(Cursor { version, created, origin: None, digest });
+        let poll = Poll { most_events: 1, ..Poll::new(&catalog.name, start) };
+        match source.gateway.clone().history(poll).await {
+            Err(Error::NotFound(_)) => Ok(false),
+            page => page.map(|_| true),
+        }
+    };
+    // The second question shows that the digest was the cause, and not a drop of that catalog.
+    Ok(!follows(Some(theirs.digest()?)).await? && follows(None).await?)
+}
+
 /// Whether `other` has made each change that `one` knows of, as far as it has come. It may have
-/// forgotten one, but only if it has dropped that catalog since.
+/// forgotten one, but only if it has filed that batch or dropped its catalog since.
 fn compare(one: &Contents, other: &Contents) -> Likeness {
     // A batch that replaces others makes several changes in one version.
     let mut known: HashMap<_, Vec<_>> = HashMap::new();
     history(other).for_each(|(version, change)| known.entry(version).or_default().push(change));
     let likeness = |(version, change): (Version, Change)| {
         let was_dropped = other.last_dropped.get(change.catalog()).is_some_and(|at| *at >= version);
+        let has_filed = |of: &Catalog| {
+            of.name == change.catalog() && (of.created..=of.filed.through()).contains(&version)
+        };
+        let may_be_filed =
+            || matches!(change, Change::Batch { .. }) && other.catalogs.iter().any(has_filed);
         match known.get(&version) {
             Some(known) if known.contains(&change) => Likeness::Same,
+            _ if may_be_filed() => Likeness::Unknown,
             None if was_dropped => Likeness::Unknown,
             _ => Likeness::Different,
         }
@@ -136,8 +163,8 @@ fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {
 }
 
 fn changes(of: &Catalog) -> impl Iterator<Item = (Version, Change<'_>)> {
-    let Catalog { name: catalog, batches, retracted, .. } = of;
-    let batches = batches.iter();
+    let Catalog { name: catalog, unfiled, retracted, .. } = of;
+    let batches = unfiled.iter();
     let batches =
         batches.map(|(key, of)| (of.version, Change::Batch { catalog, key, rows: of.fingerprint }));
     batches.chain(retracted.iter().map(|(&batch, &at)| (at, Change::Retraction { catalog, batch })))

@@ -299,7 +299,7 @@ pub fn fit(catalogs: &Catalogs, commit: &Commit, seen: &[Seen], is_asked: bool) 
     };
     let catalog =
         catalogs.get(name).map(|of| Columns { layout: &of.layout, seen: &of.shapes.seen });
-    let mut fit = Fit { judged_at: catalogs.version, load: None, catalog: None };
+    let mut fit = Fit { judged_at: catalogs.version, load: None, catalog: None, lookup: None };
     match catalogs.load(name, key) {
         Some(load) => {
             let old = Columns { layout: &load.layout, seen: &load.shapes.seen };

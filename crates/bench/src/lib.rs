@@ -6,6 +6,7 @@
 //!
 //! A [`Pipeline`] is the load of a real camera, a broker or a deep field, on fields of its own.
 
+mod age;
 mod astronomers;
 mod bench;
 mod check;
@@ -24,6 +25,7 @@ mod threads;
 mod trial;
 mod waits;
 
+pub use age::{Age, Ageing};
 pub use bench::{Bench, Survey};
 pub use check::check;
 pub use comparison::Comparison;

@@ -9,7 +9,7 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
-use skyweave_ledger::{Change, EmbeddedLog, Ledger, Match, Part, Version};
+use skyweave_ledger::{EmbeddedLog, Ledger, Match, Part, Version};
 use skyweave_protocol::{Connect, Heading, Ingest, Reply, Rows, Run, Save, Service, Want};
 use skyweave_query::{Find, PIECE_BYTES, Query, Question, Source, Statement};
 use skyweave_sky::{Radius, TilingPolicy};
@@ -208,33 +208,12 @@ async fn many_small_batches_in_a_cell_share_their_requests() {
 }
 
 #[tokio::test]
-async fn batches_are_refused_before_their_records_fill_the_gateway() {
-    let limits = Limits { record_bytes: 20_000, ..Limits::default() };
-    let (gateway, _folder) = site_with(stars(1000), limits, Scratch::in_memory()).await;
-    let send = async |number: usize, matched: usize| {
-        let (catalog, key) = ("keys", format!("{number:1000}"));
-        let matches =
-            (0..matched).map(|name| Match::all_pairs(name.to_string(), Radius::ZERO)).collect();
-        let ingest = Ingest { matches, ..Ingest::new(catalog, key) };
-        gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
-    };
-    assert!(send(0, 101).await.is_err_and(|of| of.contains("with 100 catalogs")));
-    let mut stored = 0;
-    while stored < 30 && send(stored, 0).await.is_ok() {
-        stored += 1;
-    }
-    assert!((5..=7).contains(&stored), "{stored}: each key must count with its two copies");
-    assert!(send(stored, 0).await.is_err_and(|of| of.contains("records of all batches")));
-    assert_eq!(send(0, 0).await, Ok(()), "a repeat is still acknowledged");
-
-    let change = async |change| {
-        let latest = gateway.clone().now().await.unwrap();
-        gateway.clone().change(change, latest).await.unwrap()
-    };
-    change(Change::Expire(change(Change::Drop("keys".into())).await)).await;
-    let as_of = gateway.clone().version().await.unwrap();
-    let ingest = Ingest { as_of, ..Ingest::new("new", "new") };
-    assert!(gateway.clone().ingest(ingest, sent(stars(0))).await.is_ok());
+async fn a_batch_with_too_many_matches_is_refused() {
+    let (gateway, _folder) = site_with(stars(1000), Limits::default(), Scratch::in_memory()).await;
+    let matches = (0..101).map(|name| Match::all_pairs(name.to_string(), Radius::ZERO)).collect();
+    let ingest = Ingest { matches, ..Ingest::new("keys", "key") };
+    let refusal = gateway.ingest(ingest, sent(stars(0))).await.map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("with 100 catalogs"));
 }
 
 #[tokio::test]
@@ -251,7 +230,7 @@ async fn the_parts_of_an_unfinished_load_count_among_the_records() {
         stored += 1;
     }
     assert!((10..60).contains(&stored), "{stored}");
-    assert!(send(stored).await.is_err_and(|of| of.contains("records of all batches")));
+    assert!(send(stored).await.is_err_and(|of| of.contains("parts of unfinished loads")));
 }
 
 #[tokio::test]

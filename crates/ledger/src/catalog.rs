@@ -8,17 +8,16 @@ use skyweave_error::Result;
 use skyweave_sky::Cell;
 
 use crate::digest::Sums;
-use crate::history::History;
+use crate::history::{History, Withdrawn};
+use crate::keys::Recalled;
 use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
+use crate::{FileKind, Filed, KeyFile, Record, SegmentKey};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
-
-/// With rarer retractions, it is not worth going through all batches to find those that come together.
-const MOST_BATCHES_PER_RETRACTION: usize = 16;
 
 /// A named set of rows that grows by batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,10 +32,15 @@ pub struct Catalog {
     pub layout: Arc<Layout>,
     /// Those of its older versions, and of its segments.
     pub shapes: Shapes,
-    /// Its batches by key, retracted ones too.
-    pub batches: OrdMap<String, Batch>,
+    /// Its latest batches by key, retracted ones too. Use [`Catalog::batch`] to find one.
+    #[serde(with = "crate::unfiled")]
+    pub unfiled: OrdMap<Arc<str>, Arc<Batch>>,
+    /// The files that have the records of all its other batches.
+    pub filed: Filed,
     /// The version of each retracted batch, and the first version that no longer has it.
     pub retracted: OrdMap<Version, Version>,
+    /// The same batches, with what is needed to count without them.
+    pub(crate) withdrawn: OrdMap<Version, Withdrawn>,
     /// Its segments by cell.
     pub segments: SegmentIndex,
     /// What it adds to the digest of each version. Whoever reads a catalog must make these again.
@@ -45,6 +49,8 @@ pub struct Catalog {
     /// Its batches and retractions by version. This is made again together with the sums.
     #[serde(skip)]
     pub(crate) history: History,
+    #[serde(skip)]
+    pub(crate) recalled: Recalled,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -58,10 +64,16 @@ pub struct Batch {
     pub parts: Vec<Fingerprint>,
     /// The columns that it, or each part, was fingerprinted with. It is empty if all are the first.
     pub shapes: Vec<Shape>,
-    /// The tables of its receipt, until its version expires.
+    /// The tables of its receipt.
     pub matches: MatchList,
-    /// A few cells that hold all its rows, until its version expires.
+    /// A few cells that hold all its rows. Earlier releases forgot them when its version expired.
     pub footprint: Vec<Cell>,
+}
+
+impl Batch {
+    pub(crate) fn ids(&self) -> (Versions, Ids) {
+        (Versions::only(self.version), self.fingerprint.ids)
+    }
 }
 
 /// Some segments, and which of their rows count. Cloning is cheap.
@@ -100,26 +112,73 @@ impl Snapshot {
 
 impl Catalog {
     pub(crate) fn new(name: &str, created: Version, layout: Arc<Layout>) -> Self {
-        let (dropped, shapes, batches, retracted, segments, sums, history) = Default::default();
-        let name = name.to_owned();
-        Self { name, created, dropped, layout, shapes, batches, retracted, segments, sums, history }
-            .with_sums()
+        let (dropped, shapes, unfiled, filed, retracted, withdrawn) = Default::default();
+        let (segments, sums, history, recalled) = Default::default();
+        let new = Self {
+            name: name.to_owned(),
+            created,
+            dropped,
+            layout,
+            shapes,
+            unfiled,
+            filed,
+            retracted,
+            withdrawn,
+            segments,
+            sums,
+            history,
+            recalled,
+        };
+        new.with_sums()
     }
 
-    pub(crate) fn with_sums(self) -> Self {
-        Self { sums: Sums::of(&self), history: History::of(&self), ..self }
+    pub(crate) fn with_sums(mut self) -> Self {
+        (self.sums, self.history) = (Sums::of(&self), History::of(&self));
+        // Earlier releases did not store these.
+        for &batch in self.retracted.keys() {
+            self.withdrawn.extend(self.unfiled_record(batch).map(|of| (batch, of.withdrawn())));
+        }
+        self
     }
 
-    pub(crate) fn add(&mut self, key: String, batch: Batch) {
-        self.sums.add_batch(&key, &batch);
-        self.history.add_batch(&key, batch.version);
-        self.batches.insert(key, batch);
+    pub(crate) fn add(&mut self, key: &str, mut batch: Batch) {
+        // A pipeline's batches then share one list.
+        let last = self.unfiled_records().next_back().map(|last| &last.batch.matches);
+        batch.matches = last.filter(|of| **of == batch.matches).cloned().unwrap_or(batch.matches);
+        let (key, batch) = (Arc::<str>::from(key), Arc::new(batch));
+        self.history.add_batch(key.clone(), batch.clone());
+        self.unfiled.insert(key, batch);
     }
 
-    pub(crate) fn retract(&mut self, batch: Version, at: Version) {
+    pub(crate) fn retract(&mut self, record: &Record, at: Version) {
+        let batch = record.batch.version;
         self.sums.add_retraction(batch, at);
         self.history.add_retraction(batch, at);
         self.retracted.insert(batch, at);
+        self.withdrawn.insert(batch, record.withdrawn());
+    }
+
+    /// All that it has on the nodes: the segments of its rows, and then its key files.
+    pub fn stored(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().chain(self.filed.files().map(|file| &file.segment))
+    }
+
+    /// The columns that one of [those](Self::stored) was written with.
+    pub fn layout_stored(&self, segment: &Segment) -> &Arc<Layout> {
+        let file = self.filed.get(segment.key());
+        file.map_or_else(|| self.layout_of(segment.shape), |file| file.kind.layout())
+    }
+
+    pub(crate) fn find_stored(&self, key: SegmentKey) -> Option<&Segment> {
+        self.segments.get(key).or_else(|| Some(&self.filed.get(key)?.segment))
+    }
+
+    /// Notes the new holders of a segment or a key file.
+    pub(crate) fn update_stored(&mut self, segment: Segment) {
+        match self.filed.get(segment.key()) {
+            Some(file) => self.filed.insert(KeyFile { segment, ..file.clone() }),
+            None => self.segments.insert(segment),
+        }
     }
 
     pub(crate) fn amend(&mut self, amendment: Amendment, version: Version) -> Result<()> {
@@ -153,16 +212,11 @@ impl Catalog {
 
     /// Whether it has the columns of `earlier`, and just the same batches up to `version`, and has
     /// retracted or dropped just what that had.
-    pub(crate) fn began_as(&self, earlier: &Self, version: Version) -> bool {
-        let batches = |of: &Self| {
-            let early = of.batches.iter().filter(|(_, batch)| batch.version <= version);
-            Vec::from_iter(early.map(|(key, Batch { version, fingerprint, .. })| {
-                (key.clone(), *version, *fingerprint, of.retracted.get(version).copied())
-            }))
-        };
-        (&self.name, self.dropped, self.layout_at(version))
+    pub(crate) fn began_as(&self, earlier: &Self, version: Version) -> Result<bool> {
+        Ok((&self.name, self.dropped, self.layout_at(version))
             == (&earlier.name, earlier.dropped, &earlier.layout)
-            && batches(self) == batches(earlier)
+            && self.totals_at(version)? == earlier.clone().with_sums().totals()
+            && self.retracted.range(..=version).eq(&earlier.retracted))
     }
 
     /// Succeeds unless this is a saved result, which cannot be matched or searched by region.
@@ -197,10 +251,10 @@ impl Catalog {
         if ids == Ids::ANY {
             return self.at(version);
         }
-        let may_have = |batch: &&Batch| {
-            batch.version <= version && !batch.fingerprint.ids.shared_with(ids).is_empty()
-        };
-        let each = self.batches.values().filter(may_have).map(|of| Versions::only(of.version));
+        let filed = self.filed.of_kind(FileKind::Records).flat_map(|of| of.ids.iter().copied());
+        let each = (filed.chain(self.unfiled.values().map(|batch| batch.ids())))
+            .filter(|(_, theirs)| !theirs.shared_with(ids).is_empty())
+            .filter_map(|(versions, _)| versions.shared_with(Versions::through(version)));
         let narrowed = |versions| Snapshot { versions, ..self.at(version) };
         each.reduce(Versions::spanning).map(narrowed).unwrap_or_default()
     }
@@ -208,7 +262,7 @@ impl Catalog {
     /// The rows of one of its batches.
     pub fn only(&self, batch: &Batch) -> Snapshot {
         let near = batch.footprint.iter().flat_map(|&cell| self.segments.overlapping(cell));
-        // A batch loses its footprint when its version expires, and may then lie anywhere.
+        // A batch that has lost its footprint may lie anywhere.
         let has_expired = batch.footprint.is_empty() && batch.fingerprint.rows > 0;
         let anywhere = has_expired.then(|| self.segments.iter()).into_iter().flatten();
         let segments = near.chain(anywhere).filter(|of| of.versions.contains(batch.version));
@@ -228,28 +282,20 @@ impl Catalog {
 
     /// The same in stretches, within which this catalog has no other batch.
     fn stretches_retracted_by(&self, version: Version) -> Vec<Versions> {
-        let retracted = self.retracted_by(version);
-        if retracted.len() * MOST_BATCHES_PER_RETRACTION < self.batches.len() {
-            return retracted.into_iter().map(Versions::only).collect();
+        let mut stretches: Vec<Versions> = Vec::new();
+        for batch in self.retracted_by(version) {
+            let previous = self.withdrawn.get(&batch).map(|batch| batch.previous);
+            match stretches.last_mut().filter(|last| Some(last.newest) == previous) {
+                Some(last) => last.newest = batch,
+                None => stretches.push(Versions::only(batch)),
+            }
         }
-        let mut all: Vec<_> = self.batches.values().map(|batch| batch.version).collect();
-        all.sort_unstable();
-        let stretches = all.split(|batch| retracted.binary_search(batch).is_err());
         stretches
-            .filter_map(|of| Some(Versions { oldest: *of.first()?, newest: *of.last()? }))
-            .collect()
     }
 
     /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
         self.sums.expire(horizon);
-        for (key, batch) in &self.batches.clone() {
-            if batch.version < horizon && !(batch.footprint.is_empty() && batch.matches.is_empty())
-            {
-                let bare = Batch { matches: [].into(), footprint: Vec::new(), ..batch.clone() };
-                self.batches.insert(key.clone(), bare);
-            }
-        }
         let retracted = self.retracted_by(horizon);
         if retracted.is_empty() {
             return Vec::new();

@@ -9,8 +9,8 @@ use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
 use crate::{
-    Catalog, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex, SegmentKey, Shape,
-    Shapes, Version,
+    Batch, Catalog, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex, SegmentKey,
+    Shape, Shapes, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -139,9 +139,13 @@ impl Catalogs {
         self.owners().filter(|owner| owner.name.is_some()).map(|owner| owner.layout.margin)
     }
 
-    /// Every segment that must be kept, with the version that created its catalog or its load.
+    /// Every segment and key file that must be kept, with the version that created its catalog or its load.
     pub fn segments(&self) -> impl Iterator<Item = (Version, &Segment)> {
-        self.owners().flat_map(|owner| owner.segments.iter().map(move |of| (owner.created, of)))
+        self.owners().flat_map(|owner| {
+            let files = owner.catalog.into_iter().flat_map(|catalog| catalog.filed.files());
+            let stored = owner.segments.iter().chain(files.map(|file| &file.segment));
+            stored.map(move |segment| (owner.created, segment))
+        })
     }
 
     /// Succeeds unless a catalog called `name` was dropped after `as_of`.
@@ -175,9 +179,10 @@ impl Catalogs {
     pub(crate) fn has_taken(&self, name: &str, key: &str, as_of: Version) -> bool {
         let mut named = self.by_creation.values().filter(|catalog| catalog.name == name);
         let first = named.find(|catalog| catalog.dropped.is_none_or(|dropped| dropped > as_of));
-        first
-            .and_then(|catalog| catalog.batches.get(key))
-            .is_some_and(|batch| batch.version > as_of)
+        first.is_some_and(|catalog| match catalog.batch(key) {
+            Ok(batch) => batch.is_some_and(|batch| batch.version > as_of),
+            Err(_) => catalog.filed.through() > as_of,
+        })
     }
 
     /// Succeeds if a new batch, whose sender knew of version `as_of`, can be matched with `name`.
@@ -210,6 +215,11 @@ impl Catalogs {
         Ok(())
     }
 
+    /// The [batch](Catalog::batch) with `key` in the catalog called `name`, if there is one.
+    pub(crate) fn batch(&self, name: &str, key: &str) -> Result<Option<&Batch>> {
+        self.get(name).map_or(Ok(None), |catalog| catalog.batch(key))
+    }
+
     /// The version and the fingerprint of what is stored under a key, or under one part of it.
     pub fn earlier(
         &self,
@@ -217,7 +227,7 @@ impl Catalogs {
         key: &str,
         part: Option<Part>,
     ) -> Result<Option<(Version, Fingerprint)>> {
-        let batch = self.get(catalog).and_then(|catalog| catalog.batches.get(key));
+        let batch = self.batch(catalog, key)?;
         match (batch, self.load(catalog, key), part) {
             (None, None, _) => Ok(None),
             (Some(batch), _, None) if batch.parts.is_empty() => {
@@ -243,7 +253,7 @@ impl Catalogs {
             return Some((load.as_owner(name), load.segments.iter().cloned().collect()));
         }
         let catalog = self.get(name)?;
-        let version = catalog.batches.get(key)?.version;
+        let version = catalog.batch(key).ok()??.version;
         let segments = catalog.segments.iter().filter(|of| of.versions.contains(version));
         Some((catalog.as_owner(), segments.cloned().collect()))
     }
@@ -267,8 +277,25 @@ impl Catalogs {
     /// Once a load is whole, its segments are those of a catalog that was created at another version.
     pub(crate) fn find_segment(&self, owner: Version, key: SegmentKey) -> Option<&Segment> {
         match self.created_at(owner) {
-            Some(catalog) => catalog.segments.get(key),
+            Some(catalog) => catalog.find_stored(key),
             None => self.owners().find_map(|other| other.segments.get(key)),
+        }
+    }
+
+    /// A segment or a key file of just the catalog or the load that was created at `owner`.
+    pub(crate) fn stored_by(&self, owner: Version, key: SegmentKey) -> Option<&Segment> {
+        match self.created_at(owner) {
+            Some(catalog) => catalog.find_stored(key),
+            None => self.loads.values().find(|load| load.created == owner)?.segments.get(key),
+        }
+    }
+
+    /// Notes the new holders of one of those.
+    pub(crate) fn update_stored(&mut self, owner: Version, segment: Segment) {
+        if let Some(catalog) = self.by_creation.get_mut(&owner) {
+            catalog.update_stored(segment);
+        } else if let Some(index) = self.segments_mut(owner) {
+            index.insert(segment);
         }
     }
 
@@ -297,9 +324,8 @@ impl Catalogs {
             return Ok((version, freed));
         }
         let catalog = self.at(name, as_of);
-        let batch = catalog.as_ref().ok().and_then(|catalog| catalog.batches.get(key));
-        let Some(batch) = batch.map(|batch| batch.version).filter(|version| *version <= as_of)
-        else {
+        let record = catalog.as_ref().map_or(Ok(None), |catalog| catalog.record(key))?;
+        let Some(record) = record.filter(|record| record.batch.version <= as_of).cloned() else {
             let since = |version: Option<&Version>| version.copied().filter(|at| *at > as_of);
             if let Some(earlier) = since(self.last_given_up.get(&(name.to_owned(), key.to_owned())))
             {
@@ -310,7 +336,7 @@ impl Catalogs {
                     "catalog '{name}' was dropped at version {dropped}, and has been forgotten since"
                 )),
                 (Some(dropped), _) => dropped_first(name, key, dropped),
-                (None, _) if self.has_whole_load(name, key) => Error::outdated(format!(
+                (None, _) if self.has_whole_load(name, key)? => Error::outdated(format!(
                     "load '{key}' of catalog '{name}' has just become whole; retract it again"
                 )),
                 (None, Err(absent)) => absent,
@@ -320,20 +346,19 @@ impl Catalogs {
             });
         };
         let catalog = catalog?;
-        if let Some(&earlier) = catalog.retracted.get(&batch) {
+        if let Some(&earlier) = catalog.retracted.get(&record.batch.version) {
             return Ok((earlier, Vec::new()));
         }
         if let Some(dropped) = catalog.dropped {
             return Err(dropped_first(name, key, dropped));
         }
         let (created, version) = (catalog.created, self.next_version());
-        self.by_creation[&created].retract(batch, version);
+        self.by_creation[&created].retract(&record, version);
         Ok((version, Vec::new()))
     }
 
-    fn has_whole_load(&self, name: &str, key: &str) -> bool {
-        let batch = self.get(name).and_then(|catalog| catalog.batches.get(key));
-        batch.is_some_and(|batch| !batch.parts.is_empty())
+    fn has_whole_load(&self, name: &str, key: &str) -> Result<bool> {
+        Ok(self.batch(name, key)?.is_some_and(|batch| !batch.parts.is_empty()))
     }
 
     /// Refuses a drop of an unfinished load whose name a catalog has taken since `as_of`. The drop

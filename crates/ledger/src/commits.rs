@@ -9,8 +9,8 @@ use skyweave_sky::Cell;
 use crate::catalog::footprint;
 use crate::catalogs::taken;
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Layout, Load, Owner, Part, Segment, Shape, Target, Version,
-    Versions,
+    Batch, Catalog, Catalogs, Commit, Layout, Load, Owner, Part, Record, Segment, Shape, Target,
+    Version, Versions,
 };
 
 impl Catalogs {
@@ -62,7 +62,7 @@ impl Catalogs {
             return Some(load.shapes.get(load.parts.get(&index)?.2, &load.layout));
         }
         let catalog = self.get(name)?;
-        let shape = catalog.batches.get(key)?.shapes.get(index as usize);
+        let shape = catalog.batch(key).ok()??.shapes.get(index as usize);
         Some(catalog.layout_of(shape.copied().unwrap_or_default()))
     }
 
@@ -83,7 +83,7 @@ impl Catalogs {
         }
         for old in if keys.is_empty() { named } else { keys } {
             let catalog = self.at(name, self.version)?;
-            let batch = catalog.batches.get(old).ok_or_else(|| {
+            let batch = catalog.batch(old)?.ok_or_else(|| {
                 Error::NotFound(format!(
                     "catalog '{name}' has no batch '{old}' to replace; check the key"
                 ))
@@ -95,9 +95,9 @@ impl Catalogs {
                 )));
             }
             if let Some(&at) = catalog.retracted.get(&batch.version) {
-                let successor = catalog.batches.iter().find(|(_, batch)| batch.version == at);
+                let successor = catalog.records_at_hand().find(|of| of.batch.version == at);
                 return Err(Error::Conflict(match successor {
-                    Some((successor, _)) => format!(
+                    Some(Record { key: successor, .. }) => format!(
                         "batch '{old}' was already replaced by '{successor}', at version {at}; replace that one instead"
                     ),
                     None => format!(
@@ -111,16 +111,19 @@ impl Catalogs {
 
     /// Succeeds if what is stored under `key` did replace `keys`, or is a load that is going to.
     pub fn check_has_replaced(&self, (name, key): (&str, &str), keys: &[String]) -> Result<()> {
-        let has_replaced = |old: &String| match (self.load(name, key), self.get(name)) {
-            (Some(load), _) => load.replaces.binary_search(old).is_ok(),
-            (None, Some(catalog)) => {
-                let retracted =
-                    catalog.batches.get(old).map(|of| catalog.retracted.get(&of.version));
-                retracted.flatten() == catalog.batches.get(key).map(|batch| &batch.version)
-            }
-            (None, None) => false,
+        let has_replaced = |old: &String| -> Result<bool> {
+            Ok(match (self.load(name, key), self.get(name)) {
+                (Some(load), _) => load.replaces.binary_search(old).is_ok(),
+                (None, Some(catalog)) => {
+                    let retracted =
+                        catalog.batch(old)?.map(|of| catalog.retracted.get(&of.version));
+                    retracted.flatten() == catalog.batch(key)?.map(|batch| &batch.version)
+                }
+                (None, None) => false,
+            })
         };
-        match keys.iter().find(|old| !has_replaced(old)) {
+        let spared = |old| has_replaced(old).map(|has| (!has).then_some(old)).transpose();
+        match keys.iter().find_map(spared).transpose()? {
             None => Ok(()),
             Some(old) => Err(Error::Conflict(format!(
                 "key '{key}' of catalog '{name}' was used without replacing '{old}'; retract that batch, or choose a new key"
@@ -195,16 +198,20 @@ impl Catalogs {
             batch.parts = load.parts.values().map(|(_, part, _)| *part).collect();
             batch.fingerprint = batch.parts.iter().copied().sum();
         }
-        for old in load.replaces.iter() {
-            catalog.retract(catalog.batches[old].version, version);
-        }
-        catalog.add(key.clone(), batch);
+        let replaced = load.replaces.iter().map(|old| Ok(catalog.record(old)?.cloned()));
+        let replaced = replaced.collect::<Result<Vec<_>>>()?;
+
+        // With the old copy gone, the batches of a group change the catalog's maps in place.
+        let created = catalog.created;
+        self.by_creation.insert(created, catalog);
+        let catalog = &mut self.by_creation[&created];
+        replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
+        catalog.add(&key, batch);
         for segment in segments {
             let (versions, shape) = (Versions::only(version), renumbered(segment.shape));
             catalog.segments.insert(Segment { versions, shape, ..segment });
         }
         self.loads.remove(&(name, key));
-        self.by_creation.insert(catalog.created, catalog);
         Ok(self.next_version())
     }
 

@@ -32,10 +32,10 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Every segment, with its catalog.
+    /// Every segment, with its catalog. The key files are among them.
     pub fn segments(&self) -> impl Iterator<Item = (&Catalog, &Segment)> {
         let catalogs = self.catalogs.iter();
-        catalogs.flat_map(|catalog| catalog.segments.iter().map(move |of| (catalog, of)))
+        catalogs.flat_map(|catalog| catalog.stored().map(move |of| (catalog, of)))
     }
 
     /// How many rows the segments have, margins included.
@@ -47,9 +47,10 @@ impl Contents {
     #[must_use]
     pub fn map_segments(mut self, mut change: impl FnMut(usize, &Segment) -> Segment) -> Self {
         let mut places = 0..;
+        let mut change = |segment: &Segment| change(places.next().unwrap_or_default(), segment);
         for catalog in &mut self.catalogs {
-            let placed = catalog.segments.iter().zip(&mut places);
-            catalog.segments = placed.map(|(segment, place)| change(place, segment)).collect();
+            catalog.segments = catalog.segments.iter().map(&mut change).collect();
+            catalog.filed.map_segments(&mut change);
         }
         self
     }
@@ -103,11 +104,12 @@ impl State {
             ));
         }
         // A copy of a store's folder has the store's name, and may reach the same version by other steps.
-        let is_here = |theirs: &Catalog| {
+        let mut is_here = original().count() == restored.catalogs.len();
+        for theirs in &restored.catalogs {
             let ours = self.catalogs.created_at(theirs.created);
-            ours.is_some_and(|ours| ours.began_as(theirs, version))
-        };
-        if original().count() != restored.catalogs.len() || !restored.catalogs.iter().all(is_here) {
+            is_here &= ours.map_or(Ok(false), |ours| ours.began_as(theirs, version))?;
+        }
+        if !is_here {
             return Err(Error::Conflict(
                 "nothing was restored, for this began as the back-up of another copy of that store; restore it into a new store or cluster".into(),
             ));

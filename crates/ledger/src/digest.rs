@@ -3,15 +3,15 @@
 //!
 //! A digest is a sum of hashes, of the name, the columns, the batches and the retractions of each
 //! catalog that the version has. The ledger never changes any of those while it keeps the version. Nothing about
-//! segments goes in, for merging and repair do change them. The sums are not stored, but are made
-//! again when a checkpoint or a back-up is read.
+//! segments goes in, for merging and repair do change them. The batches' hashes are added up in their
+//! [totals](crate::Totals). The other sums are made again when a checkpoint or a back-up is read.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Batch, Catalog, Layout, State, Version};
+use crate::{Batch, Catalog, Contents, Layout, State, Version};
 
 /// Stands for all that the catalogs held at one version.
 ///
@@ -19,26 +19,21 @@ use crate::{Batch, Catalog, Layout, State, Version};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest(pub u64);
 
-/// A catalog's sum of hashes, as of each version that changed it. So no query goes through its batches.
+/// The sum of the hashes of a catalog's columns and retractions, as of each version that changed it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sums(OrdMap<Version, u64>);
 
 impl Sums {
     pub(crate) fn of(catalog: &Catalog) -> Self {
-        let batches = catalog.batches.iter().map(|(key, of)| (of.version, hash_batch(key, of)));
         let retractions =
             catalog.retracted.iter().map(|(&batch, &at)| (at, hash_retraction(batch, at)));
-        let mut steps = Vec::from_iter(batches.chain(retractions));
+        let mut steps = Vec::from_iter(retractions);
         let heading = |version| (version, hash_heading(&catalog.name, catalog.layout_at(version)));
         steps.extend(catalog.shapes.changes().chain([Version(0)]).map(heading));
         steps.sort_unstable();
         let mut sums = Self::default();
         steps.into_iter().for_each(|(version, hash)| sums.add(version, hash));
         sums
-    }
-
-    pub(crate) fn add_batch(&mut self, key: &str, batch: &Batch) {
-        self.add(batch.version, hash_batch(key, batch));
     }
 
     pub(crate) fn add_columns(&mut self, name: &String, layout: &Layout, at: Version) {
@@ -66,18 +61,34 @@ impl Sums {
     }
 }
 
+fn digest_of<'a>(catalogs: impl Iterator<Item = &'a Catalog>, version: Version) -> Result<Digest> {
+    let mut digest = 0_u64;
+    for catalog in catalogs.filter(|catalog| catalog.is_in(version)) {
+        let sum = catalog.sums.at(version).wrapping_add(catalog.totals_at(version)?.sum);
+        digest = digest.wrapping_add(xxh3_64(&sum.to_le_bytes()));
+    }
+    Ok(Digest(digest))
+}
+
+impl Contents {
+    /// The digest of the version that these were taken at.
+    pub fn digest(&self) -> Result<Digest> {
+        let catalogs = Vec::from_iter(self.catalogs.iter().cloned().map(Catalog::with_sums));
+        digest_of(catalogs.iter(), self.origin.version)
+    }
+}
+
 impl State {
-    /// The digest of `version`, which must not have expired.
-    pub fn digest_at(&self, version: Version) -> Digest {
-        let catalogs = self.catalogs.kept().filter(|catalog| catalog.is_in(version));
-        let hash = |catalog: &Catalog| xxh3_64(&catalog.sums.at(version).to_le_bytes());
-        Digest(catalogs.map(hash).fold(0, u64::wrapping_add))
+    /// The digest of `version`, which must not have expired. It needs every catalog's
+    /// [totals](Catalog::totals_at) at that version.
+    pub fn digest_at(&self, version: Version) -> Result<Digest> {
+        digest_of(self.catalogs.kept(), version)
     }
 
     /// Succeeds if `version` is kept, and is the one that had `digest`.
     pub fn check_digest(&self, version: Version, digest: Digest) -> Result<()> {
         self.check_version(version)?;
-        if self.digest_at(version) == digest {
+        if self.digest_at(version)? == digest {
             return Ok(());
         }
         Err(Error::NotFound(format!(
@@ -96,7 +107,7 @@ fn hash_heading(name: &String, layout: &Layout) -> u64 {
     words.fold(xxh3_64(roles.as_flattened()), |hash, word| xxh3_64_with_seed(word.as_bytes(), hash))
 }
 
-fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) -> u64 {
+pub(crate) fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) -> u64 {
     let numbers = [version.0, fingerprint.rows, fingerprint.hash].map(u64::to_le_bytes);
     xxh3_64_with_seed(numbers.as_flattened(), xxh3_64(key.as_bytes()))
 }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_sky::Cell;
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
+use crate::key_files::Filing;
+use crate::keys::Lookup;
 use crate::{
     Amendment, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member, NodeId,
     Nodes, Position, Segment, SegmentKey, Term, Version,
@@ -54,6 +56,10 @@ pub enum Entry {
     Group(Group),
     /// Log segments give way to ordinary ones with the same rows, written in this epoch.
     Flush(Epoch, Replacement),
+    /// Records move from the ledger to files, or such files are merged. They were written in this epoch.
+    File(Epoch, Filing),
+    /// An entry that depends on records which are in files, with what was found there.
+    LookedUp(Lookup, Box<Entry>),
 }
 
 impl Entry {
@@ -63,9 +69,9 @@ impl Entry {
         Self::Since(position, Box::new(self))
     }
 
-    /// What it proposes, without saying when its copies were confirmed.
+    /// What it proposes, without saying when its copies were confirmed or what was looked up.
     pub fn bare(&self) -> &Self {
-        if let Self::Since(_, entry) = self { entry } else { self }
+        if let Self::Since(_, entry) | Self::LookedUp(_, entry) = self { entry } else { self }
     }
 }
 
@@ -105,6 +111,8 @@ pub struct Fit {
     pub load: Option<Amendment>,
     /// The change to the catalog, if there is one already. It is made only if the load is now whole.
     pub catalog: Option<Amendment>,
+    /// What the files have under its key and those that it replaces, if its catalog has any files.
+    pub lookup: Option<Lookup>,
 }
 
 /// One of the parts of a bulk load, which different machines may send at once.

@@ -115,7 +115,7 @@ impl State {
     /// Adds `log` to the catalog called `name`. It has the columns of the batch with `key`.
     fn add_log(&mut self, name: &str, key: &str, log: Segment) {
         let Some(catalog) = self.catalogs.get(name) else { return };
-        let shape = catalog.batches.get(key).and_then(|batch| batch.shapes.first().copied());
+        let shape = catalog.unfiled.get(key).and_then(|batch| batch.shapes.first().copied());
         if let Some(segments) = self.catalogs.segments_mut(catalog.created) {
             segments.insert(Segment { shape: shape.unwrap_or_default(), ..log });
         }

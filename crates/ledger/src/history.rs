@@ -1,15 +1,24 @@
-//! A catalog's history: its batches and retractions in the order of their versions.
+//! A catalog's history: its batches and retractions in the order of their versions, and what they
+//! add up to.
 //!
-//! [`Catalog::events_after`] is the only way to read it. The index behind that is not stored, but is
-//! made again when a checkpoint or a back-up is read.
+//! The indexes here are not stored, but are made again when a checkpoint or a back-up is read.
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
+use skyweave_error::Result;
 
-use crate::{Catalog, Version};
+use crate::digest::hash_batch;
+use crate::{Batch, Catalog, Version, not_looked_up};
+
+/// What a record takes in memory, with its places in the indexes, besides its key and its parts.
+const BYTES_PER_RECORD: usize = 500;
+
+/// A key or a part is in memory once, and twice more while a checkpoint or a back-up is written.
+const COPIES_WHILE_WRITTEN: usize = 3;
 
 /// The arrival of a batch in its catalog, or its retraction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,40 +33,186 @@ pub struct Event {
     pub is_retraction: bool,
 }
 
-/// The key of each event, by the event's version and then by its batch's. The two are equal for an
-/// arrival, which therefore comes after the retractions of the same version.
+/// What a catalog's batches up to some version come to, the retracted ones included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// The version of the last of them, or 0 if there are none.
+    pub last: Version,
+    /// How many they are.
+    pub batches: u64,
+    /// How many rows they have.
+    pub rows: u64,
+    /// What they add to a [digest](crate::Digest).
+    pub(crate) sum: u64,
+}
+
+/// A batch with its key, as a file has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// Its key.
+    pub key: Arc<str>,
+    /// What is remembered of it.
+    pub batch: Arc<Batch>,
+    /// The totals of all earlier batches of its catalog.
+    pub before: Totals,
+}
+
+/// What the ledger keeps of a retracted batch, even once its record is filed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Withdrawn {
+    /// The version of the catalog's batch before it.
+    pub(crate) previous: Version,
+    pub(crate) rows: u64,
+}
+
 #[derive(Clone, Debug, Default)]
-pub(crate) struct History(OrdMap<(Version, Version), Arc<str>>);
+pub(crate) struct History {
+    /// The records that are not filed.
+    arrivals: OrdMap<Version, Record>,
+    /// The version of each retraction, with that of its batch.
+    retractions: OrdSet<(Version, Version)>,
+    totals: Totals,
+    unfiled_bytes: usize,
+}
+
+impl Record {
+    /// Its arrival or, if `version` is not its own, its retraction.
+    pub fn event_at(&self, version: Version) -> Event {
+        let (key, rows) = (self.key.to_string(), self.batch.fingerprint.rows);
+        Event { version, key, rows, is_retraction: version != self.batch.version }
+    }
+
+    pub(crate) fn withdrawn(&self) -> Withdrawn {
+        Withdrawn { previous: self.before.last, rows: self.batch.fingerprint.rows }
+    }
+
+    /// About how much memory it takes until it is filed. It may share its matches with the `previous`.
+    pub fn bytes_after(&self, previous: Option<&Self>) -> usize {
+        let Batch { parts, shapes, matches, .. } = &*self.batch;
+        let mut written = self.key.len() + size_of_val(&**parts) + size_of_val(&**shapes);
+        if previous.is_none_or(|previous| previous.batch.matches != *matches) {
+            written += size_of_val(&**matches) + serialized_size(matches).unwrap_or_default();
+        }
+        BYTES_PER_RECORD + COPIES_WHILE_WRITTEN * written
+    }
+}
 
 impl History {
     pub(crate) fn of(catalog: &Catalog) -> Self {
-        let mut history = Self::default();
-        catalog.batches.iter().for_each(|(key, batch)| history.add_batch(key, batch.version));
+        let mut history = Self { totals: catalog.filed.totals, ..Self::default() };
+        let mut batches = Vec::from_iter(&catalog.unfiled);
+        batches.sort_unstable_by_key(|(_, batch)| batch.version);
+        batches.into_iter().for_each(|(key, batch)| history.add_batch(key.clone(), batch.clone()));
         catalog.retracted.iter().for_each(|(&batch, &at)| history.add_retraction(batch, at));
         history
     }
 
-    pub(crate) fn add_batch(&mut self, key: &str, version: Version) {
-        self.0.insert((version, version), key.into());
+    pub(crate) fn add_batch(&mut self, key: Arc<str>, batch: Arc<Batch>) {
+        let before = self.totals;
+        self.totals = Totals {
+            last: batch.version,
+            batches: before.batches + 1,
+            rows: before.rows.saturating_add(batch.fingerprint.rows),
+            sum: before.sum.wrapping_add(hash_batch(&key, &batch)),
+        };
+        let record = Record { key, batch, before };
+        self.unfiled_bytes += record.bytes_after(self.arrivals.get(&before.last));
+        self.arrivals.insert(self.totals.last, record);
     }
 
     pub(crate) fn add_retraction(&mut self, batch: Version, at: Version) {
-        if let Some(key) = self.0.get(&(batch, batch)).cloned() {
-            self.0.insert((at, batch), key);
-        }
+        self.retractions.insert((at, batch));
     }
 }
 
 impl Catalog {
-    /// All that has happened to this catalog after `version`, in order, whether or not those versions
-    /// have expired. The cost is that of the events that are read.
-    pub fn events_after(&self, version: Version) -> impl Iterator<Item = Event> {
-        let later = self.history.0.range((Excluded((version, version)), Unbounded));
-        later.map(|(&(version, batch), key)| Event {
-            version,
-            key: key.to_string(),
-            rows: self.batches.get(&**key).map_or(0, |batch| batch.fingerprint.rows),
-            is_retraction: version != batch,
+    /// The records that the ledger still holds, oldest first.
+    pub fn unfiled_records(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.history.arrivals.values()
+    }
+
+    /// The one of them that has `version`.
+    pub fn unfiled_record(&self, version: Version) -> Option<&Record> {
+        self.history.arrivals.get(&version)
+    }
+
+    /// About how much memory they take.
+    pub fn unfiled_bytes(&self) -> usize {
+        self.history.unfiled_bytes
+    }
+
+    /// The totals of all its batches.
+    pub fn totals(&self) -> Totals {
+        self.history.totals
+    }
+
+    /// The same at `version`. If later batches are filed, these must have been recalled.
+    pub fn totals_at(&self, version: Version) -> Result<Totals> {
+        if version < self.filed.through() {
+            let recalled = self.recalled.totals.get(&version);
+            return recalled.copied().ok_or_else(|| not_looked_up(&self.name));
+        }
+        let next = self.history.arrivals.range((Excluded(version), Unbounded)).next();
+        Ok(next.map_or(self.totals(), |(_, record)| record.before))
+    }
+
+    /// How many rows it has at `version`, when its batches came to `totals`.
+    pub fn rows_shown(&self, totals: Totals, version: Version) -> u64 {
+        let retracted = self.history.retractions.iter().take_while(|(at, _)| *at <= version);
+        let rows = retracted.filter_map(|(_, batch)| Some(self.withdrawn.get(batch)?.rows));
+        rows.fold(totals.rows, u64::saturating_sub)
+    }
+
+    /// The version of its newest batch that is not retracted, or else that of its first.
+    pub fn newest_shown(&self) -> Version {
+        let mut version = self.totals().last;
+        while let Some(batch) = self.withdrawn.get(&version).filter(|of| of.previous < version) {
+            version = batch.previous;
+        }
+        version.max(self.created)
+    }
+
+    /// The version of its latest batch or retraction.
+    pub fn last_changed(&self) -> Version {
+        let retracted = self.history.retractions.get_max().map_or(self.created, |(at, _)| *at);
+        retracted.max(self.totals().last)
+    }
+
+    /// The versions of the events after `version`, in order, each with the version of its batch.
+    /// Within a version, retractions come first.
+    ///
+    /// `filed` has the filed records that come next. If it stops short of the last that is filed,
+    /// then this must not be read beyond it.
+    pub fn events_after<'a>(
+        &'a self,
+        version: Version,
+        filed: &'a [Record],
+    ) -> impl Iterator<Item = (Version, Version)> {
+        let History { arrivals, retractions, .. } = &self.history;
+        let unfiled = arrivals.range((Excluded(version), Unbounded)).map(|(_, record)| record);
+        let arrivals = filed.iter().chain(unfiled).map(|of| (of.batch.version, of.batch.version));
+        let retractions = retractions.range((Excluded((version, version)), Unbounded));
+        let (mut arrivals, mut retractions) =
+            (arrivals.peekable(), retractions.copied().peekable());
+        std::iter::from_fn(move || {
+            let is_first = |event: &_| arrivals.peek().is_none_or(|arrival| event < arrival);
+            retractions.next_if(is_first).or_else(|| arrivals.next())
         })
+    }
+
+    /// Forgets the records up to version `through`, which are in files now.
+    pub(crate) fn give_up_records(&mut self, through: Version) {
+        let History { arrivals, unfiled_bytes, totals, .. } = &mut self.history;
+        while let Some(&(version, _)) = arrivals.get_min().filter(|(of, _)| *of <= through)
+            && let Some(record) = arrivals.remove(&version)
+        {
+            if let Some((_, next)) = arrivals.get_min() {
+                *unfiled_bytes += next.bytes_after(None) - next.bytes_after(Some(&record));
+            }
+            *unfiled_bytes = unfiled_bytes.saturating_sub(record.bytes_after(None));
+            self.filed.highest.note(&record.key);
+            self.unfiled.remove(&record.key);
+        }
+        self.filed.totals = arrivals.get_min().map_or(*totals, |(_, next)| next.before);
     }
 }

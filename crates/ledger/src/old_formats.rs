@@ -285,10 +285,12 @@ struct Catalog {
 
 impl From<Catalog> for today::Catalog {
     fn from(old: Catalog) -> Self {
-        let batch = |(key, batch): (String, Batch)| (key, today::Batch::from(batch));
+        let batch = |(key, batch): (String, Batch)| {
+            (Arc::<str>::from(key), Arc::new(today::Batch::from(batch)))
+        };
         Self {
             dropped: old.dropped,
-            batches: old.batches.into_iter().map(batch).collect(),
+            unfiled: old.batches.into_iter().map(batch).collect(),
             retracted: old.retracted,
             segments: each::<_, today::Segment, _>(old.segments),
             ..Self::new(&old.name, old.created, old.layout.into())

@@ -12,8 +12,8 @@ use crate::groups::LatestVerdicts;
 use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
-    Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status, Target,
-    Tonight, Version, conflict, key_taken_meanwhile,
+    Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status,
+    Target, Tonight, Version, conflict, key_taken_meanwhile,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -172,6 +172,10 @@ impl State {
             Entry::Flush(epoch, flushed) => {
                 self.flush(epoch, flushed, since.unwrap_or(position))?
             }
+            Entry::File(epoch, filing) => self.file(epoch, filing, since.unwrap_or(position))?,
+            Entry::LookedUp(lookup, entry) => {
+                return self.knowing(lookup, |state| state.take(*entry, since));
+            }
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::DropOfFormat9(catalog, as_of) => {
                 let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
@@ -202,13 +206,25 @@ impl State {
         Ok(self.version())
     }
 
+    /// Does `work` with the records of `lookup` at hand.
+    fn knowing<T>(&mut self, lookup: Lookup, work: impl FnOnce(&mut Self) -> T) -> T {
+        let owner = lookup.owner;
+        self.catalogs.recall(lookup);
+        let outcome = work(self);
+        self.catalogs.forget_recalled(owner);
+        outcome
+    }
+
     /// A batch that has no segments of its own comes with its `footprint`.
     pub(crate) fn commit(
         &mut self,
-        commit: Commit,
+        mut commit: Commit,
         footprint: Option<Vec<Cell>>,
         since: Option<Position>,
     ) -> Result<Version> {
+        if let Some(lookup) = commit.fit.as_mut().and_then(|fit| fit.lookup.take()) {
+            return self.knowing(lookup, |state| state.commit(commit, footprint, since));
+        }
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         // Entries of older formats have no fit, and must still do just what they did.
         if commit.fit.is_some() {
@@ -347,8 +363,7 @@ impl State {
         since: Option<Position>,
     ) {
         let (is_of_format_9, since) = (since.is_none(), since.unwrap_or(self.position));
-        let index = self.catalogs.segments_mut(owner);
-        let Some(mut moved) = index.and_then(|index| index.get(segment)).cloned() else { return };
+        let Some(mut moved) = self.catalogs.stored_by(owner, segment).cloned() else { return };
         for holder in self.undoubted(&added, since) {
             if !moved.holders.contains(&holder) {
                 moved.holders.push(holder);
@@ -363,9 +378,7 @@ impl State {
             moved.holders = staying;
             self.retired.push_back((self.calendar.now, moved.id, going));
         }
-        if let Some(index) = self.catalogs.segments_mut(owner) {
-            index.insert(moved);
-        }
+        self.catalogs.update_stored(owner, moved);
     }
 
     pub(crate) fn replace(

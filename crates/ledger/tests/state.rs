@@ -505,7 +505,7 @@ fn a_part_from_before_a_load_was_given_up_neither_reopens_it_nor_joins_the_next(
 fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
     let mut cluster = Cluster::new();
     cluster.apply(Entry::Found(ClusterId::fresh())).unwrap();
-    let (mut digests, mut effects) = (vec![cluster.0.digest_at(Version(0))], [0; 7]);
+    let (mut digests, mut effects) = (vec![cluster.0.digest_at(Version(0)).unwrap()], [0; 7]);
     for step in 0..600_u64 {
         let dice = xxhash_rust::xxh3::xxh3_64(&step.to_le_bytes()).to_le_bytes().map(usize::from);
         let (name, key) = (["stars", "night"][dice[0] % 2].to_owned(), (dice[1] % 6).to_string());
@@ -530,7 +530,8 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
         };
         effects[kind] += usize::from(cluster.apply(entry).is_ok());
         let state = &cluster.0;
-        digests.extend((state.version() > latest).then(|| state.digest_at(state.version())));
+        digests
+            .extend((state.version() > latest).then(|| state.digest_at(state.version()).unwrap()));
 
         let restarted: State = postcard::from_bytes(&postcard::to_stdvec(state).unwrap()).unwrap();
         let shipped = postcard::to_stdvec(&state.contents().unwrap()).unwrap();
@@ -571,19 +572,22 @@ fn copies_that_have_gone_different_ways_have_different_digests() {
         copy.0
     });
     for copy in &copies {
-        let digest = copy.digest_at(Version(3));
+        let digest = copy.digest_at(Version(3)).unwrap();
         let alike = copies.iter().filter(|of| of.check_digest(Version(3), digest).is_ok());
         assert_eq!(alike.count(), 1);
     }
     // A client may hold a result while its cluster is upgraded.
-    assert_eq!(format!("{:?}", copies[6].digest_at(Version(3))), "Digest(112585962971396797)");
+    assert_eq!(
+        format!("{:?}", copies[6].digest_at(Version(3)).unwrap()),
+        "Digest(112585962971396797)"
+    );
 }
 
 #[test]
 fn a_commit_is_void_if_a_catalog_or_its_columns_came_after_it_was_fitted() {
     let mut cluster = Cluster::new();
     let fitted = |cluster: &Cluster, key, judged_at, catalog| {
-        let fit = Some(Fit { judged_at: Version(judged_at), load: None, catalog });
+        let fit = Some(Fit { judged_at: Version(judged_at), load: None, catalog, lookup: None });
         Entry::Commit(Commit { fit, ..cluster.staged(key) })
     };
     let void = Err(columns_changed("stars"));
@@ -638,7 +642,7 @@ fn a_flush_takes_effect_once_and_only_with_just_the_committed_rows() {
 #[test]
 fn a_commit_whose_sender_knew_of_a_version_that_is_yet_to_come_is_void() {
     let mut cluster = Cluster::new();
-    let fit = Some(Fit { judged_at: Version(0), load: None, catalog: None });
+    let fit = Some(Fit { judged_at: Version(0), load: None, catalog: None, lookup: None });
     let early = Commit { as_of: Version(1), fit, ..cluster.staged("a") };
     assert!(cluster.apply(Entry::Commit(early)).unwrap_err().is_overtaken());
 }

@@ -31,7 +31,9 @@ pub use health::{Health, Metrics, NodeHealth};
 pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};
 pub use moment::{Era, Moment};
-pub use node::{Addresses, Connect, Destination, Greeting, Hello, Node, Stage, Wanted, Work};
+pub use node::{
+    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Stage, Wanted, Work,
+};
 pub use peer::{Patience, Peer, Ping, race};
 pub use priority::Priority;
 pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};

@@ -1,6 +1,7 @@
 //! What a gateway asks of a node, and one node of another.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +75,9 @@ pub trait Node: Ping {
     /// named, segments that would make the answer large are left out too.
     async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
 
+    /// For each excerpt, all the columns of just those rows. If any cannot be read, the call fails.
+    async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>>;
+
     /// For each segment, whether those columns are on this node's disk and sound right now.
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
 
@@ -107,6 +111,17 @@ pub type Connect = Arc<dyn Fn(&str) -> Result<Arc<dyn Node>> + Send + Sync>;
 
 /// A segment, and which of its columns, if not all.
 pub type Wanted = (SegmentId, Option<Vec<usize>>);
+
+/// Some rows of a segment that is sorted by the unsigned numbers in its first column.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The segment.
+    pub segment: SegmentId,
+    /// The rows have their numbers in these ranges, which are in order and apart.
+    pub ranges: Vec<RangeInclusive<u64>>,
+    /// Only the first so many rows of each range are wanted.
+    pub most_rows: usize,
+}
 
 /// Who is greeting a node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -9,12 +9,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Checkpoint, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Stretch,
+    Checkpoint, Commit, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Stretch,
     WriteError,
 };
 use tokio::time::sleep;
 
 use crate::Bug;
+use crate::setup::Scenario;
 use crate::world::World;
 
 /// A kind of entry that counts on copies.
@@ -72,6 +73,46 @@ fn keeping_a_log(world: &World, mut entry: Entry) -> Entry {
     entry
 }
 
+fn commits_of(entry: &mut Entry) -> Vec<&mut Commit> {
+    match entry {
+        Entry::Since(_, bare) => commits_of(bare),
+        Entry::Commit(commit) => vec![commit],
+        Entry::Group(group) => group.commits.iter_mut().map(|(commit, _)| commit).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// The same entry, but its look-ups never grow old.
+fn trusting_lookups(mut entry: Entry) -> Entry {
+    let fits = commits_of(&mut entry).into_iter().filter_map(|commit| commit.fit.as_mut());
+    fits.filter_map(|fit| fit.lookup.as_mut()).for_each(|lookup| lookup.through.0 = u64::MAX);
+    entry
+}
+
+/// Now and then holds up a commit whose key another batch wants too, until that one has been filed.
+async fn let_a_rival_be_filed(world: &World, mut entry: Entry) {
+    let has_rival = |commit: &&mut Commit| {
+        let history = world.history.lock();
+        let sendings = history.sendings.values().map(|sending| &sending.parcel);
+        sendings.filter(|parcel| parcel.key == commit.key && parcel.part.is_none()).count() > 1
+    };
+    let Some(commit) = commits_of(&mut entry).into_iter().find(has_rival) else { return };
+    let is_held = match world.bug {
+        Some(bug) => bug == Bug::TrustsOldLookup && world.dice.one_in(2),
+        None => world.setup.scenario == Scenario::Storm && world.dice.one_in(6),
+    };
+    let is_filed = || {
+        let history = world.history.lock();
+        let version =
+            history.at(history.state.version()).get(&commit.catalog)?.get(&commit.key)?.version;
+        Some(version <= history.state.catalogs.get(&commit.catalog)?.filed.through())
+    };
+    let until_ms = world.trace.now_ms() + world.setup.lease_ms();
+    while is_held && is_filed() != Some(true) && world.trace.now_ms() < until_ms {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[async_trait]
 impl Log for Waylaid {
     async fn append(&self, mut bytes: Vec<u8>) -> Result<Position, WriteError> {
@@ -90,6 +131,10 @@ impl Log for Waylaid {
         }
         if self.world.bug == Some(Bug::FlushKeepsLog) {
             bytes = keeping_a_log(&self.world, entry.clone()).encode()?;
+        }
+        let_a_rival_be_filed(&self.world, entry.clone()).await;
+        if self.world.bug == Some(Bug::TrustsOldLookup) {
+            bytes = trusting_lookups(entry.clone()).encode()?;
         }
         let position = self.log.append(bytes).await?;
         let is_group = matches!(entry.bare(), Entry::Group(_));

@@ -84,6 +84,10 @@ pub enum Bug {
     ForgetsNewestLog,
     /// Now and then a group whose entry has landed is taken to have been refused.
     RefusesDoubtedGroup,
+    /// A look-up is taken to hold however many records have been filed since.
+    TrustsOldLookup,
+    /// One file of each search of an index passes for empty.
+    SkipsKeyFile,
 }
 
 impl Bug {

@@ -85,6 +85,8 @@ impl Setup {
             traffic_per_cell: dice.pick(&[10, 50, u64::MAX]),
             least_fold_bytes: dice.pick(&[2_000, 20_000]),
             flush_after: seconds(&[0, 2, 8]),
+            unfiled_batches: dice.pick(&[1, 1, 2, 4]),
+            most_hashes_per_file: dice.pick(&[4, 30]),
             ..Upkeep::default()
         };
         let tiling = TilingPolicy {

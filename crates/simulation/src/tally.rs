@@ -1,6 +1,6 @@
 //! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
 
-use skyweave_ledger::{Commit, Decision, Entry, Move, NodeId, Segment, State, Version};
+use skyweave_ledger::{Commit, Decision, Entry, Filing, Move, NodeId, Segment, State, Version};
 
 use crate::history::Step;
 use crate::world::World;
@@ -39,7 +39,13 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
         Entry::Flush(..) if *is_void => trace.note("flushes void", position),
         Entry::Group(_) if *is_void => trace.note("groups void", position),
+        Entry::File(..) if *is_void => trace.note("filings void", position),
         _ if *is_void => {}
+        Entry::File(_, Filing { old, new, .. }) => {
+            world.history.lock().last_work_ms = trace.now_ms();
+            trace.note(if old.is_empty() { "filings" } else { "key files merged" }, position);
+            trace.count("indexes divided", (!old.is_empty() && new.len() > 1).into());
+        }
         Entry::Flush(_, flushed) => {
             world.history.lock().last_work_ms = trace.now_ms();
             trace.note("flushes", format_args!("{:?} at {position}", flushed.old));
@@ -74,6 +80,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::Restore(..)
         | Entry::Waits(_)
         | Entry::DropOfFormat9(..)
+        | Entry::LookedUp(..)
         | Entry::Since(..) => {}
     }
 }

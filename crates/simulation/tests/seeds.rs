@@ -100,6 +100,11 @@ const REACHED: &[(&str, u64)] = &[
     ("flushes of several logs", 1000),
     ("flushes void", 500),
     ("flushes held up", 25),
+    ("filings", 1600),
+    ("filings void", 500),
+    ("key files merged", 1000),
+    ("indexes divided", 800),
+    ("keys filed after their look-up", 40),
     ("events followed", 412),
     ("retractions followed", 297),
     ("pages cut short", 253),
@@ -232,4 +237,14 @@ fn a_match_that_lacks_the_newest_log_segment_is_caught() {
 #[test]
 fn a_group_that_is_refused_without_proof_is_caught() {
     assert_breaks(Bug::RefusesDoubtedGroup, Promise::Durability, 10, 40);
+}
+
+#[test]
+fn a_look_up_that_is_trusted_after_its_key_was_filed_is_caught() {
+    assert_breaks(Bug::TrustsOldLookup, Promise::Keys, 8, 120);
+}
+
+#[test]
+fn a_key_file_that_passes_for_empty_is_caught() {
+    assert_breaks(Bug::SkipsKeyFile, Promise::Keys, 12, 120);
 }

@@ -74,11 +74,9 @@ impl Context {
 
     /// Exactly how many rows the version has in `catalog`, so the same on every gateway.
     pub(crate) fn rows(&self, catalog: &Catalog) -> u64 {
-        let retracted = catalog.retracted_by(self.version);
-        let is_seen =
-            |version| version <= self.version && retracted.binary_search(&version).is_err();
-        let seen = catalog.batches.values().filter(|batch| is_seen(batch.version));
-        seen.map(|batch| batch.fingerprint.rows).sum()
+        // A gateway recalls these totals when it pins the version.
+        let totals = catalog.totals_at(self.version).unwrap_or(catalog.totals());
+        catalog.rows_shown(totals, self.version)
     }
 }
 

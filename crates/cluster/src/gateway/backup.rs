@@ -24,7 +24,7 @@ impl Gateway {
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
         let state = self.latest().await?;
-        // Each back-up makes its own copies of the records of all batches.
+        // Each back-up makes its own copies of the lists of segments, and of the latest records.
         if budget::is_short() {
             metrics::counter!("skyweave_overloads_total").increment(1);
             return Err(Error::overloaded(
@@ -37,7 +37,7 @@ impl Gateway {
         let (contents, mark) = (state.contents()?, self.roster.ledger.last_mark().await?);
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| {
-                (segment.id, (catalog.layout_of(segment.shape).clone(), segment.clone()))
+                (segment.id, (catalog.layout_stored(segment).clone(), segment.clone()))
             })
             .collect();
         let read = move |id| {

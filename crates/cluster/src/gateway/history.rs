@@ -1,13 +1,12 @@
 //! Pages of a catalog's history, and waiting for the next.
 //!
-//! A page is made from the ledger's state alone. So a call that waits holds no lease, no state and
-//! no place among its user's queries.
+//! A call that waits holds no lease, no state and no place among its user's queries.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, Event, State, Version};
+use skyweave_ledger::{Catalog, State, Version};
 use skyweave_protocol::{Cursor, Page, Poll, Start};
 use tokio::time::{Instant, sleep};
 
@@ -41,7 +40,7 @@ impl Gateway {
         // Nobody should wait for a catalog that cannot come.
         check_catalog_name(&poll.catalog)?;
         let began = Instant::now();
-        let mut page = page_of(&self.latest().await?, &poll)?;
+        let mut page = self.page_of(self.latest().await?, &poll).await?;
         while poll.waits && page.events.is_empty() && began.elapsed() < LONGEST_WAIT {
             sleep(LOOK_EVERY).await;
             let state = match self.last_look.claim_next() {
@@ -50,42 +49,64 @@ impl Gateway {
             };
             if state.version() > page.cursor.version {
                 poll.start = Start::After(page.cursor);
-                page = page_of(&state, &poll)?;
+                page = self.page_of(state, &poll).await?;
             }
         }
         Ok(page)
     }
-}
 
-fn page_of(state: &State, poll: &Poll) -> Result<Page> {
-    let (catalog, after) = locate(state, &poll.catalog, poll.start)?;
-    let later = catalog.into_iter().flat_map(|catalog| catalog.events_after(after));
-    let (events, is_last) = whole_versions(later, poll.most_events.clamp(1, Poll::MOST_EVENTS));
-    let version = match (events.last(), catalog.and_then(|catalog| catalog.dropped)) {
-        (None, Some(dropped)) => {
-            return Err(Error::NotFound(format!(
-                "catalog '{}' was dropped at version {dropped}; to follow the next catalog of that name, follow since {dropped}",
-                poll.catalog
-            )));
+    async fn page_of(&self, mut state: State, poll: &Poll) -> Result<Page> {
+        let horizon = state.calendar.horizon;
+        if let Start::After(Cursor { version, digest: Some(_), .. }) = poll.start
+            && version >= horizon
+        {
+            state = self.keys.recall_totals(state, version).await?;
         }
-        (Some(last), dropped) if !is_last || dropped.is_some() => last.version,
-        _ => state.version(),
-    };
-    let cursor = Cursor {
-        version,
-        created: catalog.map(|catalog| catalog.created),
-        origin: state.origin_at(version),
-        digest: (version >= state.calendar.horizon).then(|| state.digest_at(version)),
-    };
-    Ok(Page { events, cursor, is_last })
+        let (catalog, after) = locate(&state, &poll.catalog, poll.start)?;
+        let (mut events, mut is_last) = (Vec::new(), true);
+        if let Some(catalog) = catalog {
+            let most = poll.most_events.clamp(1, Poll::MOST_EVENTS);
+            let filed =
+                self.keys.records_after(&state, catalog, after, usize::from(most) + 1).await?;
+            let versions;
+            (versions, is_last) = whole_versions(catalog.events_after(after, &filed), most);
+            events = self.keys.events(&state, catalog, &versions, filed).await?;
+        }
+        let version = match (events.last(), catalog.and_then(|catalog| catalog.dropped)) {
+            (None, Some(dropped)) => {
+                return Err(Error::NotFound(format!(
+                    "catalog '{}' was dropped at version {dropped}; to follow the next catalog of that name, follow since {dropped}",
+                    poll.catalog
+                )));
+            }
+            (Some(last), dropped) if !is_last || dropped.is_some() => last.version,
+            _ => state.version(),
+        };
+        let digest = match version >= horizon {
+            true => {
+                Some(self.keys.recall_totals(state.clone(), version).await?.digest_at(version)?)
+            }
+            false => None,
+        };
+        let cursor = Cursor {
+            version,
+            created: catalog.map(|catalog| catalog.created),
+            origin: state.origin_at(version),
+            digest,
+        };
+        Ok(Page { events, cursor, is_last })
+    }
 }
 
 /// The first `most` of `events` and the rest of the last one's version, and whether that is all.
-fn whole_versions(events: impl Iterator<Item = Event>, most: u16) -> (Vec<Event>, bool) {
-    let mut taken: Vec<Event> = Vec::new();
+fn whole_versions<T>(
+    events: impl Iterator<Item = (Version, T)>,
+    most: u16,
+) -> (Vec<(Version, T)>, bool) {
+    let mut taken: Vec<(Version, T)> = Vec::new();
     for event in events {
         let is_full = taken.len() >= usize::from(most);
-        if is_full && taken.last().is_some_and(|last| last.version < event.version) {
+        if is_full && taken.last().is_some_and(|last| last.0 < event.0) {
             return (taken, false);
         }
         taken.push(event);
@@ -134,7 +155,7 @@ fn check_continues(state: &State, Cursor { version, origin, digest, .. }: Cursor
     let digest = digest.filter(|_| version >= state.calendar.horizon);
     let is_same = version <= state.version()
         && origin.is_none_or(|origin| state.check_shares(origin).is_ok())
-        && digest.is_none_or(|digest| digest == state.digest_at(version));
+        && digest.is_none_or(|digest| Ok(digest) == state.digest_at(version));
     if is_same {
         return Ok(());
     }
@@ -150,12 +171,7 @@ mod tests {
 
     #[test]
     fn a_page_never_ends_within_a_version() {
-        let event = |version| Event {
-            version: Version(version),
-            key: String::new(),
-            rows: 0,
-            is_retraction: true,
-        };
+        let event = |version| (Version(version), ());
         let pages = [1, 2, 3, 4, 5, 6].map(|most| {
             let (events, is_last) = whole_versions([1, 2, 2, 2, 3].map(event).into_iter(), most);
             (events.len(), is_last)

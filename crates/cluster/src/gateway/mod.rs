@@ -4,6 +4,7 @@ mod backup;
 mod carrying;
 mod dispatch;
 mod history;
+mod keys;
 pub(crate) mod membership;
 mod overview;
 mod piece_copies;
@@ -42,6 +43,7 @@ use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use self::history::LastLook;
+use self::keys::Keys;
 use self::overview::Lookout;
 pub use self::sharing::Limits;
 use self::sharing::{Desk, ThreadsByUser};
@@ -95,6 +97,7 @@ pub struct Gateway {
     stager: Stager,
     writing: Writing,
     statement_threads: ThreadsByUser,
+    keys: Arc<Keys>,
     last_look: LastLook,
     lookout: Lookout,
     assessments: Tally<Health>,
@@ -121,6 +124,7 @@ impl Gateway {
         let (enrolled, desk) = (OnceCell::new(), Desk::new(settings.limits));
         let (lookout, assessments, summaries) = Default::default();
         let stager = Stager::new(roster.clone(), workers.clone());
+        let keys = Arc::new(Keys::new(roster.clone()));
         Arc::new(Self {
             roster,
             workers,
@@ -133,6 +137,7 @@ impl Gateway {
             stager,
             writing: Writing::default(),
             statement_threads: ThreadsByUser::default(),
+            keys,
             last_look: LastLook::default(),
             lookout,
             assessments,
@@ -149,6 +154,7 @@ impl Gateway {
             self.roster.follow(),
             self.keep_flushing(&is_steward),
             self.keep_enrolling(),
+            self.keep_filing(&is_steward),
             self.keep_counting_debt(),
             steward.stand_by(is_enrolled, &is_steward)
         );
@@ -239,6 +245,7 @@ impl Service for Gateway {
     async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         let state = self.latest().await?;
         let now = self.moment(&state);
+        let (state, _) = self.keys.recall_change(state, &change, now.version).await?;
         self.check_change(state, &change, now.version).map(|()| now)
     }
 
@@ -247,10 +254,14 @@ impl Service for Gateway {
         self.check_era(as_of, era).await?;
         let state = self.latest().await?;
         state.check_has_reached(as_of)?;
+        let (state, lookup) = self.keys.recall_change(state, &change, as_of).await?;
         self.check_change(state, &change, as_of)?;
-        let entry = match &change {
+        let entry = match (&change, lookup) {
             // The ledger counts the racks again, for another drain may be passing the same check.
-            Change::Drain(name) => Entry::Drain(name.clone(), self.racks_needed()),
+            (Change::Drain(name), _) => Entry::Drain(name.clone(), self.racks_needed()),
+            (_, Some(lookup)) => {
+                Entry::LookedUp(lookup, Entry::Change(change.clone(), as_of).into())
+            }
             _ => Entry::Change(change.clone(), as_of),
         };
         let (version, _) = self.roster.propose(&entry).await?;

@@ -135,12 +135,10 @@ fn catalog_overview(catalog: &Catalog, lost: &HashSet<SegmentId>) -> Option<Cata
         let before = unreachable.pop_if(|last| last.end >= keys.start).unwrap_or(keys.clone());
         unreachable.push(before.start..before.end.max(keys.end));
     }
-    let batches = catalog.batches.values().map(|batch| batch.version);
-    let changes = batches.chain(catalog.retracted.values().copied());
     Some(CatalogOverview {
         name: catalog.name.clone(),
         position_columns: [ra, dec].map(String::from),
-        version: changes.max().unwrap_or(catalog.created),
+        version: catalog.last_changed(),
         rows: shown_rows(catalog),
         unreachable,
     })

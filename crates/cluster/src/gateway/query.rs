@@ -67,7 +67,7 @@ impl Gateway {
         Ok(Prepared {
             version,
             origin: state.origin_at(version),
-            digest: Some(state.digest_at(version)),
+            digest: Some(state.digest_at(version)?),
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
             cuts: if uploads.is_empty() {
@@ -190,7 +190,8 @@ impl Gateway {
         let is_old = at.is_some_and(|at| at <= self.roster.ledger.known().version());
         let state = if is_old { self.roster.recent().await? } else { self.roster.latest().await? };
         let version = at.unwrap_or(state.version());
-        state.check_version(version).map(|()| (state, version))
+        state.check_version(version)?;
+        Ok((self.keys.recall_totals(state, version).await?, version))
     }
 
     /// The same for a query. A match that names a batch is answered at that batch's version.
@@ -200,19 +201,21 @@ impl Gateway {
         let Source::Catalog(name) = &query.left else {
             return Err(invalid!("a table has no batches; name a catalog, or leave the batch out"));
         };
+        let state = self.keys.recall(state, (name, version), &[key]).await?;
         let catalog = state.catalogs.at(name, version)?;
         let own = batch_in(catalog, key)?.version;
         if query.join.is_none() {
             let retraction = catalog.retracted.get(&own).copied();
             let version = version_to_search(&state, key, (own, retraction), query.at)?;
-            return Ok((state, version));
+            return Ok((self.keys.recall_totals(state, version).await?, version));
         }
         if query.at.is_some_and(|at| at != own) {
             return Err(invalid!(
                 "batch '{key}' is matched at its own version, which is {own}; ask for no other"
             ));
         }
-        state.check_version(own).map(|()| (state, own))
+        state.check_version(own)?;
+        Ok((self.keys.recall_totals(state, own).await?, own))
     }
 
     /// Checks a query and compiles it. If that could take long, it is done in its user's turn.
@@ -394,7 +397,7 @@ fn version_to_search(
 }
 
 fn batch_in<'a>(catalog: &'a Catalog, key: &str) -> Result<&'a Batch> {
-    catalog.batches.get(key).ok_or_else(|| {
+    catalog.batch(key)?.ok_or_else(|| {
         let name = &catalog.name;
         Error::NotFound(format!(
             "catalog '{name}' has no batch with the key '{key}'; check the key"

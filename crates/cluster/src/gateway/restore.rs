@@ -44,12 +44,11 @@ impl Gateway {
         let (mut awaited, mut shared) = (Awaited::new(), BTreeMap::new());
         for ((catalog, segment), number) in contents.segments().zip(0..) {
             let renamed = Segment { id: staging.id.segment(number), ..segment.clone() };
+            let layout = catalog.layout_stored(segment);
             let columns = shared
-                .entry((catalog.created, segment.shape, segment.has_version_column()))
+                .entry((Arc::as_ptr(layout).addr(), segment.has_version_column()))
                 .or_insert_with(|| Columns {
-                    schema: catalog
-                        .layout_of(segment.shape)
-                        .schema_of(segment.has_version_column()),
+                    schema: layout.schema_of(segment.has_version_column()),
                     overhead_bytes: catalog.layout.overhead_bytes(),
                 });
             if awaited.insert(segment.id, (renamed, columns.clone())).is_some() {
@@ -71,14 +70,15 @@ impl Gateway {
 
     /// Succeeds if all of a back-up that was restored here earlier can still be read.
     async fn check_restored(&self, contents: &Contents, state: &State) -> Result<()> {
-        state.check_still_has(contents)?;
+        let recalled = self.keys.recall_totals(state.clone(), contents.origin.version).await?;
+        recalled.check_still_has(contents)?;
         let _lease = self.roster.lease(state);
         let mut reads = Vec::new();
         for catalog in state.catalogs.kept() {
             for segment in
-                catalog.segments.iter().filter(|of| of.versions.oldest <= contents.origin.version)
+                catalog.stored().filter(|of| of.versions.oldest <= contents.origin.version)
             {
-                reads.push((catalog.layout_of(segment.shape).clone(), segment.clone()));
+                reads.push((catalog.layout_stored(segment).clone(), segment.clone()));
             }
         }
         let read = |(layout, segment): (Arc<Layout>, Segment)| async move {

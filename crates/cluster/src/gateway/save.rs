@@ -254,7 +254,8 @@ impl Gateway {
 
 fn already_saved(Save { name, key, .. }: &Save, state: &State) -> Option<Reply> {
     let saved = state.catalogs.get(name).filter(|catalog| catalog.layout.is_saved())?;
-    saved.batches.get(key).map(|batch| saved_at(batch.version))
+    // The newest batch of a catalog is never filed, and a saved result has no other.
+    saved.unfiled.get(key.as_str()).map(|batch| saved_at(batch.version))
 }
 
 fn saved_at(version: Version) -> Reply {

@@ -97,7 +97,7 @@ impl Gateway {
             .filter(|_| uploads.is_empty())
             .map(|task| self.cuts_for(&task.binding().query, &state, version));
         let upload_columns = uploads.iter().map(names).collect();
-        let (origin, digest) = (state.origin_at(version), Some(state.digest_at(version)));
+        let (origin, digest) = (state.origin_at(version), Some(state.digest_at(version)?));
         let cuts = cuts.unwrap_or_default();
         Ok(Prepared { version, schema, upload_columns, cuts, origin, digest })
     }

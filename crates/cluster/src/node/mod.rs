@@ -3,6 +3,7 @@
 mod chores;
 mod compiling;
 mod delivery;
+mod excerpts;
 mod fetch;
 mod greeting;
 mod incarnation;
@@ -25,8 +26,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Destination, Errand, Greeting, Hedge, Hello, Made, Node, Ping,
-    Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
+    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, Made, Node,
+    Ping, Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Task, units_in_a_turn};
 use skyweave_sky::Cell;
@@ -364,6 +365,13 @@ impl Node for StorageNode {
             Ok(segments.iter().map(copy).collect())
         };
         self.on_disk(0, read).await
+    }
+
+    async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {
+        // These are small, so they do not queue behind the writes that wait for the disk.
+        let store = self.store.clone();
+        let read = move || excerpts.iter().map(|of| excerpts::read(&store, of)).collect();
+        self.workers.blocking(read).await
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

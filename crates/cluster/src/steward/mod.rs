@@ -71,6 +71,11 @@ pub struct Upkeep {
     pub most_scattered: usize,
     /// The rows of small batches are moved to their cells after this long, or sooner if they are many.
     pub flush_after: Duration,
+    /// The ledger keeps the records of so many of a catalog's latest batches. When it has twice as
+    /// many, the others move to files.
+    pub unfiled_batches: usize,
+    /// A file of the index of keys is divided when it would have more rows than this.
+    pub most_hashes_per_file: usize,
     /// How many log segments of one catalog may wait for that.
     pub most_tail_segments: usize,
     /// How many bytes those may have.
@@ -89,6 +94,8 @@ impl Default for Upkeep {
             most_unmerged: 200_000,
             most_scattered: 400_000,
             flush_after: Duration::from_secs(5),
+            unfiled_batches: 1024,
+            most_hashes_per_file: 200_000,
             most_tail_segments: 4096,
             most_tail_bytes: 1 << 30,
         }

@@ -14,8 +14,8 @@ use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
 use skyweave_ledger::{Holder, NodeId, Position, Segment};
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, Priority, SegmentList,
-    Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
+    SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_sky::Cell;
@@ -208,6 +208,10 @@ impl Node for Unheard {
 
     async fn read_all(&self, _: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         self.reads.fetch_add(1, Relaxed);
+        pending().await
+    }
+
+    async fn read_excerpts(&self, _: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {
         pending().await
     }
 

@@ -8,6 +8,7 @@ mod debt;
 mod doubt;
 mod following;
 mod groups;
+mod keys;
 mod loads;
 mod merges;
 mod repeats;

@@ -54,8 +54,8 @@ async fn the_same_rows_are_a_repeat_whatever_fingerprint_they_were_given_and_no_
         send(&hashed, key, index, Shape::OfNull).await.unwrap();
     }
     let mut shipment = written.back_up().await;
-    shipment.contents.catalogs[0].batches =
-        hashed.state().await.catalogs.get("stars").unwrap().batches.clone();
+    shipment.contents.catalogs[0].unfiled =
+        hashed.state().await.catalogs.get("stars").unwrap().unfiled.clone();
     site.gateway().restore(shipment).await.unwrap();
 
     for ((key, index), version) in SENT.into_iter().zip([1, 3, 3]) {

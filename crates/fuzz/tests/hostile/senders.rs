@@ -306,7 +306,7 @@ fn a_visit_is_refused_if_its_margins_its_places_or_its_fingerprint_are_false() {
         hidden.outline.visit.fingerprint.ids = Ids::NONE;
         commit(racks, racks.deliver_all(&racks.route(&hidden).await.unwrap()).await.unwrap()).await;
         let catalogs = racks.ledger.latest().await.unwrap().catalogs;
-        let stored = catalogs.get("night").unwrap().batches["a"].fingerprint;
+        let stored = catalogs.get("night").unwrap().unfiled["a"].fingerprint;
         assert_eq!(stored.ids, honest.outline.visit.fingerprint.ids);
     });
 }

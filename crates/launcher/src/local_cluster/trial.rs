@@ -23,6 +23,11 @@ impl LocalCluster {
         self.stop(&doomed).map(|()| doomed)
     }
 
+    /// Kills `process`, and waits until it has ended.
+    pub fn kill(&self, process: &Process) -> Result<()> {
+        self.stop(std::slice::from_ref(process))
+    }
+
     /// The processor time so far of each member of the ledger, unless it is dead.
     pub fn ledger_cpu_seconds(&self) -> Vec<Option<f64>> {
         self.with_role(Role::Ledger).map(|member| self.folder.life(member)?.cpu_seconds()).collect()

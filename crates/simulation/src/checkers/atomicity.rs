@@ -23,9 +23,7 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     if after.version() == before.version() || history.keepsake_of(commit).is_some() {
         return;
     }
-    if history.at(before.version()).get(&commit.catalog).is_some_and(|of| of.contains_key(key)) {
-        world.trace.violate(Promise::Atomicity, format_args!("{key} was applied twice"));
-    } else if !history.sending_of(commit).may_commit {
+    if !history.sending_of(commit).may_commit {
         world.trace.violate(Promise::Atomicity, format_args!("{key} landed after its last word"));
     }
     let batches = history.at(before.version()).get(&commit.catalog).cloned().unwrap_or_default();

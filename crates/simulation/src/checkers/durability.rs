@@ -60,6 +60,9 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
             let taken = after.catalogs.segments().filter(|(_, of)| of.id == group.log.id);
             taken.for_each(|(_, log)| check(world, after, log, &excused(group.commits[0].0.epoch)));
         }
+        Entry::File(epoch, filing) if !is_void => {
+            filing.new.iter().for_each(|new| check(world, after, &new.segment, &excused(*epoch)));
+        }
         Entry::Flush(epoch, flushed) if !is_void => {
             flushed.new.iter().for_each(|new| check(world, after, new, &excused(*epoch)));
         }

@@ -12,6 +12,7 @@ pub(crate) mod exactness;
 pub(crate) mod following;
 pub(crate) mod freshness;
 pub(crate) mod healing;
+pub(crate) mod keys;
 pub(crate) mod patience;
 pub(crate) mod rollback;
 pub(crate) mod saving;
@@ -33,6 +34,8 @@ pub enum Promise {
     Completeness,
     /// A batch is applied whole and once, or not at all, and its sender is not misled as to which.
     Atomicity,
+    /// A key is used once, however old it is.
+    Keys,
     /// A result is saved whole and once, or not at all, and its caller is not misled as to which.
     Saving,
     /// A follower is given every batch and retraction, once each and in order.
@@ -53,6 +56,7 @@ pub enum Promise {
 
 pub(crate) fn on_step(world: &World, step: &Step) {
     crate::tally::on_step(world, step);
+    keys::on_step(world, step);
     atomicity::on_step(world, step);
     saving::on_step(world, step);
     tails::on_step(world, step);

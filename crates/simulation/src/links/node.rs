@@ -8,10 +8,10 @@ use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_cluster::StorageNode;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Position, Segment, Versions};
+use skyweave_ledger::{Position, Record, Segment, Versions};
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, SegmentList, Stage,
-    Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, SegmentList,
+    Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
@@ -182,6 +182,16 @@ impl Node for Link {
 
     async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         self.call("read all", segments, |node, all| async move { node.read_all(all).await }).await
+    }
+
+    async fn read_excerpts(&self, mut excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {
+        if self.world.bug == Some(Bug::SkipsKeyFile) {
+            let index = excerpts.iter_mut().find(|of| *of.ranges[0].start() != Record::HEADING);
+            index.into_iter().for_each(|index| index.ranges.clear());
+        }
+        self.world.trace.count("key files read", excerpts.len());
+        let serve = |node: Arc<StorageNode>, all| async move { node.read_excerpts(all).await };
+        self.call("read excerpts", excerpts, serve).await
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

@@ -12,8 +12,8 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Access, Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, Priority,
-    SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
+    Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_security::{GatewaySecrets, PassRules, sender_tls};
@@ -201,6 +201,11 @@ impl Node for RemoteNode {
         let (found, batches): (Vec<bool>, _) = self.ask(Request::ReadAll(segments), &[]).await?;
         let mut columns = batches.iter().map(|batch| batch.columns().to_vec());
         Ok(found.into_iter().map(|is_found| is_found.then(|| columns.next())?).collect())
+    }
+
+    async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {
+        let ((), batches) = self.ask(Request::ReadExcerpts(excerpts), &[]).await?;
+        Ok(batches.iter().map(|batch| batch.columns().to_vec()).collect())
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

@@ -8,7 +8,7 @@ mod work;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Delivery, Errand, Hello, SegmentList, Sweep, Wanted};
+use skyweave_protocol::{Delivery, Errand, Excerpt, Hello, SegmentList, Sweep, Wanted};
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
 
@@ -48,4 +48,6 @@ enum Request {
     Confirm(DiskId, Epoch, Vec<SegmentId>),
     /// The parcel has these carried segments, each once, and the reply has the pieces' rows in order.
     AnswerAll(Vec<WorkNote>, Vec<SegmentId>),
+    /// The reply has a batch for each.
+    ReadExcerpts(Vec<Excerpt>),
 }

@@ -98,6 +98,10 @@ impl Handler for Port {
                 self.0.settle(staging, None);
                 single(&(), &[])
             }
+            Request::ReadExcerpts(excerpts) => {
+                let read = self.0.read_excerpts(excerpts).await?;
+                single(&(), &read.into_iter().map(nameless).collect::<Result<Vec<_>>>()?)
+            }
             Request::Holds(segments) => single(&self.0.holds(segments).await?, &[]),
             Request::Confirm(disk, epoch, all) => {
                 single(&self.0.confirm(disk, epoch, all).await?, &[])

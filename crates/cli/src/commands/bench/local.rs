@@ -1,12 +1,12 @@
 //! A cluster on this machine that lasts for one command.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use skyweave_bench::unix_time;
 use skyweave_client::{Call, Sky};
-use skyweave_error::{Result, invalid};
-use skyweave_launcher::local_cluster::{LocalCluster, Shape};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_launcher::local_cluster::{LocalCluster, Role, Shape};
 
 use super::users::Users;
 use crate::arguments::values;
@@ -44,6 +44,13 @@ impl LocalOptions {
     pub(super) fn check_fault_is_within(&self, night: Duration) -> Result<()> {
         if self.kill_rack_at.is_some_and(|at| at >= night) {
             return Err(invalid!("the rack would die after the night; give an earlier time"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_has_no_fault(&self) -> Result<()> {
+        if self.kill_rack_at.is_some() {
+            return Err(invalid!("this benchmark kills no rack; leave out --kill-rack-at"));
         }
         Ok(())
     }
@@ -102,6 +109,21 @@ impl Local {
             leader.map_or("unknown", |leader| &leader.name),
         ));
         Ok(Some(when))
+    }
+
+    /// Restarts a gateway that is not the steward, if there is one. Says how long it took to answer.
+    pub(super) fn restart_gateway(&self) -> Result<Duration> {
+        let steward = self.cluster.assess().1;
+        let gateways = self.cluster.processes().iter().filter(|it| it.role == Role::Gateway);
+        let gateway = gateways.min_by_key(|it| Some(&it.name) == steward.as_ref());
+        let gateway = gateway.ok_or_else(|| Error::internal("the cluster has no gateway"))?;
+        let mut users = self.users()?;
+        let scheme = users.url.split("://").next().unwrap_or_default();
+        users.url = format!("{scheme}://{}", gateway.address);
+        self.cluster.kill(gateway)?;
+        let began = Instant::now();
+        self.cluster.start(&gateway.name)?;
+        users.connect("operator")?.version(Call::default()).map(|_| began.elapsed())
     }
 
     /// Starts a count of the processor seconds that the ledger's surviving members spend.

@@ -1,5 +1,6 @@
 //! `skyweave bench`: load a synthetic sky, play a night on it, and report.
 
+mod age;
 mod crowd;
 mod load;
 mod local;
@@ -33,6 +34,8 @@ pub(crate) enum Bench {
     Broker(pipeline::Options),
     /// Send visits of a field that has had 2,300, for their light curves, and check every answer
     DeepField(pipeline::Options),
+    /// Send millions of batches of one row, and see whether waits and memory grow
+    Age(age::Options),
     Crowd(crowd::Crowd),
     /// Time saving all of optical with infrared at 1", and read samples of the table back
     Join(trial::Options),
@@ -54,6 +57,7 @@ impl Bench {
             Self::Camera(options) => options.run(Sender::Camera),
             Self::Broker(options) => options.run(Sender::Broker),
             Self::DeepField(options) => options.run(Sender::DeepField),
+            Self::Age(options) => options.run(),
             Self::Crowd(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Join(options) => options.join(),
             Self::Fields(command) => command.run(),

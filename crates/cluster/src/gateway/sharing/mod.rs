@@ -58,7 +58,7 @@ pub struct Limits {
     pub working_memory_bytes: usize,
     /// Disk for uploads that do not fit in that.
     pub upload_disk_bytes: usize,
-    /// Memory for the key and the record of every batch that is kept.
+    /// Memory for the records of batches that are not in files yet, and for the parts of unfinished loads.
     pub record_bytes: usize,
     /// A call is ended once its client has neither sent nor read anything for this long.
     pub idle: Duration,

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Commit, Entry, Fingerprint, Fit, Group, Replacement, Seen, Segment, State, Target, Version,
-    WriteError, columns_changed,
+    WriteError, columns_changed, not_looked_up,
 };
 use skyweave_protocol::Ingest;
 use skyweave_store::Epoch;
@@ -73,11 +73,19 @@ fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Re
     let Commit { catalog, key, part, as_of, .. } = commit;
     state.check_attempt(catalog, key, *part, *as_of)?;
     state.catalogs.check_name(catalog, false)?;
+    let keys = state.catalogs.keys_of(catalog, key, &commit.replaces);
+    let lookup =
+        state.catalogs.get(catalog).map_or(Ok(None), |of| state.catalogs.lookup(of, &keys))?;
     if state.catalogs.earlier(catalog, key, *part)?.is_some() {
         // Another attempt got there first, so this one can only be told whether it is the same.
-        return Ok(Fit { judged_at: state.version(), load: None, catalog: None });
+        return Ok(Fit { judged_at: state.version(), load: None, catalog: None, lookup });
     }
-    skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)
+    Ok(Fit { lookup, ..skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)? })
+}
+
+/// Whether a commit to `catalog` was refused only because its fit was out of date.
+pub(super) fn needs_another_fit(refusal: &Error, catalog: &str) -> bool {
+    *refusal == columns_changed(catalog) || *refusal == not_looked_up(catalog)
 }
 
 impl Gateway {
@@ -88,9 +96,13 @@ impl Gateway {
         seen: &[Seen],
         may_evolve: bool,
     ) -> Result<Fit> {
+        let fit = async |state| {
+            let batch = (&commit.catalog[..], &commit.key[..], &commit.replaces[..]);
+            fit_in(&self.keys.recall_batch(state, batch).await?, commit, seen, may_evolve)
+        };
         // A stale state may not refuse a batch.
-        match fit_in(&self.roster.ledger.known(), commit, seen, may_evolve) {
-            Err(_) => fit_in(&self.roster.latest().await?, commit, seen, may_evolve),
+        match fit(self.roster.ledger.known()).await {
+            Err(_) => fit(self.roster.latest().await?).await,
             fit => fit,
         }
     }
@@ -114,7 +126,7 @@ impl Gateway {
                 Ok((version, state)) => return Ok(Stored::new(state, version, rows)),
                 Err(refusal) => refusal,
             };
-            if fittings == MOST_FITTINGS || refusal != columns_changed(&commit.catalog) {
+            if fittings == MOST_FITTINGS || !needs_another_fit(&refusal, &commit.catalog) {
                 return Err(refusal);
             }
             fittings += 1;
@@ -130,10 +142,10 @@ impl Gateway {
     ) -> Result<(Version, State)> {
         let _room = match &entry {
             Entry::Commit(commit) => {
-                self.check_room_for_record().await?;
+                self.check_room_for_record()?;
                 self.room_for_heading(commit)?
             }
-            Entry::Group(_) => self.check_room_for_record().await.map(|()| None)?,
+            Entry::Group(_) => self.check_room_for_record().map(|()| None)?,
             _ => None,
         };
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());

@@ -20,7 +20,7 @@ use skyweave_sky::Cell;
 use skyweave_store::{Epoch, SegmentId, fresh_id};
 use tokio::sync::oneshot;
 
-use super::commit::{MOST_FITTINGS, Stored, commit_of};
+use super::commit::{MOST_FITTINGS, Stored, commit_of, needs_another_fit};
 use super::gathering::Gathering;
 use super::group_matches::GroupMatches;
 use super::staging::Staging;
@@ -97,7 +97,7 @@ impl Gateway {
             let stored;
             (stored, *stopwatch) = told.await.map_err(|_| in_doubt())?;
             match stored {
-                Err(refusal) if refusal == columns_changed(&ingest.catalog) => {}
+                Err(refusal) if needs_another_fit(&refusal, &ingest.catalog) => {}
                 stored => return stored.map(Some),
             }
         }

@@ -38,6 +38,7 @@ impl Gateway {
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Acknowledgement> {
+        self.file_if_embedded().await;
         self.tidy_if_embedded(ingest).await;
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
@@ -174,12 +175,13 @@ impl Gateway {
             let must_be_fresh = is_new || may_end_here || intake.may_refuse_a_type();
             Ok((Admitted { state, intake, earlier }, must_be_fresh))
         };
-        match admit(self.roster.recent().await?) {
+        let batch = (&ingest.catalog[..], &ingest.key[..], &replaces[..]);
+        match self.keys.recall_batch(self.roster.recent().await?, batch).await.and_then(admit) {
             Ok((admitted, false)) => Ok(admitted),
             _ => {
                 let state = self.roster.latest().await?;
                 state.check_has_reached(ingest.as_of)?;
-                admit(state).map(|(admitted, _)| admitted)
+                admit(self.keys.recall_batch(state, batch).await?).map(|(admitted, _)| admitted)
             }
         }
     }

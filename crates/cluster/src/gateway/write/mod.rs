@@ -18,7 +18,6 @@ pub(super) mod ingest;
 pub(super) mod orders;
 mod pacing;
 pub(super) mod receipt;
-mod records;
 mod renewal;
 mod repeats;
 mod reruns;
@@ -35,7 +34,6 @@ use std::sync::atomic::AtomicUsize;
 use self::flush::Flushing;
 use self::group::Groups;
 use self::pacing::Pacing;
-use self::records::Records;
 use self::tasks::Tasks;
 use self::waits::Waits;
 use crate::Workers;
@@ -47,7 +45,6 @@ pub(super) struct Writing {
     groups: Groups,
     flushing: Flushing,
     pacing: Pacing,
-    records: Records,
     tasks: Tasks,
     waits: Waits,
     /// What the columns take of the new catalogs that are being proposed.

@@ -70,6 +70,8 @@ impl Gateway {
         if state.version() < outline.visit.created {
             state = self.latest().await?;
         }
+        let batch = (&outline.visit.catalog[..], &outline.visit.key[..], &[][..]);
+        let state = self.keys.recall_batch(state, batch).await?;
         let Catalog { name, layout, .. } = charted(&state, &outline.visit)?;
         let tasks = self
             .tasks_of((name, layout), &outline.visit.matches, (&state, state.version()))
@@ -115,7 +117,7 @@ impl Gateway {
         let is_scattered = groups.len() > members.iter().len()
             && visit.fingerprint.rows < LEAST_ROWS_PER_ORDER * groups.len() as u64;
         if is_scattered
-            || catalog.batches.contains_key(&visit.key)
+            || catalog.batch(&visit.key)?.is_some()
             || !groups.keys().all(|(_, nodes)| members.is_safe(nodes))
         {
             return Ok(Route::default());

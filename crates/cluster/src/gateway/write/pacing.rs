@@ -95,7 +95,7 @@ impl Gateway {
         let state = self.roster.ledger.known();
         let (standing, _) = self.writing.pacing.reserve(&state, &ingest.catalog, 0);
         let slowing = standing.map_or(0.0, Standing::slowing);
-        if slowing == 0.0 || is_key_used(&state, ingest) {
+        if slowing == 0.0 || self.is_key_used(state.clone(), ingest).await? {
             return Ok(ingest.waited);
         }
         self.check_debt(ingest, standing, Addition::default()).await?;
@@ -134,17 +134,19 @@ impl Gateway {
             return Ok(());
         };
         // A batch that is stored must get its receipt, though another gateway has only just taken it.
-        if is_key_used(&self.latest().await?, ingest) {
+        if self.is_key_used(self.latest().await?, ingest).await? {
             return Ok(());
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
         Err(refusal)
     }
-}
 
-/// Whether `ingest` is a repeat or a conflict, neither of which adds a segment.
-fn is_key_used(state: &State, Ingest { catalog, key, part, .. }: &Ingest) -> bool {
-    !matches!(state.catalogs.earlier(catalog, key, *part), Ok(None))
+    /// Whether `ingest` is a repeat or a conflict, neither of which adds a segment.
+    async fn is_key_used(&self, state: State, ingest: &Ingest) -> Result<bool> {
+        let Ingest { catalog, key, part, .. } = ingest;
+        let state = self.keys.recall_batch(state, (catalog, key, &[])).await?;
+        Ok(!matches!(state.catalogs.earlier(catalog, key, *part), Ok(None)))
+    }
 }
 
 fn refusal(standing: Standing, name: &str, added: Addition) -> Option<Error> {

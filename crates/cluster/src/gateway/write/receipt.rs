@@ -38,14 +38,17 @@ impl Gateway {
     pub(super) async fn acknowledge(
         self: &Arc<Self>,
         ingest: &Ingest,
-        stored: Stored,
+        mut stored: Stored,
         settled: Settled<'_>,
         Arrival { mut stopwatch, wait, place }: Arrival,
     ) -> Result<Acknowledgement> {
         let _lease = self.roster.lease(&stored.state);
+        let catalog = (&ingest.catalog[..], stored.version);
+        let recalled = self.keys.recall_receipt(&stored.state, catalog, &ingest.key).await;
+        stored.state = recalled.map_err(although_stored)?;
         let (receipt, tables) = self.receipt_of(ingest, &stored).await.map_err(although_stored)?;
-        let receipt =
-            Receipt { era: self.era(&stored.state), ..with_digest(receipt, &stored.state) };
+        let receipt = with_digest(receipt, &stored.state).map_err(although_stored)?;
+        let receipt = Receipt { era: self.era(&stored.state), ..receipt };
         let (ticket, Stored { state, shared, .. }) = (self.desk.issue_for_receipt(), stored);
         let find = |tables| {
             let (gateway, ticket) = (self.clone(), ticket.clone());
@@ -75,12 +78,11 @@ impl Gateway {
         catalog: &str,
         key: &str,
     ) -> Result<Option<Receipt>> {
+        let state = &self.keys.recall_receipt(state, (catalog, state.version()), key).await?;
         let Some(catalog) = state.catalogs.get(catalog) else { return Ok(None) };
-        let Some(batch) = catalog.batches.get(key) else { return Ok(None) };
-        Ok(Some(with_digest(
-            self.receipt_for(state, catalog, key, batch, &batch.matches).await?.0,
-            state,
-        )))
+        let Some(batch) = catalog.batch(key)? else { return Ok(None) };
+        let (receipt, _) = self.receipt_for(state, catalog, key, batch, &batch.matches).await?;
+        with_digest(receipt, state).map(Some)
     }
 
     /// The receipt for an ingest that has been stored, and the tables that are to follow it.
@@ -94,7 +96,8 @@ impl Gateway {
         // A part is older than the catalog that its load goes on to create.
         let later = || part.and(state.catalogs.get(name));
         let catalog = state.catalogs.at(name, version).ok().or_else(later);
-        match (catalog.and_then(|of| Some((of, of.batches.get(key)?))), part) {
+        let batch = catalog.map_or(Ok(None), |catalog| catalog.batch(key))?;
+        match (catalog.zip(batch), part) {
             (Some((catalog, batch)), _) => {
                 let matches = if matches.is_empty() { &batch.matches } else { matches };
                 self.receipt_for(state, catalog, key, batch, matches).await
@@ -147,9 +150,9 @@ fn although_stored(error: Error) -> Error {
     ))
 }
 
-fn with_digest(receipt: Receipt, state: &State) -> Receipt {
+fn with_digest(receipt: Receipt, state: &State) -> Result<Receipt> {
     let digest = (!receipt.matches.is_empty()).then(|| state.digest_at(receipt.version));
-    Receipt { digest, ..receipt }
+    Ok(Receipt { digest: digest.transpose()?, ..receipt })
 }
 
 /// The catalog called `name` as the batch with `key` is matched with it: at the batch's own version.

@@ -27,6 +27,7 @@ impl Gateway {
     ) -> Result<bool> {
         let state = self.roster.ledger.known();
         let _lease = self.roster.lease(&state);
+        let state = self.keys.recall_batch(state, (catalog, key, &[])).await?;
         let earlier = state.catalogs.earlier(catalog, key, *part)?;
         let Some((version, _)) = earlier.filter(|(_, now)| *now == noted && now.rows == sent.rows)
         else {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use skyweave_batch::Run;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Batch, Catalog, Fingerprint, Layout, State};
+use skyweave_ledger::{Batch, Catalog, Fingerprint, Layout, Record, State};
 use skyweave_protocol::Ingest;
 
 use crate::gateway::Gateway;
@@ -20,7 +20,7 @@ pub(super) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
         return Ok(());
     };
     // A later version may be the work of this very run, in an attempt whose answer was lost.
-    let earlier = catalog.batches.get(&ingest.key).filter(|batch| batch.version <= ingest.as_of);
+    let earlier = catalog.batch(&ingest.key)?.filter(|batch| batch.version <= ingest.as_of);
     earlier.map_or(Ok(()), |batch| check_retracted(catalog, &ingest.key, batch))
 }
 
@@ -39,19 +39,28 @@ impl Gateway {
             return Ok(());
         }
         let (state, Ingest { catalog, key, .. }) = (self.latest().await?, ingest.clone());
+        let Some(catalog) = state.catalogs.get(&catalog).cloned() else { return Ok(()) };
         let (layout, runs) = (layout.clone(), runs.to_vec());
+        let sent_as = move |theirs: &Arc<Layout>| -> Result<Option<Fingerprint>> {
+            match &runs[..] {
+                _ if *theirs == layout => Ok(Some(sent)),
+                [] => Ok(None),
+                runs => runs.iter().map(|run| run.fingerprint_as(theirs)).sum(),
+            }
+        };
+        let mut filed = Vec::new();
+        if catalog.filed.files().next().is_some() {
+            let _lease = self.roster.lease(&state);
+            let layouts = Vec::from_iter(catalog.shapes.layouts(&catalog.layout).cloned());
+            let sent_as = sent_as.clone();
+            let hash = move || layouts.iter().filter_map(|of| sent_as(of).transpose()).collect();
+            let fingerprints: Vec<_> = self.workers.blocking(hash).await?;
+            filed = self.keys.shown_with(&state, &catalog, &fingerprints).await?;
+        }
         let search = move || {
-            let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(()) };
-            let sent_as = |theirs: &Arc<Layout>| -> Result<Option<Fingerprint>> {
-                match &runs[..] {
-                    _ if *theirs == layout => Ok(Some(sent)),
-                    [] => Ok(None),
-                    runs => runs.iter().map(|run| run.fingerprint_as(theirs)).sum(),
-                }
-            };
             let mut by_shape = HashMap::<_, Option<Fingerprint>>::new();
-            for (other, batch) in &catalog.batches {
-                if batch.fingerprint.rows != sent.rows || *other == key {
+            for Record { key: other, batch, .. } in filed.iter().chain(catalog.unfiled_records()) {
+                if batch.fingerprint.rows != sent.rows || **other == *key {
                     continue;
                 }
                 let shape = batch.shapes.first().copied().unwrap_or_default();
@@ -60,7 +69,7 @@ impl Gateway {
                     Entry::Vacant(new) => *new.insert(sent_as(catalog.layout_of(shape))?),
                 };
                 if comparable == Some(batch.fingerprint) {
-                    check_retracted(catalog, other, batch)?;
+                    check_retracted(&catalog, other, batch)?;
                 }
             }
             Ok(())

@@ -152,7 +152,7 @@ impl Stager {
     }
 
     /// Stages segments that are in memory already, with one request to each node.
-    pub(super) async fn stage_group(
+    pub(in crate::gateway) async fn stage_group(
         &self,
         staging: &Arc<Staging>,
         group: Group,
