@@ -47,6 +47,7 @@ CALLS = {
     "Sky.drop": lambda sky, _, **limit: sky.drop("stars", **limit),
     "Sky.expire": lambda sky, _, **limit: sky.expire(1, **limit),
     "Result.count": lambda _, pairs, **limit: pairs.count(**limit),
+    "Result.head": lambda _, pairs, **limit: pairs.head(**limit),
     "Result.write": lambda _, pairs, **limit: pairs.write("pairs.fits", **limit),
     "Result.save": lambda _, pairs, **limit: pairs.save("pairs", **limit),
     "Result.batches": lambda _, pairs, **limit: next(pairs.batches(**limit)),
@@ -112,7 +113,19 @@ def test_the_list_has_every_public_call():
         for name, _ in inspect.getmembers(kind, inspect.isfunction)
         if not name.startswith("_")
     }
-    assert public - {"Sky.close"} == CALLS.keys()
+    # `submit` returns at once, so there is no call for Ctrl-C to stop. It has the next test.
+    assert public - {"Sky.close", "Sky.submit"} == CALLS.keys()
+
+
+def test_a_batch_that_is_submitted_to_a_frozen_gateway_times_out(one_gateway):
+    sky, gateways = one_gateway.connect("reader"), one_gateway.processes(role="gateway")
+    one_gateway.send(gateways, signal.SIGSTOP)
+    try:
+        future = sky.submit("more", STARS, timeout=SOON_SECONDS)
+        with pytest.raises((skyweave.Unavailable, skyweave.OutcomeUnknown)):
+            future.result(AT_THE_LATEST_SECONDS)
+    finally:
+        one_gateway.send(gateways, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("name", CALLS)
