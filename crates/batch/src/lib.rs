@@ -47,7 +47,7 @@ pub use log::{as_flushed, committed_rows, log_of, run_of_logs};
 pub use names::{ColumnNames, has_twin_names};
 pub use parts::{check_rows, for_sending, small_parts};
 pub use placeholders::{is_placeholder, is_sure_placeholder};
-pub use recut::{Recipe, Recut};
+pub use recut::{OldSegments, Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
 pub use stated::{Icrs, PositionUnit, Stated};

@@ -3,24 +3,38 @@
 //! This needs no other rows, for a cell's home and margin contain its children's. And it gives the
 //! same rows in the same order on any machine, so each replica can do it for itself.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, UInt64Array, new_null_array};
 use arrow::compute::{concat, take};
-use arrow::datatypes::UInt64Type;
+use arrow::datatypes::{DataType, UInt64Type};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, Places, Segment, Shape, Version, Versions};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
-use skyweave_store::{SegmentId, array_bytes};
+use skyweave_store::{Encoded, SegmentId, array_bytes};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fingerprint::hash_rows;
-use crate::{as_layout, sort};
+use crate::{as_type, sort};
 
 /// Merges are budgeted by the sizes in the ledger. But earlier builds counted a flag in a list as an
 /// eighth of what it counts for now, and a null in a list as nothing.
 const MOST_BYTES_PER_RECORDED_BYTE: u64 = 8;
 const MOST_UNRECORDED_BYTES: u64 = 32 << 20;
+
+/// Old segments are read in bands of columns, each of about this size in all of them together.
+const BAND_BYTES: u64 = 4 << 20;
+
+/// Wherever the old segments of a recipe are read from.
+pub trait OldSegments {
+    /// About how much memory all the columns of a segment take.
+    fn bytes(&self, segment: SegmentId) -> Result<u64>;
+
+    /// The chosen columns of a segment, checked and in memory of their own.
+    fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>>;
+}
 
 /// Which segments to make from which.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,14 +61,23 @@ pub struct Recut {
     pub id: SegmentId,
     /// How many of its rows are at home in the cell.
     pub home_rows: u32,
+    /// How many are copies in its margin.
+    pub margin_rows: u32,
+    /// How much memory its rows take once they are decoded.
+    pub bytes: u64,
+    /// A hash of all its values and their order, by which replicas see that they made the same.
+    pub checksum: u64,
     /// Its rows in order of key, margin included.
-    pub rows: RecordBatch,
+    pub encoded: Encoded,
 }
 
 impl Recut {
-    /// A hash of all its values and their order, by which replicas see that they made the same.
-    pub fn checksum(&self) -> u64 {
-        hash_rows(self.rows.columns(), 0)
+    fn push(&mut self, column: ArrayRef) -> Result<()> {
+        self.bytes += array_bytes(&column) as u64;
+        self.encoded.push(&column)?;
+        let hash = hash_rows(&[column], 0);
+        self.checksum = xxh3_64_with_seed(&hash.to_le_bytes(), self.checksum);
+        Ok(())
     }
 }
 
@@ -64,14 +87,15 @@ impl Recipe {
         self.old.iter().map(|old| old.versions).reduce(Versions::spanning).unwrap_or_default()
     }
 
-    /// The new segments that have any rows, given every column of each old one.
-    pub fn follow(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<Recut>> {
-        self.check_size(old)?;
-        let old = self.as_layout(old)?;
-        let (keys, versions) =
-            (gather(&old, self.layout.key())?, gather(&old, self.layout.version())?);
-        let [keys, versions] =
-            [&keys, &versions].map(|it| it.as_primitive::<UInt64Type>().values());
+    /// The new segments that have any rows.
+    pub fn follow(&self, old: &dyn OldSegments) -> Result<Vec<Recut>> {
+        let bytes =
+            self.checked_bytes(old)? + (self.old.len() * self.layout.overhead_bytes()) as u64;
+        let words = |column: usize| {
+            let words = self.gather(old, column..column + 1)?.remove(0);
+            Ok::<_, Error>(words.as_primitive::<UInt64Type>().values().clone())
+        };
+        let (keys, versions) = (&words(self.layout.key())?, words(self.layout.version())?);
         let is_kept =
             |&row: &u32| self.purged.binary_search(&Version(versions[row as usize])).is_err();
         let order: Vec<u32> = sort::order(keys).values().iter().copied().filter(is_kept).collect();
@@ -82,7 +106,6 @@ impl Recipe {
         let is_divided = self.new.len() > 1;
         let copies =
             if is_divided { margin_copies(&keys, &tiling, self.layout.margin) } else { Vec::new() };
-        let schema = self.layout.schema_of(self.versions().is_mixed());
         let mut cuts = Vec::new();
         for &(cell, id) in &self.new {
             let home = rows_in(&keys, cell.keys());
@@ -93,64 +116,140 @@ impl Recipe {
             chosen.sort();
             if !chosen.is_empty() {
                 let rows = UInt32Array::from_iter_values(chosen.into_iter().map(|row| order[row]));
-                cuts.push((cell, id, home.len() as u32, rows, Vec::new()));
+                let (home_rows, encoded) =
+                    (home.len() as u32, Encoded::new(self.layout.compressed()));
+                let (margin_rows, bytes, checksum) = (rows.len() as u32 - home_rows, 0, 0);
+                cuts.push((
+                    rows,
+                    Recut { cell, id, home_rows, margin_rows, bytes, checksum, encoded },
+                ));
             }
         }
-        // One column at a time is gathered, so that the old rows are never all in memory twice.
-        for column in 0..schema.fields().len() {
-            let gathered = gather(&old, column)?;
-            for (.., rows, taken) in &mut cuts {
-                taken.push(take(&gathered, rows, None).map_err(Error::internal)?);
+        let width = self.layout.version() + usize::from(self.versions().is_mixed());
+        let band = (width as u64 * BAND_BYTES / bytes.max(1)).clamp(1, width as u64) as usize;
+        for first in (0..width).step_by(band) {
+            for column in self.gather(old, first..width.min(first + band))? {
+                for (rows, recut) in &mut cuts {
+                    recut.push(take(&column, rows, None).map_err(Error::internal)?)?;
+                }
             }
         }
-        let recut = |(cell, id, home_rows, _, taken)| {
-            let rows = RecordBatch::try_new(schema.clone(), taken).map_err(Error::internal)?;
-            Ok(Recut { cell, id, home_rows, rows })
-        };
-        cuts.into_iter().map(recut).collect()
+        Ok(cuts.into_iter().map(|(_, recut)| recut).collect())
     }
 
-    fn check_size(&self, old: &[Vec<ArrayRef>]) -> Result<()> {
+    /// How much memory the old segments take, unless that is far more than was planned for.
+    fn checked_bytes(&self, old: &dyn OldSegments) -> Result<u64> {
         let recorded: u64 = self.old.iter().map(|segment| segment.bytes).sum();
-        let found: u64 = old.iter().flatten().map(|column| array_bytes(column) as u64).sum();
+        let found = self.old.iter().map(|segment| old.bytes(segment.id)).sum::<Result<u64>>()?;
         if found > MOST_BYTES_PER_RECORDED_BYTE * recorded + MOST_UNRECORDED_BYTES {
             return Err(Error::Unavailable(format!(
                 "segments that were taken for {recorded} bytes have {found}, and are left as they are"
             )));
         }
-        Ok(())
+        Ok(found)
     }
 
-    /// The old segments in the new layout, with a column of versions whether or not they had one.
-    fn as_layout(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<Vec<ArrayRef>>> {
-        let last = self.layout.version();
-        let mut whole = Vec::new();
-        for (number, (segment, columns)) in self.old.iter().zip(old).enumerate() {
-            let places = self.places.get(number).and_then(Option::as_deref);
-            let (_, columns, rows) =
-                as_layout(columns, segment, places, &self.layout)?.into_parts();
-            let versions = || Arc::new(UInt64Array::from_value(segment.versions.oldest.0, rows));
-            let versions = columns.get(last).cloned().unwrap_or_else(|| versions());
-            whole.push([&columns[..last], &[versions]].concat());
-        }
-        Ok(whole)
+    /// Some `columns` of the new layout, each with the rows of all the old segments end to end.
+    fn gather(&self, old: &dyn OldSegments, columns: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let each = (0..self.old.len()).map(|number| self.read(old, number, columns.clone()));
+        let each = each.collect::<Result<Vec<_>>>()?;
+        let joined = |column: usize| {
+            let pieces = Vec::from_iter(each.iter().map(|columns| columns[column].as_ref()));
+            concat(&pieces).map_err(Error::internal)
+        };
+        (0..columns.len()).map(joined).collect()
     }
-}
 
-/// One column of the `old` segments, end to end.
-fn gather(old: &[Vec<ArrayRef>], column: usize) -> Result<ArrayRef> {
-    let pieces: Vec<&dyn Array> = old.iter().map(|columns| columns[column].as_ref()).collect();
-    concat(&pieces).map_err(Error::internal)
+    /// The same of the old segment with this `number`. It gets versions whether or not it has them.
+    fn read(
+        &self,
+        old: &dyn OldSegments,
+        number: usize,
+        columns: Range<usize>,
+    ) -> Result<Vec<ArrayRef>> {
+        let (segment, layout) = (&self.old[number], &self.layout);
+        let (places, rows) =
+            (self.places.get(number).and_then(Option::as_deref), segment.rows() as usize);
+        let stored = |column: usize| {
+            let place = places.map_or(Some(column), |places| places.find(column, layout));
+            place.filter(|_| column < layout.version() || segment.has_version_column())
+        };
+        let mut read =
+            old.read(segment.id, &Vec::from_iter(columns.clone().filter_map(stored)))?.into_iter();
+        let column = |column: usize| {
+            let kind =
+                layout.schema.fields().get(column).map_or(&DataType::UInt64, |it| it.data_type());
+            let fits =
+                |it: &ArrayRef| it.len() == rows && (places.is_some() || it.data_type() == kind);
+            match stored(column).map(|_| read.next().filter(fits)) {
+                Some(Some(values)) => as_type(&values, kind),
+                Some(None) => Err(Error::internal(format!("segment {} is misshapen", segment.id))),
+                None if column < layout.version() => Ok(new_null_array(kind, rows)),
+                None => Ok(Arc::new(UInt64Array::from_value(segment.versions.oldest.0, rows)) as _),
+            }
+        };
+        columns.map(column).collect()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use arrow::array::{FixedSizeListArray, NullArray};
-    use arrow::datatypes::{DataType, Field, Schema};
+    use arrow::datatypes::{Field, Schema};
     use skyweave_sky::Radius;
     use skyweave_store::{StagingId, nameless};
 
     use super::*;
+
+    /// Every segment has these columns. This notes the most that one read has asked for.
+    struct Alike(Vec<ArrayRef>, std::cell::Cell<usize>);
+
+    impl OldSegments for Alike {
+        fn bytes(&self, _: SegmentId) -> Result<u64> {
+            Ok(self.0.iter().map(|column| array_bytes(column) as u64).sum())
+        }
+
+        fn read(&self, _: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
+            self.1.set(self.1.get().max(columns.len()));
+            Ok(columns.iter().map(|&column| self.0[column].clone()).collect())
+        }
+    }
+
+    /// Merges two segments that each have these `columns`. Also gives the most that were read at once.
+    fn merged(mut columns: Vec<ArrayRef>) -> (Recut, usize) {
+        let schema = nameless(columns.clone()).unwrap().schema();
+        let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::ZERO });
+        let zeros = Arc::new(UInt64Array::from_value(0, columns[0].len())) as ArrayRef;
+        columns.extend([zeros.clone(), zeros]);
+        let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
+        let old = vec![Segment::saved(id, cell, &nameless(columns.clone()).unwrap()); 2];
+        let (shape, places, purged) = Default::default();
+        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
+        let old = Alike(columns, 0.into());
+        (recipe.follow(&old).unwrap().remove(0), old.1.get())
+    }
+
+    #[test]
+    fn a_thousand_columns_are_merged_a_few_megabytes_at_a_time() {
+        let column: ArrayRef = Arc::new(UInt64Array::from_iter_values(0..2000));
+        let (new, most_read) = merged(vec![column; 1000]);
+        assert_eq!((new.home_rows, new.bytes), (4000, 4000 * 8 * 1002));
+        assert!((most_read * 4000 * 8) as u64 <= BAND_BYTES, "{most_read}");
+    }
+
+    #[test]
+    fn a_checksum_changes_with_any_value_and_with_the_order_of_rows_or_of_columns() {
+        let checksum = |columns: [[u64; 2]; 2]| {
+            merged(columns.map(|it| Arc::new(UInt64Array::from(it.to_vec())) as _).to_vec())
+                .0
+                .checksum
+        };
+        let first = checksum([[1, 2], [3, 4]]);
+        assert_eq!(first, checksum([[1, 2], [3, 4]]));
+        for other in [[[0, 2], [3, 4]], [[1, 2], [3, 5]], [[2, 1], [3, 4]], [[3, 4], [1, 2]]] {
+            assert_ne!(first, checksum(other));
+        }
+    }
 
     #[test]
     fn a_segment_that_is_far_larger_than_the_ledger_says_is_not_merged() {
@@ -168,6 +267,6 @@ mod tests {
         let old = vec![Segment { bytes: 16 * ROWS as u64, ..segment }];
         let (shape, places, purged) = Default::default();
         let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
-        assert!(recipe.follow(&[columns]).is_err());
+        assert!(recipe.follow(&Alike(columns, 0.into())).is_err());
     }
 }

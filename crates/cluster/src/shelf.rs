@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
 use skyweave_store::{
-    Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, blocks_with, budget,
+    IdSet, Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget,
     pick_blocks,
 };
 use tokio_util::sync::CancellationToken;
@@ -223,12 +223,11 @@ impl Segments for Shelf {
         })
     }
 
-    fn blocks_with(&self, segment: SegmentId, column: usize, ordinals: &[u64]) -> Result<Vec<u32>> {
-        let stored =
-            self.store_of(segment).map(|store| store.blocks_with(segment, column, ordinals));
+    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+        let stored = self.store_of(segment).map(|store| store.blocks_with(segment, column, ids));
         match stored.transpose()?.flatten() {
             Some(blocks) => Ok(blocks),
-            None => Ok(blocks_with(&self.read(segment, &[column])?[0], ordinals)),
+            None => Ok(ids.blocks_in(&self.read(segment, &[column])?[0])),
         }
     }
 

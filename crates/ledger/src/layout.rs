@@ -7,6 +7,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
 use skyweave_sky::Radius;
+use skyweave_store::{Packing, Roles};
 
 use crate::schema_bytes;
 
@@ -76,6 +77,12 @@ impl Layout {
     /// Which column of a segment of mixed versions holds each row's.
     pub fn version(&self) -> usize {
         self.key() + 2
+    }
+
+    /// How to store a segment of this layout that is going to be kept.
+    pub fn compressed(&self) -> Packing {
+        let roles = Roles { id: self.id, ra: self.ra, dec: self.dec, key: self.key() };
+        Packing::Compressed((!self.is_saved()).then_some(roles))
     }
 
     /// The columns of a segment of one version.

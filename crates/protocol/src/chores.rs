@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Cell;
-use skyweave_store::{DiskId, Epoch, SegmentId, StagingId, Usage};
+use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId, Usage};
 
 use crate::Addresses;
 
@@ -32,6 +32,8 @@ pub struct Errand<Item> {
     pub epoch: Epoch,
     /// What to write.
     pub items: Vec<Item>,
+    /// How to store each copy. Those that this leaves out are not compressed. A recipe needs none.
+    pub packings: Vec<Packing>,
     /// Where the holders of the segments to read are.
     pub addresses: Addresses,
     /// Whether so much is waiting for this node that it should not rest, nor give way to queries.

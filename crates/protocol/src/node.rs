@@ -13,7 +13,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Binding, PIECE_BYTES, Piece, Task, Unit};
 use skyweave_store::{
-    ClusterId, DiskCondition, DiskId, Epoch, SegmentId, StagingId, Usage, batch_bytes,
+    ClusterId, DiskCondition, DiskId, Epoch, Packing, SegmentId, StagingId, Usage, batch_bytes,
 };
 
 use crate::{Delivered, Delivery, Errand, Made, Ping, SegmentList, Stock, Sweep, User};
@@ -169,6 +169,8 @@ pub struct Stage {
     pub staging: StagingId,
     /// Each segment's number and rows.
     pub segments: Vec<(u32, RecordBatch)>,
+    /// How to store each. Those that this leaves out are not compressed.
+    pub packings: Vec<Packing>,
 }
 
 /// Units to answer.

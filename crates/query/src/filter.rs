@@ -47,7 +47,7 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub(crate) fn sieve(&self) -> &Sieve {
-        self.sieve.get_or_init(|| Sieve::of(&*self.test))
+        self.sieve.get_or_init(|| Sieve::of(&*self.test, &self.schema))
     }
 
     /// The filters that `condition` puts on each of `sides`.

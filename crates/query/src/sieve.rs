@@ -1,10 +1,11 @@
-//! Which blocks may have a row that passes a filter, judged by their least and greatest values.
-//! This errs only towards too many.
+//! Which blocks may have a row that passes a filter, judged by their least and greatest values and
+//! by their tables of ids. This errs only towards too many.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{
@@ -12,7 +13,7 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use skyweave_error::Result;
-use skyweave_store::{Outline, SegmentId};
+use skyweave_store::{IdSet, Outline, SegmentId};
 
 use crate::{NumberFunction, Segments};
 
@@ -23,103 +24,189 @@ pub(crate) enum Sieve {
     Open,
     Both(Box<[Sieve; 2]>),
     Either(Box<[Sieve; 2]>),
-    /// One of the filter's inputs must be in one of these ranges, whose starts and ends are in order.
-    Among {
-        input: usize,
-        data_type: DataType,
-        ordinals: Vec<RangeInclusive<u64>>,
-    },
+    Compared(Comparison),
+}
+
+/// One of a filter's inputs must compare so with any one of some values.
+#[derive(Debug)]
+pub(crate) struct Comparison {
+    input: usize,
+    operator: Operator,
+    values: ArrayRef,
+    /// What that comes to for each type in which a segment has stored the input.
+    by_stored_type: Mutex<Vec<(DataType, Option<Arc<Passing>>)>>,
+}
+
+/// The stored values that may pass a comparison.
+#[derive(Debug)]
+struct Passing {
+    /// The ordinals of numbers. The starts of these ranges are in order, and so are their ends.
+    ordinals: Vec<RangeInclusive<u64>>,
+    /// The very values, if they are integers or text that must be equal.
+    ids: Option<IdSet>,
+}
+
+/// A segment whose blocks are being chosen.
+pub(crate) struct Sifted<'a> {
+    pub(crate) segments: &'a dyn Segments,
+    pub(crate) segment: SegmentId,
+    /// Which of its columns each of the filter's inputs is, if it has it.
+    pub(crate) inputs: Vec<Option<usize>>,
+    /// Which of its columns has the ids.
+    pub(crate) id: Option<usize>,
 }
 
 impl Sieve {
-    pub(crate) fn of(test: &dyn PhysicalExpr) -> Self {
+    /// The sieve of a `test` whose inputs have this `schema`.
+    pub(crate) fn of(test: &dyn PhysicalExpr, schema: &Schema) -> Self {
+        let compared = |column: &Arc<dyn PhysicalExpr>, operator, values| {
+            Comparison::of(input_of(&**column, schema)?, operator, values).map(Self::Compared)
+        };
         if let Some(test) = test.downcast_ref::<InListExpr>().filter(|test| !test.negated()) {
-            return Self::compared(&**test.expr(), Operator::Eq, test.list()).unwrap_or(Self::Open);
+            return compared(test.expr(), Operator::Eq, test.list()).unwrap_or(Self::Open);
         }
         let Some(test) = test.downcast_ref::<BinaryExpr>() else { return Self::Open };
         let (left, operator, right) = (test.left(), *test.op(), test.right());
         if matches!(operator, Operator::And | Operator::Or) {
-            return match (operator, Self::of(&**left), Self::of(&**right)) {
+            return match (operator, Self::of(&**left, schema), Self::of(&**right, schema)) {
                 (Operator::And, Self::Open, only) | (Operator::And, only, Self::Open) => only,
                 (Operator::And, left, right) => Self::Both(Box::new([left, right])),
                 (_, Self::Open, _) | (_, _, Self::Open) => Self::Open,
                 (_, left, right) => Self::Either(Box::new([left, right])),
             };
         }
-        Self::compared(&**left, operator, std::slice::from_ref(right))
-            .or_else(|| Self::compared(&**right, operator.swap()?, std::slice::from_ref(left)))
+        compared(left, operator, std::slice::from_ref(right))
+            .or_else(|| compared(right, operator.swap()?, std::slice::from_ref(left)))
             .unwrap_or(Self::Open)
     }
 
-    /// The sieve for a `column` that must compare so with any one of `values`.
-    fn compared(
-        column: &dyn PhysicalExpr,
-        operator: Operator,
-        values: &[Arc<dyn PhysicalExpr>],
-    ) -> Option<Self> {
-        // Floats are made canonical to be compared, which changes only NaN and minus zero. Outlines
-        // allow for both.
-        let is_canonical = is_call_of(column, NumberFunction::Canonical);
-        let column = if is_canonical { &***column.children().first()? } else { column };
-        let input = column.downcast_ref::<Column>()?.index();
-        let data_type = constant(&**values.first()?)?.data_type().clone();
-        let ordinals = values.iter().map(|value| {
-            let value = constant(&**value).filter(|value| *value.data_type() == data_type)?;
-            let equal = Outline::ordinals_of(&value)?;
-            match operator {
-                Operator::Eq => Some(equal),
-                Operator::Lt | Operator::LtEq => Some(0..=*equal.end()),
-                Operator::Gt | Operator::GtEq => Some(*equal.start()..=u64::MAX),
-                _ => None,
-            }
-        });
-        let mut ordinals = ordinals.collect::<Option<Vec<_>>>()?;
-        ordinals.sort_unstable_by_key(|range| *range.end());
-        // NaN may equal anything, and so is out of order among other values.
-        let is_in_order = ordinals.is_sorted_by_key(|range| *range.start());
-        is_in_order.then_some(Self::Among { input, data_type, ordinals })
-    }
-
-    /// Clears the flags of the blocks in which no row can pass. `stored` says which column of the
-    /// segment each of the filter's inputs is, if it has it.
-    pub(crate) fn narrow(
-        &self,
-        may_pass: &mut [bool],
-        segment @ (segments, id): (&dyn Segments, SegmentId),
-        stored: &dyn Fn(usize) -> Option<usize>,
-    ) -> Result<()> {
+    /// Clears the flags of the blocks in which no row can pass.
+    pub(crate) fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<()> {
         match self {
-            Self::Open => {}
-            Self::Both(both) => {
-                both.iter().try_for_each(|it| it.narrow(may_pass, segment, stored))?
-            }
+            _ if !may_pass.contains(&true) => Ok(()),
+            Self::Open => Ok(()),
+            Self::Both(both) => both.iter().try_for_each(|it| it.narrow(may_pass, sifted)),
             Self::Either(either) => {
                 let mut other = may_pass.to_vec();
-                either[0].narrow(may_pass, segment, stored)?;
-                either[1].narrow(&mut other, segment, stored)?;
+                either[0].narrow(may_pass, sifted)?;
+                either[1].narrow(&mut other, sifted)?;
                 may_pass.iter_mut().zip(other).for_each(|(may, other)| *may |= other);
+                Ok(())
             }
-            Self::Among { input, data_type, ordinals } => {
-                let Some(column) = stored(*input) else { return Ok(()) };
-                // A segment may be from before its column was given a wider type.
-                let outline = segments.outline(id, column)?.filter(|it| it.data_type == *data_type);
-                let Some(outline) = outline else { return Ok(()) };
-                let bounds = outline.least.iter().zip(&outline.greatest);
-                for (may, (least, greatest)) in may_pass.iter_mut().zip(bounds) {
-                    let next = ordinals.partition_point(|range| range.end() < least);
-                    *may &= ordinals.get(next).is_some_and(|range| range.start() <= greatest);
-                }
-                let ids = ordinals.iter().map(|it| (it.start() == it.end()).then_some(*it.end()));
-                let is_worth_it = may_pass.contains(&true) && outline.is_scattered();
-                if let Some(ids) = ids.collect::<Option<Vec<_>>>().filter(|_| is_worth_it) {
-                    let found = segments.blocks_with(id, column, &ids)?;
-                    for (block, may) in (0..).zip(may_pass) {
-                        *may &= found.binary_search(&block).is_ok();
-                    }
-                }
+            Self::Compared(comparison) => comparison.narrow(may_pass, sifted),
+        }
+    }
+}
+
+impl Comparison {
+    fn of(input: usize, operator: Operator, values: &[Arc<dyn PhysicalExpr>]) -> Option<Self> {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+        let values = values.iter().map(|value| constant(&**value)).collect::<Option<Vec<_>>>()?;
+        let values = concat(&Vec::from_iter(values.iter().map(AsRef::as_ref))).ok()?;
+        let is_judged = match operator {
+            Eq if values.data_type().is_string() => true,
+            Eq | Lt | LtEq | Gt | GtEq => values.data_type().is_primitive(),
+            _ => false,
+        };
+        is_judged.then(|| Self { input, operator, values, by_stored_type: Mutex::default() })
+    }
+
+    fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<()> {
+        let &Sifted { segments, segment, id, .. } = sifted;
+        let Some(column) = sifted.inputs[self.input] else { return Ok(()) };
+        let passing = if self.values.data_type().is_string() {
+            // Text has no bounds, and only ids have a table.
+            self.passing(&DataType::Utf8).filter(|_| Some(column) == id)
+        } else {
+            let Some(outline) = segments.outline(segment, column)? else { return Ok(()) };
+            let Some(passing) = self.passing(&outline.data_type) else { return Ok(()) };
+            let bounds = outline.least.iter().zip(&outline.greatest);
+            for (may, (least, greatest)) in may_pass.iter_mut().zip(bounds) {
+                let next = passing.ordinals.partition_point(|range| range.end() < least);
+                *may &= passing.ordinals.get(next).is_some_and(|range| range.start() <= greatest);
+            }
+            (may_pass.contains(&true) && outline.is_scattered()).then_some(passing)
+        };
+        if let Some(ids) = passing.as_ref().and_then(|passing| passing.ids.as_ref()) {
+            let found = segments.blocks_with(segment, column, ids)?;
+            for (block, may) in (0..).zip(may_pass) {
+                *may &= found.binary_search(&block).is_ok();
             }
         }
         Ok(())
+    }
+
+    fn passing(&self, stored: &DataType) -> Option<Arc<Passing>> {
+        let mut known = self.by_stored_type.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, passing)) = known.iter().find(|(data_type, _)| data_type == stored) {
+            return passing.clone();
+        }
+        let passing = self.translated(stored).map(Arc::new);
+        known.push((stored.clone(), passing.clone()));
+        passing
+    }
+
+    /// A column may be stored in another type than it is compared in, because the filter widens it
+    /// or because its catalog has evolved. Neither changes any value that a query sees. So each
+    /// constant is cast to the stored type instead. If that rounds it, its neighbours pass too.
+    fn translated(&self, stored: &DataType) -> Option<Passing> {
+        let compared = self.values.data_type();
+        let is_comparable = stored == compared
+            || (stored.is_string() && compared.is_string())
+            || (stored.is_integer() && compared.is_numeric())
+            || (stored.is_floating() && (compared.is_floating() || compared.is_integer()));
+        let values = is_comparable.then(|| cast(&self.values, stored).ok())??;
+        let cast_back = cast(&values, compared).ok()?;
+        let mut ordinals = Vec::new();
+        for row in (0..values.len()).filter(|_| !stored.is_string()) {
+            match self.operator {
+                // Nothing equals a null, or a number that the stored type cannot hold.
+                Operator::Eq if values.is_null(row) => continue,
+                _ if values.is_null(row) => return None,
+                _ => {}
+            }
+            let slack = u64::from(*cast_back.slice(row, 1) != *self.values.slice(row, 1));
+            let (least, greatest) = Outline::ordinals_of(&values.slice(row, 1))?.into_inner();
+            let (least, greatest) = (least.saturating_sub(slack), greatest.saturating_add(slack));
+            ordinals.push(match self.operator {
+                Operator::Lt | Operator::LtEq => 0..=greatest,
+                Operator::Gt | Operator::GtEq => least..=u64::MAX,
+                _ => least..=greatest,
+            });
+        }
+        ordinals.sort_unstable_by_key(|range| (*range.end(), *range.start()));
+        let has_ids = self.operator == Operator::Eq && !stored.is_floating();
+        let ids = has_ids.then(|| IdSet::of(&values)).flatten();
+        // NaN may equal anything, and so is out of order among other values.
+        ordinals.is_sorted_by_key(|range| *range.start()).then_some(Passing { ordinals, ids })
+    }
+}
+
+/// Which input `value` is, if nothing has been done to it that could change a number.
+fn input_of(value: &dyn PhysicalExpr, schema: &Schema) -> Option<usize> {
+    if let Some(column) = value.downcast_ref::<Column>() {
+        return Some(column.index());
+    }
+    let inner = &***value.children().first()?;
+    // Floats are made canonical to be compared, which changes only NaN and minus zero. Outlines
+    // allow for both.
+    if is_call_of(value, NumberFunction::Canonical) {
+        return input_of(inner, schema);
+    }
+    let to = value.downcast_ref::<CastExpr>()?.cast_type();
+    let input = input_of(inner, schema)?;
+    is_lossless(&inner.data_type(schema).ok()?, to).then_some(input)
+}
+
+/// Whether a cast gives the very same value, or else an error.
+fn is_lossless(from: &DataType, to: &DataType) -> bool {
+    let is_wider = to.primitive_width() > from.primitive_width();
+    match to {
+        DataType::Decimal128(_, places) => from.is_integer() && *places >= 0,
+        _ if to.is_string() => from.is_string(),
+        _ if to.is_floating() => is_wider && (from.is_floating() || from.is_integer()),
+        _ if to.is_signed_integer() => is_wider && from.is_integer(),
+        _ => is_wider && to.is_unsigned_integer() && from.is_unsigned_integer(),
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, EVERY_KEY, Key};
-use skyweave_store::{Outline, SegmentId, blocks_with, pick_blocks};
+use skyweave_store::{IdSet, Outline, SegmentId, pick_blocks};
 
 use crate::Side;
 
@@ -208,9 +208,9 @@ pub trait Segments {
         Ok(None)
     }
 
-    /// The blocks of a column that have any of `ordinals`, which are in order.
-    fn blocks_with(&self, segment: SegmentId, column: usize, ordinals: &[u64]) -> Result<Vec<u32>> {
-        Ok(blocks_with(&self.read(segment, &[column])?[0], ordinals))
+    /// The blocks of a column that have any of `ids`.
+    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+        Ok(ids.blocks_in(&self.read(segment, &[column])?[0]))
     }
 
     /// An error once nobody waits for what is being made of them. Long work asks now and then.

@@ -17,8 +17,11 @@ use skyweave_query::{
 use skyweave_sky::{Angle, EVERY_KEY, Position, Radius, Region};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    BLOCK_ROWS, Epoch, Outline, Packing, Reading, SegmentId, StagingId, Store, nameless,
+    BLOCK_ROWS, Epoch, IdSet, Outline, Packing, Reading, Roles, SegmentId, StagingId, Store,
+    nameless,
 };
+
+const COMPRESSED: Packing = Packing::Compressed(Some(Roles { id: 0, ra: 1, dec: 2, key: 6 }));
 
 /// A segment, one of its columns, and which blocks of that, if not all.
 type Part = (SegmentId, usize, Option<Arc<[u32]>>);
@@ -72,8 +75,8 @@ impl Segments for Counted<'_> {
         if self.has_blocks { self.store.outline(segment, column) } else { Ok(None) }
     }
 
-    fn blocks_with(&self, segment: SegmentId, column: usize, ordinals: &[u64]) -> Result<Vec<u32>> {
-        Ok(self.store.blocks_with(segment, column, ordinals)?.unwrap())
+    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+        Ok(self.store.blocks_with(segment, column, ids)?.unwrap())
     }
 
     fn check_wanted(&self) -> Result<()> {
@@ -256,7 +259,7 @@ fn a_small_match_finds_the_same_in_its_near_blocks_at_poles_corners_and_edges() 
     let finds = [Find::All, nearest(1), nearest(3), Find::Mutual].map(|find| (find, Keep::Matched));
     for centre in [(0.0, 0.0), (45.0, 0.0), (90.0, 41.8103), (0.0, 90.0), (123.0, -20.0)] {
         let store = store();
-        let right = stored(&store, Packing::Compressed, &field(centre, 0.5, 0..150_000, 0), 1);
+        let right = stored(&store, COMPRESSED, &field(centre, 0.5, 0..150_000, 0), 1);
         let mut places = field(centre, 0.5, 0..12, 7);
         // Some lie across the very edges, and one is far from every block.
         places.extend(field(centre, 0.002, 0..6, 9).into_iter().chain([(200.0, -60.0)]));
@@ -293,7 +296,7 @@ fn a_small_match_reads_about_a_block_for_each_row_however_dense_the_field() {
 #[test]
 fn filters_on_ids_and_times_read_only_the_blocks_in_their_ranges() {
     let store = store();
-    let all = stored(&store, Packing::Compressed, &field((10.0, 10.0), 1.0, 0..60_000, 0), 1);
+    let all = stored(&store, COMPRESSED, &field((10.0, 10.0), 1.0, 0..60_000, 0), 1);
     let search = |sql, left: &Slice| {
         checked(&store, filtered(Query::search(Source::Upload(0)), sql), &unit(left, None, false))
             .rows
@@ -325,9 +328,8 @@ fn filters_on_ids_and_times_read_only_the_blocks_in_their_ranges() {
 fn a_region_reads_only_its_blocks_and_its_rivals_may_be_outside() {
     for (ra, dec) in [(0.0, 0.0), (90.0, 41.8103), (0.0, 90.0)] {
         let store = store();
-        let [left, right] = [0, 7].map(|seed| {
-            stored(&store, Packing::Compressed, &field((ra, dec), 0.5, 0..100_000, seed), 1)
-        });
+        let [left, right] = [0, 7]
+            .map(|seed| stored(&store, COMPRESSED, &field((ra, dec), 0.5, 0..100_000, seed), 1));
         // The field is densest at the pole, where a wider cone would have too many rows to be small.
         let cone = Region::cone(Position::new(ra, dec).unwrap(), Angle::from_arcsec(10.0));
         let strip = Region::rectangle([(ra + 359.9) % 360.0, ra + 0.1], [dec - 0.102, dec - 0.1]);
@@ -349,7 +351,7 @@ fn a_region_reads_only_its_blocks_and_its_rivals_may_be_outside() {
 #[test]
 fn a_self_match_of_a_few_rows_has_each_pair_once() {
     let store = store();
-    let all = stored(&store, Packing::Compressed, &field((10.0, 10.0), 0.3, 0..80_000, 0), 1);
+    let all = stored(&store, COMPRESSED, &field((10.0, 10.0), 0.3, 0..80_000, 0), 1);
     for find in [Find::All, nearest(2)] {
         let mut query =
             filtered(matching(8.0, find, Keep::Matched, &[]), "left_id BETWEEN 1000 AND 1200");
@@ -361,7 +363,7 @@ fn a_self_match_of_a_few_rows_has_each_pair_once() {
 #[test]
 fn ids_in_no_order_cost_a_block_for_each() {
     let store = store();
-    let all = stored(&store, Packing::Compressed, &field((10.0, 10.0), 1.0, 0..60_000, 0), 1);
+    let all = stored(&store, COMPRESSED, &field((10.0, 10.0), 1.0, 0..60_000, 0), 1);
     for rows in [&[5000][..], &[0, 59_999], &[7, 2000, 3000, 40_000, 50_000, 59_000]] {
         let objects = Vec::from_iter(rows.iter().map(|&row| object_of(row).to_string())).join(",");
         let query =
@@ -375,7 +377,7 @@ fn ids_in_no_order_cost_a_block_for_each() {
 #[test]
 fn a_filter_that_blocks_cannot_judge_keeps_them_all() {
     let store = store();
-    let all = stored(&store, Packing::Compressed, &field((10.0, 10.0), 1.0, 0..30_000, 0), 1);
+    let all = stored(&store, COMPRESSED, &field((10.0, 10.0), 1.0, 0..30_000, 0), 1);
     for (sql, count) in [
         ("id = 7 OR name = '29000'", 2),
         ("id NOT IN (1, 2, 3, 4, 5)", 29_995),
@@ -397,7 +399,7 @@ fn a_filter_that_blocks_cannot_judge_keeps_them_all() {
 fn what_does_not_fit_in_a_piece_is_handed_back_by_its_rows_in_the_segment() {
     let store = store();
     let places = field((10.0, 10.0), 0.2, 0..40_000, 0);
-    let [left, right] = [1500, 1].map(|bytes| stored(&store, Packing::Compressed, &places, bytes));
+    let [left, right] = [1500, 1].map(|bytes| stored(&store, COMPRESSED, &places, bytes));
     let apart = "left_id BETWEEN 0 AND 2000 OR left_id BETWEEN 20000 AND 23000";
     for find in [Find::All, nearest(4)] {
         let query = filtered(matching(5.0, find, Keep::Matched, &["left_name"]), apart);
@@ -412,32 +414,4 @@ fn what_does_not_fit_in_a_piece_is_handed_back_by_its_rows_in_the_segment() {
     let [whole, by_blocks] = [false, true]
         .map(|has_blocks| answer(&store, has_blocks, &task, &unit(&right, Some(&left), false)));
     assert!(by_blocks.pieces > 1 && whole.rows == by_blocks.rows, "{}", by_blocks.pieces);
-}
-
-#[test]
-#[ignore = "it measures, for journal/0140-blocks.md"]
-fn measure_a_small_match_in_fields_of_many_sizes() {
-    let cpu_ms = || {
-        std::thread::yield_now();
-        let times = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-        times.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e6
-    };
-    for count in [200_000, 1_000_000, 5_000_000] {
-        let store = store();
-        let left = stored(&store, Packing::Quick, &field((10.0, 10.0), 3.0, 0..100, 7), 1);
-        for packing in [Packing::Quick, Packing::Compressed] {
-            let right = stored(&store, packing, &field((10.0, 10.0), 3.0, 0..count, 0), 1);
-            let (task, unit) = (
-                task_of(matching(1.0, Find::All, Keep::Matched, &[])),
-                unit(&left, Some(&right), false),
-            );
-            let times = [false, true, false, true, false, true].map(|has_blocks| {
-                let (values, start) =
-                    (answer(&store, has_blocks, &task, &unit).values_read, cpu_ms());
-                (0..10).for_each(|_| drop(answer(&store, has_blocks, &task, &unit)));
-                format!("{:.2} ms ({values})", (cpu_ms() - start) / 10.0)
-            });
-            println!("{count} rows, {packing:?}, whole and by blocks in turn: {times:?}");
-        }
-    }
 }

@@ -2,7 +2,8 @@
 //!
 //! Numbers become small unsigned integers: a float that was once a decimal becomes its digits, numbers
 //! in order become their steps, and the least is taken from all. The integers are then split into
-//! planes (all their lowest bytes, then all the next), and zstd gets each plane that is not noise.
+//! planes (all their lowest bytes, then all the next), and each plane keeps only the bits that it
+//! uses. zstd is far slower than all of that, so it gets only the planes on which it will save much.
 //! Every bit comes back. journal/0141-block-codecs.md compares this with other codecs.
 
 use std::cell::RefCell;
@@ -10,6 +11,7 @@ use std::io;
 
 use zstd::bulk::{Compressor, Decompressor};
 
+use crate::BLOCK_ROWS;
 use crate::kind::Number;
 
 const ZSTD_LEVEL: i32 = 1;
@@ -21,6 +23,10 @@ const LEAST_COMPRESSED_BYTES: usize = 48;
 const RAW: u64 = 0;
 const REPEATED: u64 = 1;
 const ZSTD: u64 = 2;
+const LOW_BITS: u64 = 3;
+
+/// Whether a plane is worth giving to zstd is judged by so many of its bytes.
+const SAMPLED_BYTES: usize = 128;
 
 const POWERS_OF_TEN: [f64; 16] =
     [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
@@ -55,27 +61,42 @@ impl Encoder<'_> {
 
     /// Bytes whose number the reader knows.
     pub(crate) fn bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.run(bytes, self.uses_zstd)
+        self.run(bytes, 8, self.uses_zstd)
     }
 
-    fn run(&mut self, bytes: &[u8], uses_zstd: bool) -> io::Result<()> {
+    /// Bytes that use only their lowest `bits`.
+    fn run(&mut self, bytes: &[u8], bits: usize, uses_zstd: bool) -> io::Result<()> {
         if bytes.len() > 1 && bytes[1..] == bytes[..bytes.len() - 1] {
             self.word(u64::from(bytes[0]) << 2 | REPEATED);
             return Ok(());
         }
-        if uses_zstd && bytes.len() >= LEAST_COMPRESSED_BYTES {
+        let stripe = bytes.len().div_ceil(8);
+        let packed_bytes = bytes.len().min(bits * stripe);
+        if uses_zstd && packed_bytes >= LEAST_COMPRESSED_BYTES {
             let frame = COMPRESSOR.with_borrow_mut(|compressor| match compressor {
                 Some(compressor) => compressor.compress(bytes),
                 None => compressor.insert(Compressor::new(ZSTD_LEVEL)?).compress(bytes),
             })?;
-            if frame.len() < bytes.len() - bytes.len() / 8 {
+            if frame.len() < packed_bytes - packed_bytes / 8 {
                 self.word((frame.len() as u64) << 2 | ZSTD);
                 self.out.extend(frame);
                 return Ok(());
             }
         }
-        self.word(RAW);
-        self.out.extend_from_slice(bytes);
+        if packed_bytes == bytes.len() {
+            self.word(RAW);
+            self.out.extend_from_slice(bytes);
+            return Ok(());
+        }
+        // Each packed byte has one bit from each eighth of the run, which suits vector instructions.
+        self.word((bits as u64) << 2 | LOW_BITS);
+        let start = self.out.len();
+        self.out.resize(start + packed_bytes, 0);
+        for (bit, packed) in (0..8).zip(self.out[start..].chunks_mut(stripe)) {
+            for (eighth, bytes) in (0..8).zip(bytes.chunks(stripe)) {
+                copy_bit(bytes, bit, packed, eighth);
+            }
+        }
         Ok(())
     }
 
@@ -108,7 +129,7 @@ impl Encoder<'_> {
             .try_for_each(|it| self.integers(it))
     }
 
-    /// Integers whose number the reader knows, which this uses up.
+    /// No more integers than a block has, whose number the reader knows, and which this uses up.
     pub(crate) fn integers(&mut self, mut values: &mut [u64]) -> io::Result<()> {
         if values.is_empty() {
             return Ok(());
@@ -126,26 +147,47 @@ impl Encoder<'_> {
         let planes = (64 - (used_bits >> shift).leading_zeros()).div_ceil(8);
         self.word(least);
         self.word((shift << 4 | planes).into());
-        let mut plane = vec![0; values.len()];
-        for shift in (0..planes).map(|plane| shift + 8 * plane) {
-            for (byte, value) in plane.iter_mut().zip(&*values) {
-                *byte = ((value - least) >> shift) as u8;
+        let (mut halves, mut plane) = ([0; BLOCK_ROWS], [0; BLOCK_ROWS]);
+        let (halves, plane) = (&mut halves[..values.len()], &mut plane[..values.len()]);
+        for number in 0..planes {
+            let (shift, shift_in_half) = (shift + 8 * number, 8 * (number % 4));
+            if shift_in_half == 0 {
+                for (half, value) in halves.iter_mut().zip(&*values) {
+                    *half = ((value - least) >> shift) as u32;
+                }
             }
-            self.run(&plane, self.uses_zstd && !is_noise(&plane))?;
+            plane
+                .iter_mut()
+                .zip(&*halves)
+                .for_each(|(it, half)| *it = (half >> shift_in_half) as u8);
+            let bits = 8 - ((used_bits >> shift) as u8).leading_zeros() as usize;
+            self.run(plane, bits, self.uses_zstd && is_redundant(plane, bits))?;
         }
         Ok(())
     }
 }
 
-/// Whether two of these bytes are alike so seldom that no code could save an eighth of them.
-fn is_noise(plane: &[u8]) -> bool {
-    let (mut counts, mut alike) = ([0; 256], 0);
-    for &byte in plane {
-        alike += counts[usize::from(byte)];
+/// Sets one bit in each byte of `to`, if another is set in that byte of `from`.
+#[inline]
+fn copy_bit(from: &[u8], from_bit: u8, to: &mut [u8], to_bit: u8) {
+    let (from_mask, to_mask) = (1 << from_bit, 1 << to_bit);
+    for (to, from) in to.iter_mut().zip(from) {
+        *to |= if from & from_mask == 0 { 0 } else { to_mask };
+    }
+}
+
+/// Whether bytes of so many `bits` are alike three times as often as random ones would be, so that
+/// a code could save over a bit of each, or else come in long runs.
+fn is_redundant(plane: &[u8], bits: usize) -> bool {
+    let sample = &plane[..plane.len().min(SAMPLED_BYTES)];
+    let (mut counts, mut alike) = ([0_u8; 256], 0);
+    for &byte in sample {
+        alike += usize::from(counts[usize::from(byte)]);
         counts[usize::from(byte)] += 1;
     }
-    let repeats = plane.windows(2).filter(|pair| pair[0] == pair[1]).count();
-    alike * 256 < plane.len() * plane.len() && repeats * 8 < plane.len()
+    let pairs = sample.len() * (sample.len() - 1) / 2;
+    let repeats = || sample.windows(2).filter(|pair| pair[0] == pair[1]).count();
+    alike << bits > 3 * pairs || (bits < 8 && repeats() * 8 > sample.len() * 7)
 }
 
 /// How many decimal places these floats have, if most of a sample of them are short decimals.
@@ -197,6 +239,16 @@ impl<'a> Decoder<'a> {
         match heading & 3 {
             RAW => out.copy_from_slice(self.take(out.len())?),
             REPEATED => out.fill((heading >> 2) as u8),
+            LOW_BITS => {
+                let stripe = out.len().div_ceil(8).max(1);
+                out.fill(0);
+                for bit in (0..8).take((heading >> 2) as usize) {
+                    let packed = self.take(stripe)?;
+                    for (eighth, bytes) in (0..8).zip(out.chunks_mut(stripe)) {
+                        copy_bit(packed, eighth, bytes, bit);
+                    }
+                }
+            }
             _ => {
                 let frame = self.take((heading >> 2) as usize)?;
                 let count = DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(frame, out));
@@ -233,11 +285,19 @@ impl<'a> Decoder<'a> {
         }
         let values = &mut all[usize::from(are_steps)..];
         values.fill(self.word()?);
-        let (shape, mut plane) = (self.word()? as u32, vec![0; values.len()]);
-        for shift in (0..shape & 15).map(|plane| (shape >> 4) + 8 * plane) {
-            self.bytes(&mut plane)?;
-            for (value, &byte) in values.iter_mut().zip(&plane) {
-                *value = value.wrapping_add(u64::from(byte).wrapping_shl(shift));
+        let (shape, count) = (self.word()? as u32, values.len());
+        for first in (0..shape & 15).step_by(4) {
+            let mut planes = [[0; BLOCK_ROWS]; 4];
+            for plane in planes.iter_mut().take(((shape & 15) - first) as usize) {
+                self.bytes(plane.get_mut(..count).ok_or_else(misshapen)?)?;
+            }
+            let (mut halves, shift) = ([0; BLOCK_ROWS], (shape >> 4) + 8 * first);
+            for (row, half) in halves.iter_mut().enumerate().take(count) {
+                let byte = |plane: usize| u32::from(planes[plane][row]) << (8 * plane);
+                *half = byte(0) | byte(1) | byte(2) | byte(3);
+            }
+            for (value, &half) in values.iter_mut().zip(&halves) {
+                *value = value.wrapping_add(u64::from(half).wrapping_shl(shift));
             }
         }
         if are_steps {

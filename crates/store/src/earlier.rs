@@ -4,14 +4,17 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::Buffer;
+use arrow::datatypes::{DataType, UInt64Type};
 
 use crate::column::read_stream;
 use crate::encoding::write_column;
 use crate::pack::{Directory, Segment};
+use crate::packing::Treatment;
 use crate::reader::Reader;
 use crate::stored::{Entry, Form, StoredColumn};
-use crate::{Mapping, Packing};
+use crate::{BLOCK_ROWS, Mapping};
 
 pub(crate) const UNSIGNED_FORMAT: u16 = 2;
 pub(crate) const SIGNED_FORMAT: u16 = 3;
@@ -43,9 +46,26 @@ pub(crate) fn convert(
     let mut stream = Vec::with_capacity(column.entry.bytes as usize);
     from.copy(&column.whole, |part| stream.write_all(part))?;
     let (values, mut bytes) = (read_stream(Buffer::from_vec(stream))?, Vec::new());
-    let entry = write_column(&values, Packing::Compressed, &mut bytes)?;
+    let entry = write_column(&values, guess_treatment(&values)?, &mut bytes)?;
     if *StoredColumn::at(0, entry.clone()).copy(&Mapping::simulated(&bytes))? != *values {
         return Err(io::Error::other("a column would change if it were rewritten"));
     }
     out.write_all(&bytes).map(|()| entry)
+}
+
+/// A sweep is not told which columns have roles. So what looks like keys stays plain, and so do
+/// doubles that may be positions, unless compression would halve them.
+fn guess_treatment(column: &ArrayRef) -> io::Result<Treatment> {
+    let sample = column.slice(0, column.len().min(BLOCK_ROWS));
+    let compressed = || write_column(&sample, Treatment::Compressed, &mut io::sink());
+    Ok(match column.data_type() {
+        _ if column.null_count() > 0 => Treatment::Searchable,
+        DataType::UInt64 => {
+            let words = column.as_primitive::<UInt64Type>().values();
+            let may_be_keys = words.last() > Some(&u32::MAX.into()) && words.is_sorted();
+            if may_be_keys { Treatment::Quick } else { Treatment::Compressed }
+        }
+        DataType::Float64 if compressed()?.bytes > 4 * sample.len() as u64 => Treatment::Quick,
+        _ => Treatment::Searchable,
+    })
 }

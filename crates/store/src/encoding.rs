@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, UInt64Type};
+use arrow::datatypes::DataType;
 
 use crate::block::{self, bytes_of_bits};
 use crate::codec::Encoder;
@@ -11,26 +11,15 @@ use crate::column::write_stream;
 use crate::kind::{Kind, Number};
 use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
+use crate::packing::Treatment;
 use crate::stored::{Entry, Form, Index, plain_parts};
 use crate::{BLOCK_ROWS, Outline, array_bytes};
 
 /// Each column's length is a multiple of this, so that numbers are aligned wherever it is copied to.
 const ALIGNMENT: usize = 8;
 
-/// Whether a column is worth compressing is judged by so many of its blocks.
-const SAMPLED_BLOCKS: usize = 4;
-
 /// The heading of compressed numbers would be about as large as this many of them.
 const LEAST_COMPRESSED_ROWS: usize = 16;
-
-/// Whether to spend time on making segments small.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Packing {
-    /// For rows that somebody is waiting for, and that will soon be merged.
-    Quick,
-    /// For rows that will be kept as they are.
-    Compressed,
-}
 
 /// Counts and hashes what is written.
 struct Tally<'a> {
@@ -55,7 +44,7 @@ impl Write for Tally<'_> {
 /// Writes a column, and returns what the pack's directory must say of it.
 pub(crate) fn write_column(
     column: &ArrayRef,
-    packing: Packing,
+    treatment: Treatment,
     out: &mut dyn Write,
 ) -> io::Result<Entry> {
     let mut out = Tally { out, bytes: 0, checksum: crc32fast::Hasher::new() };
@@ -63,14 +52,14 @@ pub(crate) fn write_column(
     let number = Number::of(column.data_type()).filter(|_| !matches!(kind, Kind::Streams));
     let mut index = Index::default();
     let form = match number {
-        Some(number) if packing == Packing::Quick || is_better_plain(column, &kind)? => {
+        Some(number) if treatment == Treatment::Quick || is_better_plain(column, &kind)? => {
             let has_nulls = write_plain(column, number, &mut index, &mut out)?;
             Form::Plain { kind, rows, has_nulls }
         }
         _ if can_be_cut(column.data_type()) => {
             let mut bytes = Vec::new();
             for block in 0..rows.div_ceil(BLOCK_ROWS).max(1) {
-                encode_block(column, block, &kind, packing, &mut bytes)?;
+                encode_block(column, block, &kind, treatment, &mut bytes)?;
                 out.write_all(&bytes)?;
                 index.checksums.push(crc32fast::hash(&bytes));
                 index.ends.push(out.bytes as u64);
@@ -81,12 +70,16 @@ pub(crate) fn write_column(
     };
     let mut index_bytes = Vec::new();
     if index.checksums.len() > 1 {
-        if let Some((number, outline)) = number.zip(Outline::of(column)) {
-            if packing == Packing::Compressed && outline.is_scattered() {
-                index.lookup = Some(Lookup::write(column, number, out.bytes, &mut out)?);
-            }
-            index.bounds = Some((outline.least, outline.greatest));
+        let outline = number.and_then(|_| Outline::of(column));
+        let has_table = match treatment {
+            Treatment::Id if *column.data_type() == DataType::Utf8 => true,
+            Treatment::Id | Treatment::Searchable => outline.iter().any(Outline::is_scattered),
+            Treatment::Quick | Treatment::Compressed => false,
+        };
+        if has_table {
+            index.lookup = Some(Lookup::write(column, out.bytes, &mut out)?);
         }
+        index.bounds = outline.map(|outline| (outline.least, outline.greatest));
         index_bytes = postcard::to_stdvec(&index).map_err(io::Error::other)?;
     }
     let bytes = out.bytes + index_bytes.len();
@@ -124,36 +117,31 @@ fn encode_block(
     column: &ArrayRef,
     block: usize,
     kind: &Kind,
-    packing: Packing,
+    treatment: Treatment,
     out: &mut Vec<u8>,
 ) -> io::Result<usize> {
     let rows = rows_of_block(block, column.len());
     out.clear();
-    let mut encoder = Encoder { out, uses_zstd: packing == Packing::Compressed };
+    let mut encoder = Encoder { out, uses_zstd: treatment != Treatment::Quick };
     block::encode(&column.slice(rows.start, rows.len()), kind, &mut encoder).map(|()| rows.len())
 }
 
-/// Plain numbers are read in place, which takes no time and no memory. That matters most for keys and
-/// positions. A store does not know which those are, so whatever looks like keys stays plain, and
-/// other columns of their types give it up only to lose half their size.
+/// Plain numbers are read in place, which takes no time and no memory. They give that up only if a
+/// block from their middle loses an eighth of its size.
 fn is_better_plain(column: &ArrayRef, kind: &Kind) -> io::Result<bool> {
-    if column.null_count() > 0 {
-        return Ok(false);
+    if column.null_count() > 0 || column.len() < LEAST_COMPRESSED_ROWS {
+        return Ok(column.null_count() == 0);
     }
-    let words = column.as_primitive_opt::<UInt64Type>().map(|words| words.values());
-    let may_be_keys = words.is_some_and(|it| it.last() > Some(&u32::MAX.into()) && it.is_sorted());
-    if may_be_keys || column.len() < LEAST_COMPRESSED_ROWS {
-        return Ok(true);
+    let (middle, mut bytes) = (column.len() / BLOCK_ROWS / 2, Vec::new());
+    let width = column.data_type().primitive_width().unwrap_or(0);
+    // Most columns pass even without zstd, which would take most of the time.
+    for treatment in [Treatment::Quick, Treatment::Compressed] {
+        let rows = encode_block(column, middle, kind, treatment, &mut bytes)?;
+        if bytes.len() * 8 <= rows * width * 7 {
+            return Ok(false);
+        }
     }
-    let (blocks, mut bytes) = (column.len().div_ceil(BLOCK_ROWS), Vec::new());
-    let (mut rows, mut coded_bytes) = (0, 0);
-    for block in (0..blocks).step_by(blocks.div_ceil(SAMPLED_BLOCKS)) {
-        rows += encode_block(column, block, kind, Packing::Compressed, &mut bytes)?;
-        coded_bytes += bytes.len();
-    }
-    let may_be_joined = matches!(column.data_type(), DataType::UInt64 | DataType::Float64);
-    let plain_bytes = rows * column.data_type().primitive_width().unwrap_or(0);
-    Ok(coded_bytes * 16 > plain_bytes * if may_be_joined { 8 } else { 15 })
+    Ok(true)
 }
 
 /// What a copy takes. Text under a null is not kept.

@@ -4,26 +4,64 @@
 //! for each bucket: where its entries start, and its checksum | where the last ends | entries
 //! ```
 //!
-//! An id's hash chooses a bucket of about 64 entries. Each entry has a few more bits of an id's hash,
-//! and the number of its block. So a look-up checks and touches a few hundred bytes, however large the
-//! column is. journal/0142-finding-ids.md says why this is not a Bloom filter for each block.
+//! An id's hash chooses a bucket of about 32 entries. Each entry has a few more bits of an id's hash,
+//! and the number of its block. So a look-up checks and touches about a hundred bytes, however large
+//! the column is. A bucket has the lowest byte of each of its entries, then the next byte of each, and
+//! so on. journal/0142-finding-ids.md says why this is not a Bloom filter for each block.
 
 use std::io::{self, Write};
 
-use arrow::array::Array;
+use arrow::array::{Array, AsArray};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::column::judge;
+use crate::BLOCK_ROWS;
 use crate::kind::Number;
 use crate::outline::rows_of_block;
 use crate::pack::damaged;
-use crate::{BLOCK_ROWS, Mapping};
 
-const ROWS_PER_BUCKET: usize = 64;
+const ROWS_PER_BUCKET: usize = 32;
 const HEADING_BYTES: usize = 8;
 
-/// With so many bits of hash, under one look-up in a hundred names a block for nothing.
+/// With so many bits of hash, under one look-up in two hundred names a block for nothing.
 const LEAST_HASH_BITS: u32 = 13;
+
+/// A set of ids has this many flags for each id, so that few other ids get past its flags.
+const FLAGS_PER_ID: usize = 32;
+
+/// Some ids that are looked for in many columns of their type.
+#[derive(Debug)]
+pub struct IdSet {
+    /// In order, which is also the order of their buckets in any table.
+    hashes: Vec<u64>,
+    /// Whether any hash ends in these bits.
+    flags: Vec<bool>,
+}
+
+impl IdSet {
+    /// The set of these `ids`, if they are numbers or text. Floats are the same only bit for bit.
+    pub fn of(ids: &dyn Array) -> Option<Self> {
+        let mut hashes = hashes_of(ids)?;
+        hashes.sort_unstable();
+        hashes.dedup();
+        let count = (FLAGS_PER_ID * hashes.len().max(FLAGS_PER_ID)).next_power_of_two();
+        let mut flags = vec![false; count];
+        hashes.iter().for_each(|&hash| flags[hash as usize % count] = true);
+        Some(Self { hashes, flags })
+    }
+
+    /// The blocks of a column at hand that have any of them.
+    pub fn blocks_in(&self, column: &dyn Array) -> Vec<u32> {
+        let contains = |hash: &u64| {
+            self.flags[*hash as usize & (self.flags.len() - 1)]
+                && self.hashes.binary_search(hash).is_ok()
+        };
+        let has_any = |&block: &u32| {
+            hashes_in(column, block as usize).is_none_or(|hashes| hashes.iter().any(contains))
+        };
+        (0..column.len().div_ceil(BLOCK_ROWS) as u32).filter(has_any).collect()
+    }
+}
 
 /// What a column's index says of its table.
 #[derive(Serialize, Deserialize)]
@@ -32,70 +70,89 @@ pub(crate) struct Lookup {
     start: usize,
     buckets: usize,
     block_bits: u32,
-    /// A checksum of all the entries. Each bucket's checksum covers it, and so says whose bucket it is.
-    owner: u32,
+    /// A hash of all the entries. Each bucket's checksum covers it, and so says whose bucket it is.
+    owner: u64,
 }
 
 impl Lookup {
     /// Writes the table of `column`, of which `start` bytes have been written so far.
-    pub(crate) fn write(
-        column: &dyn Array,
-        number: Number,
-        start: usize,
-        out: &mut dyn Write,
-    ) -> io::Result<Self> {
+    pub(crate) fn write(column: &dyn Array, start: usize, out: &mut dyn Write) -> io::Result<Self> {
         let (buckets, blocks) =
             (column.len().div_ceil(ROWS_PER_BUCKET), column.len().div_ceil(BLOCK_ROWS));
         let block_bits = blocks.next_power_of_two().ilog2();
         let mut lookup = Self { start, buckets, block_bits, owner: 0 };
-        let mut all = Vec::with_capacity(column.len());
+        let (mut places, mut ends) = (Vec::with_capacity(column.len()), vec![0_u32; buckets + 1]);
         for block in 0..blocks {
-            all.extend(ordinals_in(column, number, block).into_iter().map(|ordinal| {
-                let (bucket, hash) = lookup.place_of(ordinal);
-                (bucket as u64) << 32 | u64::from(hash | block as u32)
+            let hashes = hashes_in(column, block).ok_or_else(|| io::Error::other("no ids"))?;
+            let mut owner = lookup.owner.rotate_left(1);
+            places.extend(hashes.into_iter().map(|hash| {
+                let (bucket, entry) = lookup.place_of(hash);
+                ends[bucket + 1] += 1;
+                owner = owner.wrapping_add(hash);
+                (bucket as u32, entry | block as u32)
             }));
+            lookup.owner = owner;
         }
-        all.sort_unstable();
-        all.dedup();
+        // This is a counting sort. Each bucket's end begins at its start, and moves as it fills.
+        (1..buckets).for_each(|bucket| ends[bucket] += ends[bucket - 1]);
+        let mut all = vec![0; places.len()];
+        for (bucket, entry) in places {
+            all[ends[bucket as usize] as usize] = entry;
+            ends[bucket as usize] += 1;
+        }
         let width = lookup.entry_bytes();
-        let entries =
-            Vec::from_iter(all.iter().flat_map(|it| it.to_le_bytes().into_iter().take(width)));
-        lookup.owner = crc32fast::hash(&entries);
-        let mut first = 0;
-        for bucket in 0..buckets {
-            let end =
-                first + all[first..].iter().take_while(|&it| it >> 32 == bucket as u64).count();
-            let mut checksum = crc32fast::Hasher::new();
-            checksum.update(&lookup.signature(bucket));
-            checksum.update(&entries[first * width..end * width]);
-            out.write_all(
-                [first as u32, checksum.finalize()].map(u32::to_le_bytes).as_flattened(),
-            )?;
-            first = end;
+        let mut headings = Vec::with_capacity(2 * buckets + 1);
+        let (mut bytes, mut entries, mut first) =
+            (Vec::with_capacity(width * all.len()), vec![], 0);
+        for (bucket, &end) in ends[..buckets].iter().enumerate() {
+            all[first..end as usize].clone_into(&mut entries);
+            // The rows that one object has in a block mostly need only one entry.
+            entries.dedup();
+            let start = bytes.len();
+            for byte in 0..width {
+                bytes.extend(entries.iter().map(|entry| (entry >> (8 * byte)) as u8));
+            }
+            let heading = [(start / width) as u32, lookup.checksum(bucket, &bytes[start..])];
+            headings.extend(heading.map(u32::to_le_bytes));
+            first = end as usize;
         }
-        out.write_all(&(first as u32).to_le_bytes())?;
-        out.write_all(&entries).map(|()| lookup)
+        headings.push(((bytes.len() / width) as u32).to_le_bytes());
+        out.write_all(headings.as_flattened())?;
+        out.write_all(&bytes).map(|()| lookup)
     }
 
-    /// The blocks that may have any of `ordinals`, in order. `column` is all its bytes, in `file`.
-    pub(crate) fn blocks(
-        &self,
-        file: &Mapping,
-        column: &[u8],
-        ordinals: &[u64],
-    ) -> io::Result<Vec<u32>> {
+    /// The blocks that may have any of `ids`, in order. `column` is all its bytes, which may change.
+    pub(crate) fn blocks(&self, column: &[u8], ids: &IdSet) -> io::Result<Vec<u32>> {
         let (headings, entries) = column[self.start..].split_at(self.buckets * HEADING_BYTES + 4);
         let (width, block_mask) = (self.entry_bytes(), (1 << self.block_bits) - 1);
+        let unsound = || damaged("a table of ids fails its checksum");
+        // Each of these loops waits for many parts of memory at once, as a single loop could not.
+        let headings = Vec::from_iter(ids.hashes.iter().map(|&hash| {
+            let (bucket, _) = self.place_of(hash);
+            [0, 1, 2].map(|word| u32::from_le_bytes(headings.as_chunks().0[2 * bucket + word]))
+        }));
+        let bucket_at =
+            |[first, _, end]: [u32; 3]| entries.get(first as usize * width..end as usize * width);
+        let touch = |bytes: &[u8]| Some(bytes.first()? ^ bytes[bytes.len() / 2] ^ bytes.last()?);
+        let touched = headings.iter().filter_map(|&heading| touch(bucket_at(heading)?));
+        std::hint::black_box(touched.fold(0, |all, byte| all ^ byte));
+
         let (mut blocks, mut copy) = (Vec::new(), Vec::new());
-        for &ordinal in ordinals {
-            let (bucket, hash) = self.place_of(ordinal);
-            let [first, checksum, end] =
-                [0, 4, 8].map(|at| word(&headings[bucket * HEADING_BYTES + at..][..4]));
-            let found = entries.get(first as usize * width..end as usize * width);
-            found.ok_or_else(|| damaged("a table of ids is misshapen"))?.clone_into(&mut copy);
-            judge(file, &[&self.signature(bucket), &copy], checksum)?;
-            let alike = copy.chunks(width).map(word).filter(|entry| entry & !block_mask == hash);
-            blocks.extend(alike.map(|entry| entry & block_mask));
+        for (&hash, heading @ [_, checksum, _]) in ids.hashes.iter().zip(headings) {
+            let (bucket, wanted) = self.place_of(hash);
+            bucket_at(heading).ok_or_else(unsound)?.clone_into(&mut copy);
+            if self.checksum(bucket, &copy) != checksum {
+                return Err(unsound());
+            }
+            let count = copy.len() / width;
+            // The highest byte of an entry has only bits of its hash.
+            let (highest, wanted_highest) =
+                (&copy[(width - 1) * count..], (wanted >> (8 * (width - 1))) as u8);
+            for place in memchr::memchr_iter(wanted_highest, highest) {
+                let entry = (0..width)
+                    .rfold(0, |entry, byte| entry << 8 | u32::from(copy[byte * count + place]));
+                blocks.extend((entry & !block_mask == wanted).then_some(entry & block_mask));
+            }
         }
         blocks.sort_unstable();
         blocks.dedup();
@@ -106,37 +163,35 @@ impl Lookup {
         (self.block_bits + LEAST_HASH_BITS).div_ceil(8).min(4) as usize
     }
 
-    /// The bucket of an id, and its entry but for the block. The hash is SplitMix64's.
-    fn place_of(&self, ordinal: u64) -> (usize, u32) {
-        let hash = (ordinal ^ ordinal >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        let hash = hash ^ hash >> 31;
+    /// The bucket of an id with this `hash`, and its entry but for the block.
+    #[inline]
+    fn place_of(&self, hash: u64) -> (usize, u32) {
         let bucket = ((hash >> 32) * self.buckets as u64) >> 32;
         let mask = u32::MAX >> (32 - 8 * self.entry_bytes());
         (bucket as usize, (hash as u32) << self.block_bits & mask)
     }
 
-    fn signature(&self, bucket: usize) -> [u8; 8] {
-        (u64::from(self.owner) << 32 | bucket as u64).to_le_bytes()
+    fn checksum(&self, bucket: usize, bytes: &[u8]) -> u32 {
+        xxh3_64_with_seed(bytes, self.owner ^ bucket as u64) as u32
     }
 }
 
-fn word(bytes: &[u8]) -> u32 {
-    bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))
-}
-
-fn ordinals_in(column: &dyn Array, number: Number, block: usize) -> Vec<u64> {
+fn hashes_in(column: &dyn Array, block: usize) -> Option<Vec<u64>> {
     let rows = rows_of_block(block, column.len());
-    number.ordinals(&column.slice(rows.start, rows.len()))
+    hashes_of(&column.slice(rows.start, rows.len()))
 }
 
-/// The blocks of a column at hand that have any of `ordinals`, which are in order.
-pub fn blocks_with(column: &dyn Array, ordinals: &[u64]) -> Vec<u32> {
-    let has_any = |&block: &u32| {
-        Number::of(column.data_type()).is_none_or(|number| {
-            let found = ordinals_in(column, number, block as usize);
-            found.iter().any(|ordinal| ordinals.binary_search(ordinal).is_ok())
-        })
+/// These are part of the stored format. That of a number is SplitMix64's.
+fn hashes_of(ids: &dyn Array) -> Option<Vec<u64>> {
+    if let Some(texts) = ids.as_string_opt::<i32>() {
+        return Some(
+            texts.iter().map(|text| xxh3_64(text.unwrap_or_default().as_bytes())).collect(),
+        );
+    }
+    let mix = |ordinal: u64| {
+        let hash = (ordinal ^ ordinal >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        hash ^ hash >> 31
     };
-    (0..column.len().div_ceil(BLOCK_ROWS) as u32).filter(has_any).collect()
+    Some(Number::of(ids.data_type())?.ordinals(ids).into_iter().map(mix).collect())
 }

@@ -56,7 +56,8 @@ impl Outline {
         let spans = spans.map(u128::from).sum::<u128>();
         // A block has few of the values in its span, and a value is in the spans of many blocks.
         let is_sparse = spans > blocks * 4 * BLOCK_ROWS as u128;
-        self.data_type == DataType::Int64 && is_sparse && spans > whole_span * (4 + blocks / 16)
+        let may_be_ids = matches!(self.data_type, DataType::Int64 | DataType::UInt64);
+        may_be_ids && is_sparse && spans > whole_span * (4 + blocks / 16)
     }
 
     /// The ordinals that may count as equal to the one number in `value`, in a column of its type.

@@ -17,13 +17,10 @@
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::RangeInclusive;
 
-use arrow::array::RecordBatch;
-
 use crate::earlier::{self, SIGNED_FORMAT, UNSIGNED_FORMAT};
-use crate::encoding::write_column;
 use crate::reader::Reader;
 use crate::stored::{Entry, StoredColumn};
-use crate::{DiskFile, Mapping, Packing, SegmentId, Stamp};
+use crate::{DiskFile, Mapping, NewSegment, SegmentId, Stamp};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
 const FORMAT: u16 = 4;
@@ -161,13 +158,8 @@ impl<'a> Writer<'a> {
         Self { out, directory: Directory::default() }
     }
 
-    pub(crate) fn encode(
-        &mut self,
-        number: u32,
-        rows: &RecordBatch,
-        packing: Packing,
-    ) -> io::Result<()> {
-        self.add(number, rows.columns(), |out, column| write_column(column, packing, out))
+    pub(crate) fn encode(&mut self, number: u32, segment: &NewSegment) -> io::Result<()> {
+        segment.write(&mut self.out).map(|entries| self.directory.add(number, entries))
     }
 
     /// Copies a segment of another pack as it is, and fails if it is damaged.
@@ -235,9 +227,10 @@ mod tests {
     use std::io::{Read, Seek};
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Int64Array, StringArray};
+    use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 
     use super::*;
+    use crate::Packing;
 
     const SPAN: Span = SegmentId::LOWEST..=SegmentId::LOWEST;
 
@@ -253,7 +246,9 @@ mod tests {
         let mut writer = Writer::new(&file);
         segments()
             .iter()
-            .try_for_each(|(number, rows)| writer.encode(*number, rows, Packing::Quick))
+            .try_for_each(|(number, rows)| {
+                writer.encode(*number, &NewSegment::Rows(rows.clone(), Packing::Quick))
+            })
             .unwrap();
         writer.finish(SPAN).unwrap();
         file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();

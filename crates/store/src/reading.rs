@@ -14,7 +14,7 @@ use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
 use crate::stored::StoredColumn;
 use crate::watchdog::using;
-use crate::{Mapping, Outline, SegmentId, Stamp, Store, Usage};
+use crate::{IdSet, Mapping, Outline, SegmentId, Stamp, Store, Usage};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
@@ -141,16 +141,16 @@ impl Store {
         })
     }
 
-    /// What [`blocks_with`](crate::blocks_with) would give for a column, at the cost of about a block
-    /// for each that is found. Only a compressed column that is scattered has a table for this.
+    /// What [`IdSet::blocks_in`] would give for a column, at the cost of about a block
+    /// for each that is found. None if the column has no table for this.
     pub fn blocks_with(
         &self,
         segment: SegmentId,
         column: usize,
-        ordinals: &[u64],
+        ids: &IdSet,
     ) -> Result<Option<Vec<u32>>> {
         self.find(segment, Some(&[column]), |source| {
-            Ok(source.each(|column, file| column.blocks_with(file, ordinals))?.pop().flatten())
+            Ok(source.each(|column, file| column.blocks_with(file, ids))?.pop().flatten())
         })
     }
 
@@ -161,6 +161,15 @@ impl Store {
         if columns.is_none() {
             self.sync_inherited()?;
         }
+        self.verify(segment, columns)
+    }
+
+    /// Whether a whole segment is here and sound right now. It may not be durable.
+    pub fn has(&self, segment: SegmentId) -> bool {
+        self.verify(segment, None).is_ok()
+    }
+
+    fn verify(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
         self.find(segment, columns, |source| {
             source.each(|column, file| column.whole.verify(file)).map(drop)
         })

@@ -15,7 +15,7 @@ use crate::label::{Label, forget_unclaimed_id, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
 use crate::watchdog::unwritable;
-use crate::{ClusterId, Disk, DiskId, Epoch, Packing, SegmentId, Space, StagingId, batch_bytes};
+use crate::{ClusterId, Disk, DiskId, Epoch, NewSegment, Packing, SegmentId, Space, StagingId};
 
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
@@ -112,6 +112,12 @@ impl Store {
         epoch: Epoch,
         segments: &[(SegmentId, RecordBatch)],
     ) -> Result<()> {
+        let new = segments.iter().map(|(id, rows)| (*id, NewSegment::Rows(rows.clone(), packing)));
+        self.stage_each(epoch, &Vec::from_iter(new))
+    }
+
+    /// The same for segments that each say how they are to be stored.
+    pub fn stage_each(&self, epoch: Epoch, segments: &[(SegmentId, NewSegment)]) -> Result<()> {
         let disk = &*self.packs.disk;
         let failed = |path: &Path, cause| match unwritable(path, &cause) {
             // The path is not the caller's to mend.
@@ -119,7 +125,7 @@ impl Store {
             other => other,
         };
         self.confirm_label()?;
-        let bytes: usize = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+        let bytes: usize = segments.iter().map(|(_, rows)| rows.bytes()).sum();
         self.expect_room(bytes as u64).map_err(|cause| failed(disk.path(), cause))?;
 
         let unique: BTreeMap<_, _> = segments.iter().map(|(id, rows)| (*id, rows)).collect();
@@ -128,7 +134,7 @@ impl Store {
             let (first, last) = (group[0].0, group[group.len() - 1].0);
             let name = self.packs.fresh_name(first.staging, first.number..=last.number, epoch);
             let written = drafts.write(name, |pack| {
-                group.iter().try_for_each(|(id, rows)| pack.encode(id.number, rows, packing))
+                group.iter().try_for_each(|(id, rows)| pack.encode(id.number, rows))
             });
             written.map_err(|cause| failed(&disk.path().join(name.to_string()), cause))?;
         }

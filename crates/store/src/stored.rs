@@ -25,7 +25,7 @@ use crate::column::{Column, judge};
 use crate::kind::{Kind, Number, array_of};
 use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
-use crate::{Mapping, Outline, blocks_with, pick_blocks};
+use crate::{IdSet, Mapping, Outline, pick_blocks};
 
 /// What a pack's directory says of a column. It begins where the one before it ends.
 #[derive(Clone, Serialize, Deserialize)]
@@ -186,18 +186,17 @@ impl StoredColumn {
         self.entry.index.map_or(Ok(None), |_| Ok(self.opened(file)?.1.clone()))
     }
 
-    /// The blocks that have any of `ordinals`, unless it has no table by which to find them.
-    pub(crate) fn blocks_with(
-        &self,
-        file: &Mapping,
-        ordinals: &[u64],
-    ) -> io::Result<Option<Vec<u32>>> {
+    /// The blocks that have any of `ids`, unless it has no table by which to find them.
+    pub(crate) fn blocks_with(&self, file: &Mapping, ids: &IdSet) -> io::Result<Option<Vec<u32>>> {
         let opened = self.entry.index.map(|_| self.opened(file)).transpose()?;
         let Some(lookup) = opened.and_then(|(index, _)| index.lookup.as_ref()) else {
             return Ok(None);
         };
-        let named = lookup.blocks(file, &file.part(&self.whole.bytes)?, ordinals)?;
-        let found = blocks_with(&self.copy_blocks(file, &named)?, ordinals);
+        let named = lookup.blocks(&file.part(&self.whole.bytes)?, ids)?;
+        if named.is_empty() {
+            return Ok(Some(named));
+        }
+        let found = ids.blocks_in(&self.copy_blocks(file, &named)?);
         Ok(Some(found.into_iter().map(|place| named[place as usize]).collect()))
     }
 

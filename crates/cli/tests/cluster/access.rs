@@ -122,8 +122,13 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         let [as_gateway, as_node] = [gateway_secrets.to_nodes(), node_secrets.to_nodes()]
             .map(|tls| connect_to_nodes(tls)(text(&node, "address")).unwrap());
         let disk = as_gateway.take_stock(SegmentList::default()).await.unwrap().disk;
-        let stage =
-            Stage { disk, epoch: Epoch(0), staging: StagingId::fresh(), segments: Vec::new() };
+        let stage = Stage {
+            disk,
+            epoch: Epoch(0),
+            staging: StagingId::fresh(),
+            segments: Vec::new(),
+            packings: Vec::new(),
+        };
         as_gateway.stage(stage.clone()).await.unwrap();
         as_gateway.answer(work.clone()).await.unwrap();
         as_node.ping().await.unwrap();

@@ -137,6 +137,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         Hello { cluster: ClusterId::fresh(), claims: None, position: Position(0), fence: epoch };
     fn errand<Item>(disk: DiskId) -> Errand<Item> {
         Errand {
+            packings: Vec::new(),
             disk,
             epoch: Epoch(0),
             items: Vec::new(),
@@ -149,7 +150,12 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         ("warm", node.warm().await.err()),
         ("deliver", node.deliver(forged.delivery()).await.err()),
         ("greet", node.greet(hello).await.err()),
-        ("stage", node.stage(Stage { disk, epoch, staging, segments: Vec::new() }).await.err()),
+        (
+            "stage",
+            node.stage(Stage { disk, epoch, staging, segments: Vec::new(), packings: Vec::new() })
+                .await
+                .err(),
+        ),
         ("answer", node.answer(empty_work("optical", forged.1.layout.clone())).await.err()),
         ("read", node.read((staging.segment(0), None)).await.err()),
         ("read all", node.read_all(Vec::new()).await.err()),

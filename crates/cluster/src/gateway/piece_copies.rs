@@ -32,7 +32,7 @@ impl Copying {
     /// Succeeds once the taker has stored the piece. If that is carried, it takes memory of `lane`.
     pub(super) async fn run(self, lane: Lane) -> Result<()> {
         let Self { errand, maker, taker, are_cut_off, is_lost } = self;
-        let (disk, epoch) = (errand.disk, errand.epoch);
+        let (disk, epoch, packings) = (errand.disk, errand.epoch, errand.packings.clone());
         let Segment { id, bytes, .. } = errand.items[0];
         let has_failed_to_fetch = tokio::select! {
             biased;
@@ -53,6 +53,6 @@ impl Copying {
         }
         metrics::counter!("skyweave_pieces_carried_total").increment(1);
         let segments = vec![(id.number, rows)];
-        taker.far.stage(Stage { disk, epoch, staging: id.staging, segments }).await
+        taker.far.stage(Stage { disk, epoch, staging: id.staging, segments, packings }).await
     }
 }

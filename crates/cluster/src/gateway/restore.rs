@@ -55,6 +55,10 @@ impl Gateway {
                 return Err(invalid!("the back-up has segment {} twice; use another", segment.id));
             }
         }
+        let packings =
+            contents.segments().map(|(of, segment)| of.layout_of(segment.shape).compressed());
+        let packings = Vec::from_iter(packings);
+        staging.pack_with(move |number| packings.get(number as usize).copied().unwrap_or_default());
         let state = self.place(&contents, state).await?;
         let segments = unless_stalled(segments, self.settings.limits.idle);
         let groups = groups(segments, awaited).map_ok(|(bytes, group)| (bytes, || Ok(group)));

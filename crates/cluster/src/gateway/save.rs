@@ -132,6 +132,8 @@ impl Gateway {
             state,
             ticket,
         });
+        let packing = saving.layout.compressed();
+        saving.staging.pack_with(move |_| packing);
         let replies = answer(saving.clone())?;
         // Each piece waits until the reader has had word of it. So the commit does not begin
         // while the reader is behind, and a save that is ended then has certainly done nothing.
@@ -229,6 +231,7 @@ impl Gateway {
                     disk: members.get(taker).disk,
                     epoch,
                     items: vec![segment.clone()],
+                    packings: saving.staging.packings([&segment]),
                     addresses: vec![(node, members.get(node).address.clone())],
                     is_pressing: false,
                 },

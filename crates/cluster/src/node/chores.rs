@@ -1,19 +1,15 @@
 //! A node's work for the steward and for itself, all of which gives way to visits.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, RecordBatch};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
-use skyweave_batch::{Recipe, Recut};
+use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Errand, Made, Node, Priority, Sweep};
-use skyweave_store::{Epoch, Packing, SegmentId, batch_bytes, nameless};
+use skyweave_protocol::{Errand, Made, Priority, Sweep};
+use skyweave_store::{Epoch, NewSegment, SegmentId, nameless};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -38,29 +34,6 @@ const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 /// During that rest, a node looks this often for files that something else has written to.
 const LOOK_FOR_CHANGES_EVERY: Duration = Duration::from_secs(5);
 
-/// A recipe that fails on sound rows will most likely fail again, so it is not tried for this long.
-const RETRY_A_RECIPE_AFTER: Duration = Duration::from_secs(600);
-
-/// The old segments of the recipes that have failed, and when. The census tells the steward, which
-/// leaves them out, and `health`.
-#[derive(Clone, Default)]
-pub(super) struct Unmergeable(Arc<Mutex<BTreeMap<SegmentId, Instant>>>);
-
-impl Unmergeable {
-    pub(super) fn segments(&self) -> Vec<SegmentId> {
-        let mut failed = self.0.lock();
-        failed.retain(|_, at| at.elapsed() < RETRY_A_RECIPE_AFTER);
-        failed.keys().copied().collect()
-    }
-
-    /// Follows `recipe`, and notes if that fails. Even a panic must not cost the others of its errand.
-    fn follow(&self, recipe: &Recipe, old: &[Vec<ArrayRef>], now: Instant) -> Result<Vec<Recut>> {
-        let followed = catch_unwind(AssertUnwindSafe(|| recipe.follow(old)));
-        let followed = followed.unwrap_or_else(|_| Err(Error::internal("a merge panicked")));
-        followed.inspect_err(|_| self.0.lock().extend(recipe.old.iter().map(|of| (of.id, now))))
-    }
-}
-
 impl StorageNode {
     pub(super) async fn copy_segments(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
         self.check_disk(errand.disk)?;
@@ -74,13 +47,21 @@ impl StorageNode {
             let wanted: Vec<_> = errand.items.iter().collect();
             let fetched = self.fetcher.fetch_whole(&wanted, &errand.addresses).await;
             let (mut outcomes, mut segments) = (Vec::new(), Vec::new());
+            let mut packings = errand.packings.iter().copied();
             for (segment, arrays) in errand.items.iter().zip(fetched) {
-                let rows = arrays.and_then(nameless);
+                let (rows, packing) =
+                    (arrays.and_then(nameless), packings.next().unwrap_or_default());
                 outcomes.push(rows.is_ok());
-                segments.extend(rows.map(|rows| (segment.id, rows)));
+                segments.extend(rows.map(|rows| (segment.id, NewSegment::Rows(rows, packing))));
+            }
+            // A repair is written by the threads that write visits, so it is compressed on another.
+            if Priority::current() == Priority::High && !errand.packings.is_empty() {
+                let compress = |(id, rows): (_, NewSegment)| Ok((id, rows.compressed_ahead()?));
+                let compress_all = move || segments.into_iter().map(compress).collect();
+                segments = self.workers.in_background(compress_all).await?;
             }
             if Priority::current() == Priority::Low {
-                let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+                let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
                 self.saving.turn(&self.visits, bytes).await;
             }
             self.write(errand.epoch, segments).await.map(|()| outcomes)
@@ -95,21 +76,8 @@ impl StorageNode {
         self.check_disk(errand.disk)?;
         let (epoch, is_pressing) = (errand.epoch, errand.is_pressing);
         let recut = async {
-            let old = self.gather(&errand).await?;
-            let (unmergeable, now) = (self.unmergeable.clone(), Instant::now());
-            let follow = move || {
-                let (mut old, mut outcomes, mut segments) = (old.into_iter(), vec![], vec![]);
-                for recipe in errand.items {
-                    let read: Vec<_> = old.by_ref().take(recipe.old.len()).collect();
-                    let read = read.into_iter().collect::<Result<Vec<_>>>();
-                    let recuts = read.and_then(|read| unmergeable.follow(&recipe, &read, now));
-                    let recuts =
-                        recuts.inspect_err(|error| tracing::warn!(%error, "cannot rewrite")).ok();
-                    outcomes.push(recuts.as_ref().map(|all| all.iter().map(describe).collect()));
-                    segments.extend(recuts.into_iter().flatten().map(|new| (new.id, new.rows)));
-                }
-                Ok((outcomes, segments))
-            };
+            let merging = self.prepare_merges(errand).await?;
+            let follow = move || Ok(merging.follow_all());
             if is_pressing {
                 self.workers.in_background(follow).await
             } else {
@@ -125,7 +93,7 @@ impl StorageNode {
             }
             self.write(epoch, portion).await
         };
-        let portions = in_portions(segments, |(_, rows)| batch_bytes(rows));
+        let portions = in_portions(segments, |(_, rows)| rows.bytes());
         let writes = stream::iter(portions).map(Ok);
         writes.try_for_each_concurrent(WRITES_AT_ONCE, write).await.map(|()| outcomes)
     }
@@ -192,44 +160,24 @@ impl StorageNode {
         Ok(outcome)
     }
 
-    /// Every old segment of every recipe in order, from this disk or else from another.
-    async fn gather(&self, errand: &Errand<Recipe>) -> Result<Vec<Result<Vec<ArrayRef>>>> {
-        let old = || errand.items.iter().flat_map(|recipe| &recipe.old);
-        let here = self.read_all(old().map(|segment| (segment.id, None)).collect()).await?;
-        let lacking = old().zip(&here).filter(|(_, here)| here.is_none());
-        let lacking: Vec<_> = lacking.map(|(segment, _)| segment).collect();
-        let mut fetched = self.fetcher.fetch_whole(&lacking, &errand.addresses).await.into_iter();
-        Ok(here.into_iter().filter_map(|here| here.map(Ok).or_else(|| fetched.next())).collect())
-    }
-
     /// Each staging takes a file and a sync of its own. Syncs that overlap share the disk's work.
-    async fn write(&self, epoch: Epoch, segments: Vec<(SegmentId, RecordBatch)>) -> Result<()> {
+    async fn write(&self, epoch: Epoch, segments: Vec<(SegmentId, NewSegment)>) -> Result<()> {
         let mut by_staging: BTreeMap<_, Vec<_>> = BTreeMap::new();
         segments.into_iter().for_each(|of| by_staging.entry(of.0.staging).or_default().push(of));
-        let mut shares = vec![Vec::new(); WRITES_AT_ONCE.min(by_staging.len())];
+        let mut shares =
+            Vec::from_iter((0..WRITES_AT_ONCE.min(by_staging.len())).map(|_| Vec::new()));
         for (number, segments) in by_staging.into_values().enumerate() {
             shares[number % WRITES_AT_ONCE].extend(segments);
         }
-        let write = |share| self.write_segments(Packing::Compressed, epoch, share);
+        let write = |share| self.write_segments(epoch, share);
         try_join_all(shares.into_iter().map(write)).await.map(drop)
-    }
-}
-
-fn describe(recut: &Recut) -> Made {
-    let &Recut { cell, id, home_rows, ref rows } = recut;
-    let margin_rows = rows.num_rows() as u32 - home_rows;
-    Made {
-        id,
-        cell,
-        home_rows,
-        margin_rows,
-        bytes: batch_bytes(rows) as u64,
-        checksum: recut.checksum(),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use arrow::array::Int64Array;
     use skyweave_store::memory::Memory;
     use skyweave_store::{Scratch, StagingId, Store};

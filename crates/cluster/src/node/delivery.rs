@@ -85,6 +85,7 @@ impl StorageNode {
                 epoch: brief.epoch,
                 staging,
                 segments: segments.collect(),
+                packings: Vec::new(),
             })
         };
         if !delivery.is_first {

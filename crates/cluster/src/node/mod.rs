@@ -7,6 +7,7 @@ mod excerpts;
 mod fetch;
 mod greeting;
 mod incarnation;
+mod merging;
 mod queue;
 mod stocktaking;
 mod strangers;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::ArrayRef;
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use futures::future::{TryFutureExt, ready};
@@ -32,16 +33,17 @@ use skyweave_protocol::{
 use skyweave_query::{Binding, Piece, Task, units_in_a_turn};
 use skyweave_sky::Cell;
 use skyweave_store::{
-    DiskCondition, DiskId, Epoch, Packing, Scratch, SegmentId, StagingId, Store, batch_bytes,
+    DiskCondition, DiskId, Epoch, NewSegment, Packing, Scratch, SegmentId, StagingId, Store,
+    batch_bytes,
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
-use self::chores::Unmergeable;
 use self::compiling::Compiler;
 pub(crate) use self::compiling::compile_for_visit;
 use self::fetch::Fetcher;
 use self::greeting::Greetings;
 use self::incarnation::Incarnation;
+use self::merging::Unmergeable;
 use self::queue::Queue;
 use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
@@ -170,26 +172,28 @@ impl StorageNode {
     /// Writes segments durably. Every copy that this node makes is written here.
     async fn write_segments(
         &self,
-        packing: Packing,
         epoch: Epoch,
-        segments: Vec<(SegmentId, RecordBatch)>,
+        segments: Vec<(SegmentId, NewSegment)>,
     ) -> Result<()> {
-        let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+        let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
         let names: Vec<_> = segments.iter().map(|(id, _)| *id).collect();
-        self.on_disk(bytes, move |store| store.stage_as(packing, epoch, &segments)).await?;
+        self.on_disk(bytes, move |store| store.stage_each(epoch, &segments)).await?;
         self.incarnation.note_confirmed(epoch, names.into_iter());
         Ok(())
     }
 
-    async fn stage_rows(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {
+    async fn stage_rows(
+        &self,
+        Stage { disk, epoch, staging, segments, packings }: Stage,
+    ) -> Result<()> {
         self.check_disk(disk)?;
         self.visits.note();
         let rows: usize = segments.iter().map(|(_, rows)| rows.num_rows()).sum();
-        let named = segments.into_iter().map(|(number, rows)| (staging.segment(number), rows));
-        // Only loads come at low priority. A visit is compressed later, when it is merged.
-        let is_load = Priority::current() == Priority::Low;
-        let packing = if is_load { Packing::Compressed } else { Packing::Quick };
-        self.write_segments(packing, epoch, named.collect()).await?;
+        let mut packings = packings.into_iter();
+        let named = segments.into_iter().map(|(number, rows)| {
+            (staging.segment(number), NewSegment::Rows(rows, packings.next().unwrap_or_default()))
+        });
+        self.write_segments(epoch, named.collect()).await?;
         metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
         Ok(())
     }
@@ -258,7 +262,8 @@ impl StorageNode {
         };
         piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
         self.saving.turn(&self.visits, bytes).await;
-        self.write_segments(Packing::Quick, to.epoch, vec![(to.segment, rows)]).await?;
+        let rows = NewSegment::Rows(rows, Packing::Compressed(None));
+        self.write_segments(to.epoch, vec![(to.segment, rows)]).await?;
         Ok(piece)
     }
 }

@@ -28,6 +28,7 @@ pub(super) fn errand<'a, Item>(
         disk: state.members.get(node).disk,
         epoch: state.calendar.now,
         items,
+        packings: Vec::new(),
         addresses,
         is_pressing: false,
     }

@@ -143,7 +143,6 @@ mod tests {
 
     use arrow::array::{ArrayRef, Float64Array, RecordBatch};
     use arrow::datatypes::Schema;
-    use skyweave_batch::Recut;
     use skyweave_ledger::{Entry, Layout, Member, Position};
     use skyweave_sky::Cell;
     use skyweave_store::{DiskId, SegmentId, fresh_id};
@@ -161,23 +160,19 @@ mod tests {
         let mut state = State::default();
         state.apply(Position(1), Entry::Join(vec![member("a"), member("b")])).unwrap();
         let (id, cell) = (SegmentId::LOWEST, Cell::point(0));
-        let rows = |ra: f64| {
-            RecordBatch::try_from_iter([("ra", Arc::new(Float64Array::from(vec![ra])) as ArrayRef)])
-                .unwrap()
-        };
-        let made = |ra| {
-            let checksum = Recut { cell, id, home_rows: 1, rows: rows(ra) }.checksum();
-            vec![Made { id, cell, home_rows: 1, margin_rows: 0, bytes: 8, checksum }]
-        };
+        let ra = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
+        let rows = RecordBatch::try_from_iter([("ra", ra)]).unwrap();
+        let made =
+            |checksum| vec![Made { id, cell, home_rows: 1, margin_rows: 0, bytes: 8, checksum }];
         let (layout, old) = (
             Arc::new(Layout::saved(Arc::new(Schema::empty()))),
-            vec![Segment::saved(id, cell, &rows(1.0))],
+            vec![Segment::saved(id, cell, &rows)],
         );
         let (shape, places, purged) = Default::default();
         let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
         let rewrite =
             Rewrite { owner: Version(1), recipe, nodes: [0, 1].map(NodeId).into_iter().collect() };
-        assert!(replacement(&state, &rewrite, &[made(1.0), made(1.0)]).is_some());
-        assert!(replacement(&state, &rewrite, &[made(1.0), made(2.0)]).is_none());
+        assert!(replacement(&state, &rewrite, &[made(1), made(1)]).is_some());
+        assert!(replacement(&state, &rewrite, &[made(1), made(2)]).is_none());
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Decision, Holders, Move, NodeId, Segment, State};
-use skyweave_store::SegmentId;
+use skyweave_protocol::Errand;
+use skyweave_store::{Packing, SegmentId};
 use tokio::time::Instant;
 
 use super::errands::{attend, errand};
@@ -33,6 +34,12 @@ pub(super) struct Repairs {
     pub(super) is_urgent: bool,
     /// Whether a segment that had only one copy is still waiting.
     pub(super) has_last_copies: bool,
+}
+
+/// A copy is compressed, unless it is of a log segment, which is about to be flushed.
+fn packing_of(state: &State, Mend { owner, segment, .. }: &Mend) -> Packing {
+    let owner = state.catalogs.owners().find(|it| it.created == *owner && segment.log.is_none());
+    owner.map_or(Packing::Quick, |it| it.shapes.get(segment.shape, it.layout).compressed())
 }
 
 impl Shift<'_> {
@@ -109,6 +116,8 @@ impl Shift<'_> {
     async fn copy(&self, state: &State, node: NodeId, mends: &[&Mend]) -> Result<Vec<Move>> {
         let segments = || mends.iter().map(|mend| &mend.segment);
         let errand = errand(state, node, segments().cloned().collect(), segments());
+        let packings = mends.iter().map(|mend| packing_of(state, mend)).collect();
+        let errand = Errand { packings, ..errand };
         let peer = self.steward.roster.peer(&state.members, node)?;
         let bytes = segments().map(|segment| segment.bytes).sum();
         let outcomes = attend(&peer, bytes, peer.far.copy(errand)).await?;

@@ -60,7 +60,14 @@ async fn time_to_give_up_pieces(count: u32) -> Duration {
         let mut piece = Segment::saved(StagingId::fresh().segment(0), Cell::point(0), &rows);
         piece.holders.push(Holder { node: maker, generation: 0 });
         let (items, addresses) = (vec![piece], vec![(maker, "b".into())]);
-        taker.copy(Errand { disk, epoch: Epoch(0), items, addresses, is_pressing: false })
+        taker.copy(Errand {
+            disk,
+            epoch: Epoch(0),
+            items,
+            packings: vec![],
+            addresses,
+            is_pressing: false,
+        })
     };
     let began = Instant::now();
     for copied in join_all((0..count).map(copy)).await {

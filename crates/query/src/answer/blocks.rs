@@ -8,6 +8,7 @@ use skyweave_sky::join::blocks_near;
 use skyweave_sky::{Angle, Points, Region};
 use skyweave_store::{BLOCK_ROWS, Outline};
 
+use crate::sieve::Sifted;
 use crate::{Segments, Side, Slice, Task};
 
 /// A segment of no more rows than this is read whole, for choosing would save next to nothing.
@@ -45,8 +46,9 @@ impl Choice {
             in_keys && in_rows.contains(&block)
         }));
         for filter in task.filters(side) {
-            let stored = |input: usize| slice.stored(filter.columns[input], layout);
-            filter.sieve().narrow(&mut are_wanted, (segments, slice.segment), &stored)?;
+            let inputs = filter.columns.iter().map(|&it| slice.stored(it, layout)).collect();
+            let (segment, id) = (slice.segment, slice.stored(layout.id, layout));
+            filter.sieve().narrow(&mut are_wanted, &Sifted { segments, segment, inputs, id })?;
         }
         Ok(Some(Self { keys, are_wanted }))
     }

@@ -5,12 +5,15 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, TimeUnit};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    BLOCK_ROWS, Outline, Packing, batch_bytes, blocks_with, nameless, pick_blocks,
+    BLOCK_ROWS, IdSet, Outline, Packing, Roles, batch_bytes, nameless, pick_blocks,
 };
 
 use crate::*;
 
-const PACKINGS: [Packing; 2] = [Packing::Quick, Packing::Compressed];
+/// The first column has the ids, and no column is joined.
+const ROLES: Roles = Roles { id: 0, ra: usize::MAX, dec: usize::MAX, key: usize::MAX };
+const COMPRESSED: Packing = Packing::Compressed(Some(ROLES));
+const PACKINGS: [Packing; 2] = [Packing::Quick, COMPRESSED];
 
 fn noise(row: usize) -> u64 {
     let mixed = (row as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -108,7 +111,7 @@ fn the_same_values_make_the_same_bytes_wherever_they_lie_in_memory() {
     let pack_and_copy = |column: &ArrayRef| {
         let (disk, rows) = (Memory::default(), nameless(vec![column.clone()]).unwrap());
         let store = Store::on(Arc::new(disk.clone())).unwrap();
-        store.stage_as(Packing::Compressed, Epoch(1), &[(id(0), rows)]).unwrap();
+        store.stage_as(COMPRESSED, Epoch(1), &[(id(0), rows)]).unwrap();
         let pack = disk.state().files.last().unwrap().bytes.clone();
         (pack, store.copy(id(0), None).unwrap().remove(0))
     };
@@ -197,18 +200,32 @@ fn a_few_rows_of_many_columns_take_little_more_than_their_values() {
 #[test]
 fn decimals_are_compressed_and_what_a_copy_takes_is_still_known() {
     let magnitudes = (0..10_000).map(|row| (noise(row) % 20_000) as f64 / 1000.0);
-    let (real, _) =
-        staged(Packing::Compressed, &[Arc::new(Float64Array::from_iter_values(magnitudes))]);
+    let (real, _) = staged(COMPRESSED, &[Arc::new(Float64Array::from_iter_values(magnitudes))]);
     assert!(real.store.usage().stored_bytes < 21_000);
     assert_eq!(real.store.bytes_of(id(0), None), Ok(80_000));
     assert_eq!(real.store.read(id(0), &[0]).unwrap().are_copies, [true]);
 }
 
 #[test]
-fn keys_stay_in_place_however_dense_they_are() {
+fn keys_and_positions_stay_in_place_however_well_they_would_compress() {
     let keys = UInt64Array::from_iter_values((0..5000).map(|row| (1 << 60) + 3 * row));
-    let (real, _) = staged(Packing::Compressed, &[Arc::new(keys)]);
-    assert_eq!(real.store.read(id(0), &[0]).unwrap().are_copies, [false]);
+    let degrees = Float64Array::from_iter_values((0..5000).map(|row| f64::from(row) / 100.0));
+    let [keys, degrees]: [ArrayRef; 2] = [Arc::new(keys), Arc::new(degrees)];
+    let columns = [&keys, &degrees, &degrees, &degrees, &keys, &keys].map(Clone::clone);
+    let (real, _) =
+        staged(Packing::Compressed(Some(Roles { id: 0, ra: 1, dec: 3, key: 4 })), &columns);
+    let are_copies = real.store.read(id(0), &[0, 1, 2, 3, 4, 5]).unwrap().are_copies;
+    assert_eq!(are_copies, [true, false, true, false, false, true]);
+}
+
+#[test]
+fn ids_that_are_text_or_unsigned_have_a_table_too() {
+    let unsigned: ArrayRef = Arc::new(UInt64Array::from_iter_values((0..9000).map(noise)));
+    for column in [cast(&unsigned, &DataType::Utf8).unwrap(), unsigned] {
+        let (real, _) = staged(COMPRESSED, std::slice::from_ref(&column));
+        let ids = IdSet::of(&column.slice(3 * BLOCK_ROWS - 1, 2)).unwrap();
+        assert_eq!(real.store.blocks_with(id(0), 0, &ids), Ok(Some(vec![2, 3])));
+    }
 }
 
 #[test]
@@ -219,14 +236,15 @@ fn ids_in_no_order_are_found_by_a_table_that_damage_cannot_make_miss_one() {
     let (disk, rows) = (Memory::default(), nameless(vec![column.clone()]).unwrap());
     let open = || Store::on(Arc::new(disk.clone())).unwrap();
     let store = open();
-    store.stage_as(Packing::Compressed, Epoch(1), &[(id(0), rows)]).unwrap();
-    let ordinal = |row: usize| *Outline::ordinals_of(&column.slice(row, 1)).unwrap().start();
+    store.stage_as(COMPRESSED, Epoch(1), &[(id(0), rows)]).unwrap();
+    let id_of = |row: usize| IdSet::of(&column.slice(row, 1)).unwrap();
     for row in (0..column.len()).filter(|&row| row % 7 == 0 && column.is_valid(row)) {
-        let found = store.blocks_with(id(0), 0, &[ordinal(row)]).unwrap().unwrap();
+        let found = store.blocks_with(id(0), 0, &id_of(row)).unwrap().unwrap();
         assert!(found.contains(&((row / BLOCK_ROWS) as u32)), "row {row}");
-        assert_eq!(found, blocks_with(&column, &[ordinal(row)]));
+        assert_eq!(found, id_of(row).blocks_in(&column));
     }
-    assert_eq!(store.blocks_with(id(0), 0, &[1, 2, 3]), Ok(Some(vec![])));
+    let absent = IdSet::of(&Int64Array::from(vec![1 << 40, 1 << 41])).unwrap();
+    assert_eq!(store.blocks_with(id(0), 0, &absent), Ok(Some(vec![])));
 
     let flip = |place: usize| {
         Arc::make_mut(&mut disk.state().files.last_mut().unwrap().bytes)[place] ^= 1;
@@ -235,7 +253,7 @@ fn ids_in_no_order_are_found_by_a_table_that_damage_cannot_make_miss_one() {
     // The first half is mostly blocks, and the second mostly the table.
     for place in bytes / 2..bytes {
         flip(place);
-        let found = open().blocks_with(id(0), 0, &[ordinal(2001)]);
+        let found = open().blocks_with(id(0), 0, &id_of(2001));
         refused += usize::from(found.map(|found| assert_eq!(found, Some(vec![1]))).is_err());
         flip(place);
     }

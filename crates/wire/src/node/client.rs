@@ -153,9 +153,9 @@ impl Node for RemoteNode {
         Ok(Delivered { matches, ..delivered })
     }
 
-    async fn stage(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {
+    async fn stage(&self, Stage { disk, epoch, staging, segments, packings }: Stage) -> Result<()> {
         let (numbers, batches): (_, Vec<_>) = segments.into_iter().unzip();
-        self.note(Request::Stage { disk, epoch, staging, numbers }, &batches).await
+        self.note(Request::Stage { disk, epoch, staging, numbers, packings }, &batches).await
     }
 
     /// A commit's position is not worth a call: the next greeting brings it.

@@ -10,7 +10,7 @@ use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Delivery, Errand, Excerpt, Hello, SegmentList, Sweep, Wanted};
 use skyweave_security::PassRules;
-use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
 
 pub use client::{connect_as_gateway, connect_as_sender, connect_to_nodes};
 pub use server::serve_node;
@@ -28,6 +28,7 @@ enum Request {
         epoch: Epoch,
         staging: StagingId,
         numbers: Vec<u32>,
+        packings: Vec<Packing>,
     },
     Discard(StagingId),
     Read(Wanted),

@@ -83,13 +83,14 @@ impl Handler for Port {
             Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
                 return Err(Error::internal("segments and their numbers do not tally"));
             }
-            Request::Stage { disk, epoch, staging, numbers } => {
+            Request::Stage { disk, epoch, staging, numbers, packings } => {
                 self.0
                     .stage(Stage {
                         disk,
                         epoch,
                         staging,
                         segments: numbers.into_iter().zip(batches).collect(),
+                        packings,
                     })
                     .await?;
                 single(&(), &[])

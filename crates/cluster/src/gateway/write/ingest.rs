@@ -21,6 +21,10 @@ pub(super) const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
 
+/// A batch of this many rows that asks for no matches may never be merged, and nor may a catalog's
+/// first. So those are compressed at once.
+const LEAST_ROWS_OF_A_LOAD: u64 = 200_000;
+
 /// Their keys are all in one entry of the ledger.
 const MOST_REPLACED: usize = 10_000;
 
@@ -114,6 +118,12 @@ impl Gateway {
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
+        let is_first = state.catalogs.get(&ingest.catalog).is_none();
+        let is_load = is_first || sorted.fingerprint.rows >= LEAST_ROWS_OF_A_LOAD;
+        if !sorted.is_visit || (is_load && ingest.matches.is_empty()) {
+            let packing = layout.compressed();
+            staging.pack_with(move |_| packing);
+        }
         let cuts = self.cut(&sorted, &state, &state.tiling).await?;
         let _credit = self
             .grant_credit(ingest, cuts.cuts.iter().map(|of| (of.cell, of.bytes as u64)))

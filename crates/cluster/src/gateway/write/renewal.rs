@@ -75,15 +75,17 @@ impl Stager {
             addresses.sort();
             addresses.dedup();
             let (disk, is_lost) = (members.get(node).disk, is_lost.clone());
+            let mut packings = staging.packings(&items);
             async move {
                 let held =
                     peer.far.confirm(disk, epoch, items.iter().map(|of| of.id).collect()).await?;
-                let mut held = held.into_iter();
+                let (mut held, mut again) = (held.iter().copied(), held.iter());
+                packings.retain(|_| again.next() != Some(&true));
                 items.retain(|_| held.next() != Some(true));
                 if items.is_empty() {
                     return Ok(());
                 }
-                let errand = Errand { disk, epoch, items, addresses, is_pressing: true };
+                let errand = Errand { disk, epoch, items, packings, addresses, is_pressing: true };
                 if peer.far.copy(errand).await?.contains(&false) {
                     is_lost.cancel();
                     return Err(lost());

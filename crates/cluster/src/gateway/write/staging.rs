@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -11,7 +11,7 @@ use skyweave_batch::Cuts;
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, NodeId, Position, Segment, State};
 use skyweave_protocol::{Patience, Stage};
-use skyweave_store::{StagingId, batch_bytes};
+use skyweave_store::{Packing, StagingId, batch_bytes};
 
 use super::Stager;
 use crate::leases::Lease;
@@ -43,6 +43,8 @@ pub(in crate::gateway) struct Staging {
     /// The ledger had reached this before any of its copies was confirmed.
     pub(in crate::gateway) since: Position,
     pub(super) settlement: Arc<Settlement>,
+    /// How to store the segment with each number. Until this is set, none is compressed.
+    packing: OnceLock<Box<dyn Fn(u32) -> Packing + Send + Sync>>,
 }
 
 /// Tells the nodes what became of a staging, when it is dropped. A request to a node may keep this
@@ -68,7 +70,30 @@ impl Staging {
         let id = StagingId::fresh();
         let settlement =
             Settlement { id, peers: Mutex::default(), fate: Mutex::new(Fate::Garbage) };
-        Arc::new(Self { id, lease, since, settlement: Arc::new(settlement) })
+        Arc::new(Self {
+            id,
+            lease,
+            since,
+            settlement: Arc::new(settlement),
+            packing: OnceLock::new(),
+        })
+    }
+
+    /// Says how to store each segment, by its number. Only the first call counts.
+    pub(in crate::gateway) fn pack_with(
+        &self,
+        packing: impl Fn(u32) -> Packing + Send + Sync + 'static,
+    ) {
+        self.packing.get_or_init(|| Box::new(packing));
+    }
+
+    /// What to tell a node that is to store these `segments`.
+    pub(in crate::gateway) fn packings<'a>(
+        &self,
+        segments: impl IntoIterator<Item = &'a Segment>,
+    ) -> Vec<Packing> {
+        let Some(packing) = self.packing.get() else { return Vec::new() };
+        segments.into_iter().map(|segment| packing(segment.id.number)).collect()
     }
 
     /// Notes that `node` may come to have some of it.
@@ -167,6 +192,7 @@ impl Stager {
                 epoch: staging.lease.epoch,
                 staging: staging.id,
                 segments: segments.iter().map(numbered).collect(),
+                packings: staging.packings(segments.iter().map(|&index| &group[index].0)),
             };
             async move { peer.far.stage(stage).await }
         };
