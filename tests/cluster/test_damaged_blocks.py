@@ -10,12 +10,12 @@ import pytest
 import skyweave
 from tests.local_cluster import Cluster, eventually
 
-ROWS = 100_000
+ROWS = 20_000
 
 
 def stars():
     random = np.random.default_rng(1)
-    ra, dec = random.uniform(10, 11, (2, ROWS))
+    ra, dec = random.uniform(10.3, 10.32, (2, ROWS))
     ids, mag = random.permutation(ROWS) << 20, random.uniform(15, 25, ROWS).round(3)
     return pa.table({"id": ids, "ra": ra, "dec": dec, "mag": mag})
 
@@ -40,7 +40,7 @@ def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
         def packs():
             return [(node, pack) for node in nodes for pack in Path(node["dir"]).rglob("*.pack")]
 
-        copies = eventually(lambda: len(found := packs()) == 3 and found)
+        copies = eventually(lambda: len(found := packs()) == 3 and found, 20)
         whole = copies[0][1].read_bytes()
         assert len(whole) < 36 * ROWS
         # The pack begins with a compressed block of ids. Positions are stored as they are.

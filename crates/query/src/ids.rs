@@ -9,6 +9,13 @@ use skyweave_ledger::Ids;
 use crate::{Side, Task};
 
 impl Task {
+    /// How many ids the filters of `side` look up, if they let only a list of ids through.
+    pub(crate) fn ids_sought(&self, side: Side) -> Option<usize> {
+        let id = self.layout(side).id;
+        let filters = self.filters(side);
+        filters.filter_map(|it| it.sieve().ids_sought(&|input| it.columns[input] == id)).min()
+    }
+
     /// No row of `side` with another id passes its filters.
     pub fn ids(&self, side: Side) -> Ids {
         let id = self.layout(side).id;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use skyweave_ledger::{Members, NodeId, Nodes, Segment};
 use skyweave_sky::{Cell, Radius};
 
+use crate::unit::ROWS_READ_PER_PROBE;
 use crate::{Find, Plan, Side, Task};
 
 /// Costs are in rows swept by the join, each of which takes about this long.
@@ -23,6 +24,12 @@ const SWEPT_PER_PAIR: u64 = 4;
 
 /// Opening a segment costs as much as sweeping this many.
 const SWEPT_PER_SEGMENT: u64 = 50;
+
+/// A look-up by id reads only indexes. They pass this many rows in the time that one is swept.
+const ROWS_SKIPPED_PER_SWEPT: u64 = 100;
+
+/// Asking one segment for one id costs as much as sweeping this many.
+const SWEPT_PER_ID: u64 = 5;
 
 /// A row of the answer costs one for each word in it. A column of text or lists counts as this many.
 const WORDS_OF_A_VARYING_VALUE: usize = 4;
@@ -63,9 +70,14 @@ impl Plan {
         let join = self.task.binding().query.join.as_ref();
         let mut rows_held: Vec<(NodeId, u64)> = Vec::new();
         let (mut checking, mut carried) = (0, 0_u64);
-        let mut rows_in_cell = |side: Side, segment: &Segment| {
+        let sought = self.task.ids_sought(Side::Left).map(|ids| ids as u64);
+        let mut rows_in_cell = |side: Side, segment: &Segment, most_read: u64| {
             let rows = u64::from(segment.rows());
-            checking += SWEPT_PER_SEGMENT + rows / ROWS_CHECKED_PER_SWEPT;
+            checking += SWEPT_PER_SEGMENT
+                + match sought.filter(|_| side == Side::Left) {
+                    Some(ids) => rows / ROWS_SKIPPED_PER_SWEPT + rows.min(ids * SWEPT_PER_ID),
+                    None => rows.min(most_read) / ROWS_CHECKED_PER_SWEPT,
+                };
             if segment.holders.is_empty() {
                 carried += segment.bytes / 8;
             }
@@ -78,14 +90,18 @@ impl Plan {
             let shown = self.sources[side as usize].estimate_rows(segment);
             segment.share_of(shown, cell)
         };
-        let left: u64 = self.left_segments(cell).map(|of| rows_in_cell(Side::Left, of)).sum();
+        let left: u64 =
+            self.left_segments(cell).map(|of| rows_in_cell(Side::Left, of, u64::MAX)).sum();
+        let left = sought.map_or(left, |ids| left.min(ids));
         let (mut swept, mut answered) = (0, left);
         if let Some(join) = join {
             let source = &self.sources[Side::Right as usize];
             let logs = source.segments.tail_overlapping(cell);
             let shown =
                 source.segments.containing(cell).chain(logs).filter(|of| source.may_show(of));
-            let right: u64 = shown.map(|of| rows_in_cell(Side::Right, of)).sum();
+            let right: u64 = shown
+                .map(|of| rows_in_cell(Side::Right, of, left.max(1) * ROWS_READ_PER_PROBE as u64))
+                .sum();
             let fewer = left.min(right);
             swept = (left + right).min(SWEPT_PER_PROBE * fewer);
             // Each row of the sparser side is taken to have a counterpart, besides those of chance.

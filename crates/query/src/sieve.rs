@@ -33,6 +33,7 @@ pub(crate) struct Comparison {
     input: usize,
     operator: Operator,
     values: ArrayRef,
+    has_large_integers: bool,
     /// What that comes to for each type in which a segment has stored the input.
     by_stored_type: Mutex<Vec<(DataType, Option<Arc<Passing>>)>>,
 }
@@ -80,6 +81,20 @@ impl Sieve {
             .unwrap_or(Self::Open)
     }
 
+    /// How many ids it looks up, if it lets only those through. Besides the input that `is_id`,
+    /// that may be any with large integers, such as the ids of objects. This is only for estimates.
+    pub(crate) fn ids_sought(&self, is_id: &dyn Fn(usize) -> bool) -> Option<usize> {
+        match self {
+            Self::Open => None,
+            Self::Both(both) => both.iter().filter_map(|it| it.ids_sought(is_id)).min(),
+            Self::Either(either) => either.iter().map(|it| it.ids_sought(is_id)).sum(),
+            Self::Compared(Comparison { input, operator, values, has_large_integers, .. }) => {
+                let are_ids = is_id(*input) || *has_large_integers;
+                (*operator == Operator::Eq && are_ids).then_some(values.len())
+            }
+        }
+    }
+
     /// Clears the flags of the blocks in which no row can pass.
     pub(crate) fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<()> {
         match self {
@@ -108,7 +123,10 @@ impl Comparison {
             Eq | Lt | LtEq | Gt | GtEq => values.data_type().is_primitive(),
             _ => false,
         };
-        is_judged.then(|| Self { input, operator, values, by_stored_type: Mutex::default() })
+        let has_large_integers = values.data_type().is_integer()
+            && cast(&values, &DataType::Int16).ok()?.null_count() > values.null_count();
+        let by_stored_type = Mutex::default();
+        is_judged.then_some(Self { input, operator, values, has_large_integers, by_stored_type })
     }
 
     fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<()> {

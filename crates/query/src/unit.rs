@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, EVERY_KEY, Key};
-use skyweave_store::{IdSet, Outline, SegmentId, pick_blocks};
+use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, pick_blocks};
 
 use crate::Side;
 
 /// Matching this many keeps a core for some tens of milliseconds, as long as another user then waits.
 const ROWS_PER_TURN: usize = 1_000_000;
+
+/// A lone left row has about this many rows of a right slice read for it.
+pub(crate) const ROWS_READ_PER_PROBE: usize = 2 * BLOCK_ROWS;
 
 /// This many left rows are a few milliseconds of work, which dwarfs the cost of a request.
 const ROWS_PER_BUNDLE: usize = 100_000;
@@ -163,8 +166,9 @@ pub(crate) fn bundled(units: Vec<Unit>, most_units: usize) -> Vec<Vec<Unit>> {
 pub fn units_in_a_turn(units: &[Unit]) -> usize {
     let (mut count, mut rows) = (0, 0);
     for of_cell in units.chunk_by(|a, b| a.keys() == b.keys()) {
-        let read = of_cell.iter().map(|unit| &unit.left).chain(&*of_cell[0].right);
-        rows += read.map(|slice| slice.rows.len()).sum::<usize>();
+        let left: usize = of_cell.iter().map(|unit| unit.left.rows.len()).sum();
+        let read = |right: &Slice| right.rows.len().min(left * ROWS_READ_PER_PROBE);
+        rows += left + of_cell[0].right.iter().map(read).sum::<usize>();
         if count > 0 && rows > ROWS_PER_TURN {
             break;
         }

@@ -6,7 +6,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, StringArray, UInt64Array};
+use arrow::array::{
+    ArrayRef, Float32Array, Float64Array, Int32Array, Int64Array, StringArray, UInt64Array,
+};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::util::display::array_value_to_string;
 use skyweave_error::Result;
@@ -21,7 +23,7 @@ use skyweave_store::{
     nameless,
 };
 
-const COMPRESSED: Packing = Packing::Compressed(Some(Roles { id: 0, ra: 1, dec: 2, key: 6 }));
+const COMPRESSED: Packing = Packing::Compressed(Some(Roles { id: 0, ra: 1, dec: 2, key: 8 }));
 
 /// A segment, one of its columns, and which blocks of that, if not all.
 type Part = (SegmentId, usize, Option<Arc<[u32]>>);
@@ -132,6 +134,8 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
         Arc::new(Float64Array::from_iter(rows().map(time))),
         Arc::new(StringArray::from_iter_values(rows().map(|row| format!("{row:name_bytes$}")))),
         Arc::new(Int64Array::from_iter_values(rows().map(object_of))),
+        Arc::new(Int32Array::from_iter_values(rows().map(|row| row as i32 / 10))),
+        Arc::new(Float32Array::from_iter_values(rows().map(|row| row as f32 / 10.0))),
         Arc::new(UInt64Array::from_iter_values(places.iter().map(|(key, _)| *key))),
         Arc::new(UInt64Array::from_iter_values(rows().map(|row| row as u64))),
     ];
@@ -151,7 +155,7 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
 }
 
 fn task_of(query: Query) -> Task {
-    use DataType::{Float64, Int64, Utf8};
+    use DataType::{Float32, Float64, Int32, Int64, Utf8};
     let fields = [
         ("id", Int64),
         ("ra", Float64),
@@ -159,6 +163,8 @@ fn task_of(query: Query) -> Task {
         ("mjd", Float64),
         ("name", Utf8),
         ("object", Int64),
+        ("level", Int32),
+        ("mag", Float32),
     ];
     let schema =
         Arc::new(Schema::new(fields.map(|(name, kind)| Field::new(name, kind, true)).to_vec()));
@@ -313,6 +319,12 @@ fn filters_on_ids_and_times_read_only_the_blocks_in_their_ranges() {
         ("id BETWEEN 100 AND 2099 AND name <> ''", 2000),
         ("mjd >= 10 AND mjd < 20", 1000),
         ("mjd < -200 OR id = 30000", 481),
+        ("level = 7", 10),
+        ("level IN (7, 8, 9, 10, 5000000000)", 40),
+        ("level < 102.5", 1030),
+        ("level >= 5899.5 AND level < 5000000000", 1000),
+        ("mag < 102.45", 1025),
+        ("mag >= 5990", 100),
     ] {
         assert_eq!(search(sql, &all), count, "{sql}");
     }

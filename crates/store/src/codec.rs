@@ -13,6 +13,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::BLOCK_ROWS;
 use crate::kind::Number;
+use crate::vectors::{bounds, update, vectorised};
 
 const ZSTD_LEVEL: i32 = 1;
 
@@ -33,9 +34,12 @@ const POWERS_OF_TEN: [f64; 16] =
 const NOT_DECIMAL: u64 = POWERS_OF_TEN.len() as u64;
 const SAMPLED_FLOATS: usize = 32;
 
-/// Adding this to a float and taking it away again rounds it, without a call to the maths library.
+/// Adding this to a float rounds it, and leaves that integer in the low bits of the sum.
 const ROUNDER: f64 = (3_u64 << 51) as f64;
 const SIGN: u64 = 1 << 63;
+
+/// This stands for the digits of a float that has none. All real digits are near [`SIGN`].
+const ODD: u64 = 0;
 
 thread_local! {
     // Making a context takes longer than compressing a block.
@@ -111,20 +115,26 @@ impl Encoder<'_> {
         };
         // A few are not decimals of so many places, such as NaN and minus zero. They are kept apart.
         let (mut odd_rows, mut odd_ordinals) = (Vec::new(), Vec::new());
-        let mut last = ordinals.iter().find_map(|&it| digits(number, it, places)).unwrap_or(SIGN);
-        for (row, ordinal) in ordinals.iter_mut().enumerate() {
-            match digits(number, *ordinal, places) {
-                Some(digits) => last = digits,
-                None => {
+        let mut all = vec![ODD; ordinals.len()];
+        let scale = POWERS_OF_TEN[places];
+        match number.width {
+            4 => update(&mut all, ordinals, move |_, it| digits(Number::SINGLE, it, scale)),
+            _ => update(&mut all, ordinals, move |_, it| digits(Number::DOUBLE, it, scale)),
+        }
+        if all.contains(&ODD) {
+            let mut last = all.iter().copied().find(|&digits| digits != ODD).unwrap_or(SIGN);
+            for (row, digits) in all.iter_mut().enumerate() {
+                if *digits == ODD {
                     odd_rows.push(row as u64);
-                    odd_ordinals.push(*ordinal);
+                    odd_ordinals.push(ordinals[row]);
+                    *digits = last;
                 }
+                last = *digits;
             }
-            *ordinal = last;
         }
         self.word(places as u64);
         self.word(odd_rows.len() as u64);
-        [ordinals, &mut odd_rows, &mut odd_ordinals]
+        [&mut all, &mut odd_rows, &mut odd_ordinals]
             .into_iter()
             .try_for_each(|it| self.integers(it))
     }
@@ -141,8 +151,9 @@ impl Encoder<'_> {
             (1..values.len()).rev().for_each(|row| values[row] -= values[row - 1]);
             values = &mut values[1..];
         }
-        let least = values.iter().copied().min().unwrap_or(0);
-        let used_bits = values.iter().fold(0, |bits, value| bits | (value - least));
+        let (values, (least, _)) = (&*values, bounds(values));
+        let used_bits =
+            vectorised!(values.iter().fold(0, |bits, it| bits | it.wrapping_sub(least)));
         let shift = used_bits.trailing_zeros() % 64;
         let planes = (64 - (used_bits >> shift).leading_zeros()).div_ceil(8);
         self.word(least);
@@ -152,14 +163,9 @@ impl Encoder<'_> {
         for number in 0..planes {
             let (shift, shift_in_half) = (shift + 8 * number, 8 * (number % 4));
             if shift_in_half == 0 {
-                for (half, value) in halves.iter_mut().zip(&*values) {
-                    *half = ((value - least) >> shift) as u32;
-                }
+                update(halves, values, move |_, value| (value.wrapping_sub(least) >> shift) as u32);
             }
-            plane
-                .iter_mut()
-                .zip(&*halves)
-                .for_each(|(it, half)| *it = (half >> shift_in_half) as u8);
+            update(plane, halves, move |_, half| (half >> shift_in_half) as u8);
             let bits = 8 - ((used_bits >> shift) as u8).leading_zeros() as usize;
             self.run(plane, bits, self.uses_zstd && is_redundant(plane, bits))?;
         }
@@ -194,25 +200,36 @@ fn is_redundant(plane: &[u8], bits: usize) -> bool {
 fn decimal_places(number: Number, ordinals: &[u64]) -> Option<usize> {
     let sample = ordinals.iter().step_by(ordinals.len().div_ceil(SAMPLED_FLOATS).max(1));
     let sample = sample.filter(|&&it| number.float(it).is_normal());
-    let places = |&it| (0..POWERS_OF_TEN.len()).find(|&n| digits(number, it, n).is_some());
-    let most = sample.clone().filter_map(places).max()?;
-    let fitting = sample.clone().filter(|&&it| digits(number, it, most).is_some()).count();
+    let fits = |ordinal, places: usize| digits(number, ordinal, POWERS_OF_TEN[places]) != ODD;
+    let widen = |most: Option<usize>, &it| {
+        (most.unwrap_or(0)..POWERS_OF_TEN.len()).find(|&places| fits(it, places)).or(most)
+    };
+    // If none of the first few is a decimal, too few of all can be.
+    let most = sample.clone().take(SAMPLED_FLOATS / 8 + 1).fold(None, widen)?;
+    let most = sample.clone().fold(Some(most), widen)?;
+    let fitting = sample.clone().filter(|&&it| fits(it, most)).count();
     (fitting * 8 >= sample.count() * 7).then_some(most)
 }
 
-/// The digits of a float, as an ordinal, if it comes back from them bit for bit.
-#[inline]
-fn digits(number: Number, ordinal: u64, places: usize) -> Option<u64> {
+/// A float times `scale`, as the ordinal of an integer, or [`ODD`] unless it comes back from that
+/// bit for bit.
+#[inline(always)]
+fn digits(number: Number, ordinal: u64, scale: f64) -> u64 {
     // With more digits than this, any float is a decimal, and no smaller for it.
     let most = if number.width == 4 { 1_u64 << 21 } else { 1 << 46 } as f64;
-    let rounded = (number.float(ordinal) * POWERS_OF_TEN[places] + ROUNDER) - ROUNDER;
-    let digits = rounded as i64 as u64 ^ SIGN;
-    (rounded.abs() < most && from_digits(number, digits, places) == ordinal).then_some(digits)
+    let scaled = number.float(ordinal) * scale;
+    let digits = (scaled + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) ^ SIGN;
+    if (scaled.abs() < most) & (from_digits(number, digits, scale) == ordinal) {
+        digits
+    } else {
+        ODD
+    }
 }
 
-#[inline]
-fn from_digits(number: Number, digits: u64, places: usize) -> u64 {
-    number.of_float((digits ^ SIGN) as i64 as f64 / POWERS_OF_TEN[places])
+#[inline(always)]
+fn from_digits(number: Number, digits: u64, scale: f64) -> u64 {
+    let whole = f64::from_bits((digits ^ SIGN).wrapping_add(ROUNDER.to_bits())) - ROUNDER;
+    number.of_float(whole / scale)
 }
 
 /// What remains to be read of a block that has passed its checksum.
@@ -268,7 +285,11 @@ impl<'a> Decoder<'a> {
         for part in [&mut *ordinals, &mut odd_rows, &mut odd_ordinals] {
             self.integers(part)?;
         }
-        ordinals.iter_mut().for_each(|it| *it = from_digits(number, *it, places as usize));
+        let (scale, each) = (POWERS_OF_TEN[places as usize], &[(); BLOCK_ROWS]);
+        match number.width {
+            4 => update(ordinals, each, move |it, ()| from_digits(Number::SINGLE, it, scale)),
+            _ => update(ordinals, each, move |it, ()| from_digits(Number::DOUBLE, it, scale)),
+        }
         for (row, ordinal) in odd_rows.into_iter().zip(odd_ordinals) {
             *ordinals.get_mut(row as usize).ok_or_else(misshapen)? = ordinal;
         }
@@ -292,13 +313,14 @@ impl<'a> Decoder<'a> {
                 self.bytes(plane.get_mut(..count).ok_or_else(misshapen)?)?;
             }
             let (mut halves, shift) = ([0; BLOCK_ROWS], (shape >> 4) + 8 * first);
-            for (row, half) in halves.iter_mut().enumerate().take(count) {
+            let (planes, joined) = (&planes, &mut halves[..count]);
+            vectorised!(for (row, half) in joined.iter_mut().enumerate().take(BLOCK_ROWS) {
                 let byte = |plane: usize| u32::from(planes[plane][row]) << (8 * plane);
                 *half = byte(0) | byte(1) | byte(2) | byte(3);
-            }
-            for (value, &half) in values.iter_mut().zip(&halves) {
-                *value = value.wrapping_add(u64::from(half).wrapping_shl(shift));
-            }
+            });
+            update(values, &halves, move |it, half| {
+                it.wrapping_add(u64::from(half).wrapping_shl(shift))
+            });
         }
         if are_steps {
             let mut sum = 0_u64;

@@ -11,6 +11,7 @@ use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::misshapen;
+use crate::vectors::update;
 
 /// Packs name these types by their place here, so new ones go at the end.
 static LISTED: [DataType; 13] = {
@@ -81,6 +82,9 @@ macro_rules! by_width {
 }
 
 impl Number {
+    pub(crate) const SINGLE: Self = Self { width: 4, class: Class::Float };
+    pub(crate) const DOUBLE: Self = Self { width: 8, class: Class::Float };
+
     pub(crate) fn of(data_type: &DataType) -> Option<Self> {
         let class = match data_type {
             DataType::Float16 | DataType::Interval(_) => return None,
@@ -95,38 +99,36 @@ impl Number {
         self.class == Class::Float
     }
 
-    #[inline]
+    #[inline(always)]
     fn sign(self) -> u64 {
         1 << (8 * self.width - 1)
     }
 
     /// Which bits differ between a number and its ordinal.
-    #[inline]
+    #[inline(always)]
     fn flipped(self, is_negative: bool) -> u64 {
-        match self.class {
-            Class::Unsigned => 0,
-            Class::Float if is_negative => self.sign() | (self.sign() - 1),
-            Class::Float | Class::Signed => self.sign(),
-        }
+        let always = if self.class == Class::Unsigned { 0 } else { self.sign() };
+        let if_negative = if self.class == Class::Float { self.sign() - 1 } else { 0 };
+        always | if is_negative { if_negative } else { 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn ordinal(self, bits: u64) -> u64 {
         bits ^ self.flipped(bits & self.sign() != 0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn bits(self, ordinal: u64) -> u64 {
         ordinal ^ self.flipped(ordinal & self.sign() == 0)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn float(self, ordinal: u64) -> f64 {
         let bits = self.bits(ordinal);
         if self.width == 4 { f32::from_bits(bits as u32).into() } else { f64::from_bits(bits) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of_float(self, float: f64) -> u64 {
         self.ordinal(if self.width == 4 {
             (float as f32).to_bits().into()
@@ -145,8 +147,9 @@ impl Number {
     #[allow(clippy::useless_conversion, reason = "one of the widths is that of an ordinal")]
     pub(crate) fn ordinals(self, array: &dyn Array) -> Vec<u64> {
         let bytes = self.bytes(array);
-        let mut ordinals: Vec<u64> = by_width!(self.width, Word => {
-            bytes.typed_data::<Word>().iter().map(|&bits| self.ordinal(bits.into())).collect()
+        let mut ordinals = vec![0; array.len()];
+        by_width!(self.width, Word => {
+            update(&mut ordinals, bytes.typed_data::<Word>(), move |_, bits| self.ordinal(bits.into()))
         });
         if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
             let mut last = nulls.valid_indices().next().map_or(0, |row| ordinals[row]);
@@ -162,9 +165,8 @@ impl Number {
         let start = values.len() / self.width;
         values.extend_zeros(ordinals.len() * self.width);
         by_width!(self.width, Word => {
-            for (value, &ordinal) in values.typed_data_mut::<Word>()[start..].iter_mut().zip(ordinals) {
-                *value = self.bits(ordinal) as Word;
-            }
+            let values = &mut values.typed_data_mut::<Word>()[start..];
+            update(values, ordinals, move |_, ordinal| self.bits(ordinal) as Word)
         })
     }
 }

@@ -36,6 +36,7 @@ mod store;
 mod stored;
 mod sweep;
 mod threads;
+mod vectors;
 mod watchdog;
 
 pub use anchor::Anchor;

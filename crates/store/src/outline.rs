@@ -8,6 +8,7 @@ use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
 
 use crate::kind::Number;
+use crate::vectors;
 
 /// Every block but a column's last has this many rows. This is part of the stored format, and
 /// journal/0140-blocks.md says why it is this number.
@@ -36,8 +37,7 @@ impl Outline {
         let bounds = |block| {
             let rows = rows_of_block(block, rows);
             let ordinals = number.ordinals(&column.slice(rows.start, rows.len()));
-            let widen = |(least, greatest): (u64, u64), &it| (least.min(it), greatest.max(it));
-            let (least, greatest) = ordinals.iter().fold((u64::MAX, 0), widen);
+            let (least, greatest) = vectors::bounds(&ordinals);
             // Comparisons differ on where NaN belongs, so its block may hold anything.
             let is_nan = |ordinal| number.is_float() && number.float(ordinal).is_nan();
             if is_nan(least) || is_nan(greatest) { (0, u64::MAX) } else { (least, greatest) }

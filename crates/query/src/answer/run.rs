@@ -279,25 +279,35 @@ impl<'a> Run<'a> {
 
     /// The mean size of what one of these rows adds to a row of the answer.
     pub(super) fn output_bytes_per_row(&self) -> Result<usize> {
-        let mean = || {
-            if self.slice.places.is_some() {
-                let bytes = self.outputs().map(|column| Ok(array_bytes(&self.column(column)?)));
-                return Ok(bytes.sum::<Result<usize>>()? / self.rows.len().max(1));
-            }
-            let bytes = |column| Ok(self.whole_column(column)?.map_or(0, |of| array_bytes(&of)));
-            Ok(self.outputs().map(bytes).sum::<Result<usize>>()? / self.keys.len().max(1))
+        let bytes = |column| {
+            Ok(match self.fixed_width(column) {
+                Some(width) => width as f64,
+                None if self.slice.places.is_some() => mean_bytes(&self.column(column)?),
+                None => self.whole_column(column)?.map_or(0.0, |whole| mean_bytes(&whole)),
+            })
         };
+        let mean = || Ok(self.outputs().map(bytes).sum::<Result<f64>>()? as usize);
         once(&self.known.output_bytes_per_row, mean).copied()
     }
 
     /// The most that any of them adds. One long value may be repeated for each of many partners.
     pub(super) fn widest_output_bytes(&self) -> Result<usize> {
-        self.outputs().map(|column| Ok(widest_bytes(&self.column(column)?))).sum()
+        let widest = |column| Ok(widest_bytes(&self.column(column)?));
+        self.outputs().map(|it| self.fixed_width(it).map_or_else(|| widest(it), Ok)).sum()
+    }
+
+    /// The size of each value in a column of numbers, which is known without decoding any.
+    fn fixed_width(&self, column: usize) -> Option<usize> {
+        self.task.layout(self.side).schema.fields().get(column)?.data_type().primitive_width()
     }
 
     fn outputs(&self) -> impl Iterator<Item = usize> {
         self.task.columns_built(self.side)
     }
+}
+
+fn mean_bytes(values: &dyn Array) -> f64 {
+    array_bytes(values) as f64 / values.len().max(1) as f64
 }
 
 fn read(
