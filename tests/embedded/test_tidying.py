@@ -31,7 +31,8 @@ def answers(sky, version):
 
 
 def test_merged_batches_keep_their_versions_receipts_and_retractions(tmp_path):
-    with skyweave.open(tmp_path) as sky:
+    # Nothing is deleted while the store has another user.
+    with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path):
         send = {"match": "night", "radius": 4}
         receipts = [sky.ingest("night", visit, **send) for visit in VISITS]
         versions = [

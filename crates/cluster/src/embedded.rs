@@ -2,7 +2,9 @@
 //!
 //! Several processes may have the folder open at once. They are then simply several gateways.
 //! Nothing runs in the background: a batch now and then waits for a flush and for merges, and
-//! garbage is deleted by whichever process opens the store alone.
+//! garbage is deleted by whichever process opens the store alone, or is for now its only user.
+
+mod collector;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -18,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::collector::Collector;
 use crate::{Gateway, Limits, Settings, StorageNode, StoreLock, Upkeep, Workers};
 
 const NODE: &str = "embedded";
@@ -125,6 +128,7 @@ async fn open(
         Gateway::new(ledger, Arc::new(move |_| Ok(only.clone())), scratch, workers, settings);
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
+    gateway.collector.get_or_init(|| Collector::new(store.clone(), log.clone(), &lock));
     if is_alone {
         if state.cluster.is_some()
             && let Err(error) = tidy(&gateway, store.clone(), log, lock.clone()).await
@@ -199,16 +203,18 @@ async fn tidy(
     let sweep = move || {
         // If the caller gives up, others must still stay out until the sweep has stopped.
         let _alone = lock;
-        sweep(&store, &log, &state, &abandoned)
+        sweep(&store, &log, &state, Epoch(u64::MAX), &abandoned)
     };
     spawn_blocking(sweep).await.map_err(Error::internal)?
 }
 
-/// Deletes what `state` has no use for. Once it is `abandoned`, this stops after the current pack.
+/// Deletes what was written before `fence` and `state` has no use for. Once it is `abandoned`, this
+/// stops after the current pack.
 fn sweep(
     store: &Store,
     log: &EmbeddedLog,
     state: &State,
+    fence: Epoch,
     abandoned: &CancellationToken,
 ) -> Result<()> {
     // A ledger that names what is not here may be that of a copy of this store, which has since gone
@@ -221,9 +227,7 @@ fn sweep(
     // An earlier ledger needs what is about to go, so none may ever be accepted again.
     log.confirm_to_store()?;
     store.keep_position(state.position.0)?;
-    store
-        .sweep_with_rests(Epoch(u64::MAX), &kept_by(state), |_| !abandoned.is_cancelled())
-        .map(drop)
+    store.sweep_with_rests(fence, &kept_by(state), |_| !abandoned.is_cancelled()).map(drop)
 }
 
 fn kept_by(state: &State) -> BTreeSet<SegmentId> {
@@ -259,6 +263,36 @@ mod tests {
         let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
         let replies = gateway.run(search, Vec::new()).await?;
         replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await
+    }
+
+    #[tokio::test]
+    async fn a_store_that_stays_open_frees_what_neither_a_query_nor_another_user_may_need() {
+        let _turn = FORKING.lock().await;
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
+        let ((gateway, _lock), mut keys) = (open().await, 0..);
+        let mut files_after_more_batches = async || {
+            for key in keys.by_ref().take(150) {
+                send_a_star(gateway.clone(), &format!("{key}")).await.unwrap();
+                tokio::time::pause();
+                tokio::time::advance(Duration::from_secs(1)).await;
+                tokio::time::resume();
+            }
+            folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count()
+        };
+        assert!(files_after_more_batches().await < 80);
+
+        let other = open().await;
+        assert!(files_after_more_batches().await > 150);
+        drop(other);
+        assert!(files_after_more_batches().await < 80);
+
+        let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+        let unread = gateway.clone().run(search, Vec::new()).await.unwrap();
+        assert!(files_after_more_batches().await > 150);
+        assert_eq!(unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await, Ok(450));
+        assert!(files_after_more_batches().await < 80);
+        assert_eq!(count_stars(gateway.clone()).await, Ok(750));
     }
 
     #[tokio::test]

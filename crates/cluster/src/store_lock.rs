@@ -19,6 +19,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 /// because a network file system may keep a folder's lock to the machine that took it.
 pub struct StoreLock {
     files: [(PathBuf, File); 2],
+    /// Every user also shares the lock of this file. A user must let go of a lock to see whether
+    /// anyone else has it, and letting go of the others would make the store look unused.
+    users: (PathBuf, File),
     is_shared: AtomicBool,
 }
 
@@ -34,16 +37,34 @@ impl StoreLock {
     /// Locks nothing yet.
     pub(crate) fn open(segments: &Path, file: &Path) -> Result<Self> {
         // NFS shares a lock only on what may be read, and gives it alone only on what may be written.
-        let opened = File::options().read(true).append(true).create(true).open(file);
-        let opened = opened.map_err(|cause| Error::writing(file, &cause))?;
+        let open = |path: PathBuf| {
+            let opened = File::options().read(true).append(true).create(true).open(&path);
+            opened.map_err(|cause| Error::writing(&path, &cause)).map(|opened| (path, opened))
+        };
         let folder = File::open(segments).map_err(|cause| Error::writing(segments, &cause))?;
-        let files = [(segments.to_owned(), folder), (file.to_owned(), opened)];
-        Ok(Self { files, is_shared: AtomicBool::new(false) })
+        let files = [(segments.to_owned(), folder), open(file.to_owned())?];
+        Ok(Self {
+            files,
+            users: open(file.with_extension("users"))?,
+            is_shared: AtomicBool::new(false),
+        })
     }
 
     /// Whether nobody else uses the store. Either way, others may wait until it is shared.
     pub(crate) fn try_alone(&self) -> bool {
         self.files.iter().all(|(_, file)| file.try_lock().is_ok())
+    }
+
+    /// Whether nobody else shares the store at this moment. Others may open it straight afterwards.
+    pub(crate) fn is_only_user(&self) -> bool {
+        let (path, users) = &self.users;
+        // Two users that asked at once could each miss the other, so they take turns.
+        let turn = path.parent().and_then(|folder| File::open(folder).ok());
+        let Some(turn) = turn.filter(|folder| folder.try_lock().is_ok()) else { return false };
+        let is_only = users.try_lock().is_ok();
+        let is_shared_again = users.try_lock_shared().is_ok();
+        let _ = turn.unlock();
+        is_only && is_shared_again
     }
 
     /// Forgets the last opening. Whoever finds the store unused must do this before all else.
@@ -76,7 +97,7 @@ impl StoreLock {
     /// Lets others in, and waits for anyone who has the store alone. That process may have been
     /// paused, so this does not block, and its caller can give up.
     pub(crate) async fn share(&self) -> Result<()> {
-        for (path, file) in &self.files {
+        for (path, file) in [&self.users].into_iter().chain(&self.files) {
             while let Err(refusal) = file.try_lock_shared() {
                 match refusal {
                     TryLockError::WouldBlock => sleep(TRY_AGAIN_AFTER).await,
@@ -112,6 +133,21 @@ mod tests {
         let [ours, theirs] = [&here, &there].map(|of| StoreLock::open(of.path(), &file).unwrap());
         theirs.share().await.unwrap();
         assert!(!ours.try_alone());
+    }
+
+    #[tokio::test]
+    async fn a_user_who_asks_whether_it_is_the_only_one_is_still_known_to_others() {
+        let _turn = crate::workers::tests::FORKING.lock().await;
+        let folder = tempfile::tempdir().unwrap();
+        let segments = tempfile::tempdir_in(&folder).unwrap();
+        let open = || StoreLock::open(segments.path(), &folder.path().join("lock")).unwrap();
+        let (ours, theirs) = (open(), open());
+        ours.share().await.unwrap();
+        assert!(ours.is_only_user() && !theirs.try_alone());
+        theirs.share().await.unwrap();
+        assert!(!ours.is_only_user() && !theirs.is_only_user());
+        drop(theirs);
+        assert!(ours.is_only_user());
     }
 
     #[test]

@@ -91,6 +91,8 @@ pub struct Gateway {
     enrolled: OnceCell<()>,
     /// Only an embedded store has this.
     opening: OnceLock<Opening>,
+    /// And this.
+    pub(crate) collector: OnceLock<crate::embedded::Collector>,
     /// Places for each priority, so that loads and look-ups never take those of visits.
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
@@ -132,6 +134,7 @@ impl Gateway {
             settings,
             enrolled,
             opening: OnceLock::new(),
+            collector: OnceLock::new(),
             batches,
             desk,
             stager,

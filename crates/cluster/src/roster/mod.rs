@@ -93,6 +93,11 @@ impl Roster {
         self.leases.take(state.calendar.now)
     }
 
+    /// When the oldest of this process's work began.
+    pub(crate) fn oldest_lease(&self) -> Option<skyweave_store::Epoch> {
+        self.leases.oldest()
+    }
+
     /// Brings up to date the gauges that show whether collection is held up, and by which process.
     pub(crate) fn measure(&self) {
         let calendar = self.ledger.known().calendar;

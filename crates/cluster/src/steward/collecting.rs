@@ -7,6 +7,7 @@ use futures::TryFutureExt;
 use skyweave_error::Result;
 use skyweave_ledger::{Checkpoint, Decision, Entry, Holders, State};
 use skyweave_protocol::Sweep;
+use skyweave_store::Epoch;
 use tokio::time::{sleep, timeout};
 
 use super::{REST_PER_LISTING, Steward};
@@ -58,6 +59,17 @@ impl Steward {
             return Ok(state);
         }
         roster.record(&Entry::Decide(term, Decision::Seen(state.calendar.fence, missing))).await
+    }
+
+    /// Begins a new epoch of an embedded store, and moves the fence as near to `epoch` as this
+    /// process's leases allow. No other process may have work that began before that.
+    pub(crate) async fn move_fence_towards(&self, epoch: Epoch) -> Result<State> {
+        let term = self.roster.call_roll().await?.term;
+        let state = self.roster.record(&Entry::Claim(self.name.clone(), term)).await?;
+        let fence = self.roster.oldest_lease().map_or(epoch, |oldest| oldest.min(epoch));
+        let beat = Decision::Beat(self.beat(1, (state.calendar.now.0 + 1).saturating_sub(fence.0)));
+        let term = state.term.number;
+        self.see_replacements(term, self.roster.record(&Entry::Decide(term, beat)).await?).await
     }
 
     /// Says how much processor time it took to list what stays.

@@ -292,7 +292,7 @@ impl Steward {
     }
 
     /// Merges the small segments of an embedded store's `catalog`, if there are enough. Other calls and other
-    /// processes may still be reading the old ones, so those stay until the store is tidied alone.
+    /// processes may still be reading the old ones, so those stay until they are collected.
     pub(crate) async fn merge_while_in_use(&self, catalog: Version) -> Result<()> {
         if plan::is_worth_merging(&self.roster.ledger.known(), catalog) {
             self.merge_all(self.roster.call_roll().await?, Urgency::InUse(catalog)).await?;

@@ -177,6 +177,11 @@ impl Gateway {
         if let Err(error) = self.steward().merge_while_in_use(catalog.created).await {
             tracing::warn!(%error, "cannot merge");
         }
+        if let Some(collector) = self.collector.get()
+            && let Err(error) = collector.collect(&self.steward()).await
+        {
+            tracing::warn!(%error, "cannot delete replaced files");
+        }
     }
 
     /// Flushes an embedded store that has just been opened. If it has garbage, it is about to be
