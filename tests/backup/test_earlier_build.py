@@ -84,7 +84,7 @@ def test_its_packs_are_rewritten_so_that_they_say_whose_they_are(earlier):
         {pack.read_bytes()[-2] for pack in folder.glob("*.pack")}
         for folder in (earlier / "before", segments)
     ]
-    assert formats == [{2}, {3}]
+    assert formats == [{2}, {4}]
     # That build cannot read such packs, and refuses a folder whose label it does not know.
     assert [label.name[:7] for label in segments.glob("disk-*")] == ["disk-v4"]
 

@@ -40,7 +40,7 @@ def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
         def packs():
             return [(node, pack) for node in nodes for pack in Path(node["dir"]).rglob("*.pack")]
 
-        copies = eventually(lambda: len(found := packs()) == 3 and found, 20)
+        copies = eventually(lambda: len(found := packs()) == 3 and found)
         whole = copies[0][1].read_bytes()
         assert len(whole) < 36 * ROWS
         # The pack begins with a compressed block of ids. Positions are stored as they are.

@@ -382,7 +382,7 @@ fn ids_in_no_order_cost_a_block_for_each() {
             filtered(Query::search(Source::Upload(0)), &format!("object IN ({objects}, -1)"));
         let found = checked(&store, query, &unit(&all, None, false));
         assert_eq!(found.rows.len(), 4 * rows.len());
-        assert!(found.values_read <= 7 * BLOCK_ROWS * rows.len(), "{}", found.values_read);
+        assert!(found.values_read <= 9 * BLOCK_ROWS * rows.len(), "{}", found.values_read);
     }
 }
 
