@@ -188,9 +188,9 @@ fn nearest(k: u16) -> Find {
 }
 
 #[test]
-fn a_nearest_match_opens_only_the_segments_of_its_partners_and_one_more() {
+fn a_nearest_match_opens_only_the_segments_of_its_partners() {
     let (pairs, opened) = whole_answer(nearest(1), Keep::Matched, 1);
-    assert_eq!((pairs, opened), (vec![(0, Some(0))], 2));
+    assert_eq!((pairs, opened), (vec![(0, Some(0))], 1));
 }
 
 #[test]

@@ -52,7 +52,10 @@ pub(crate) fn write_column(
     let number = Number::of(column.data_type()).filter(|_| !matches!(kind, Kind::Streams));
     let mut index = Index::default();
     let form = match number {
-        Some(number) if treatment == Treatment::Quick || is_better_plain(column, &kind)? => {
+        Some(number)
+            if matches!(treatment, Treatment::Quick | Treatment::Id)
+                || is_better_plain(column, &kind)? =>
+        {
             let has_nulls = write_plain(column, number, &mut index, &mut out)?;
             Form::Plain { kind, rows, has_nulls }
         }

@@ -41,7 +41,8 @@ pub(crate) enum Treatment {
     Compressed,
     /// Compressed, and with a table of its values if they are integers in no order.
     Searchable,
-    /// The same, and text gets a table too.
+    /// Text is compressed and gets a table. Integers stay plain, since every match returns ids, and
+    /// get a table if they are in no order.
     Id,
 }
 

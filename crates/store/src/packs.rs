@@ -248,6 +248,11 @@ impl Packs {
         Ok((reader, directory?))
     }
 
+    /// A pack that is mapped already, with no look at whether its file has changed since.
+    pub(crate) fn if_mapped(&self, name: PackName) -> Option<Arc<Pack>> {
+        self.open.get(&name)
+    }
+
     pub(crate) fn map(&self, name: PackName) -> io::Result<Arc<Pack>> {
         let stamp = self.stamp(name)?;
         let is_usable = |pack: &Arc<Pack>| pack.stamp == stamp && !pack.file.has_failed();

@@ -128,7 +128,7 @@ impl Store {
         if !blocks.is_sorted_by(|a, b| a < b) {
             return Err(Error::internal("blocks were asked for out of order"));
         }
-        self.find(segment, Some(columns), |source| {
+        self.find_blocks(segment, columns, |source| {
             source.each(|column, file| column.copy_blocks(file, blocks))
         })
     }
@@ -136,7 +136,7 @@ impl Store {
     /// The outline of a column, without reading any block. It has none if it does not hold numbers,
     /// if it has only one block, or if its pack has an earlier format.
     pub fn outline(&self, segment: SegmentId, column: usize) -> Result<Option<Arc<Outline>>> {
-        self.find(segment, Some(&[column]), |source| {
+        self.find_blocks(segment, &[column], |source| {
             Ok(source.each(StoredColumn::outline)?.pop().flatten())
         })
     }
@@ -149,7 +149,7 @@ impl Store {
         column: usize,
         ids: &IdSet,
     ) -> Result<Option<Vec<u32>>> {
-        self.find(segment, Some(&[column]), |source| {
+        self.find_blocks(segment, &[column], |source| {
             Ok(source.each(|column, file| column.blocks_with(file, ids))?.pop().flatten())
         })
     }
@@ -233,6 +233,24 @@ impl Store {
         }
         let lacking = sorted.into_iter().zip(is_held).filter(|(_, is_held)| !is_held);
         (lacking.map(|(segment, _)| segment).collect(), unchecked_bytes)
+    }
+
+    /// As [`Store::find`], for an attempt that checks its own copy of every byte that it uses. A look at
+    /// the file would take longer than reading a block, so that is left until an attempt has failed.
+    fn find_blocks<T>(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        attempt: impl Fn(Source) -> io::Result<T>,
+    ) -> Result<T> {
+        let at_once = || {
+            let (name, is_suspect) = self.packs.next_for(segment, &[])?;
+            let pack = self.packs.if_mapped(name).filter(|_| !is_suspect)?;
+            let stored = &pack.directory.segment(segment.number)?.columns;
+            columns.iter().try_for_each(|&column| stored.get(column)?.entry.index.map(drop))?;
+            attempt(Source { name, pack, number: segment.number, columns: columns.to_vec() }).ok()
+        };
+        at_once().map_or_else(|| self.find(segment, Some(columns), &attempt), Ok)
     }
 
     /// What `attempt` makes of the first copy on which it succeeds.

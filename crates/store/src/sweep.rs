@@ -11,7 +11,7 @@ use skyweave_error::{Error, Result};
 use crate::pack::{Directory, Segment, is_damage};
 use crate::packs::{Contents, Notes, PackName, Packs};
 use crate::reader::Reader;
-use crate::{Epoch, SegmentId, Store};
+use crate::{Epoch, SegmentId, Store, budget};
 
 /// A pack is rewritten once more than one part in this many is dead.
 const PARTS: u64 = 8;
@@ -214,6 +214,10 @@ impl Sweep<'_> {
     fn rewrite(&self, name: PackName, reader: &mut Reader, kept: &Directory) -> io::Result<u64> {
         let (space, live) = (self.packs.disk.space()?, &kept.segments);
         if space.total_bytes > 0 && space.free_bytes < live.iter().map(Segment::bytes).sum() {
+            return Ok(0);
+        }
+        // Converting holds a whole column in memory three times over, and can wait.
+        if kept.is_outdated && budget::is_short() {
             return Ok(0);
         }
         let numbers = live[0].number..=live[live.len() - 1].number;

@@ -169,6 +169,9 @@ impl Task {
         effort: &Effort,
     ) -> Result<Piece> {
         let mut left = Run::unfiltered(self, &unit.left, segments)?;
+        if left.rows.is_empty() {
+            return Ok(Piece::default());
+        }
         let filter_steps = left.filter_steps()?;
         if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
             return Ok(in_halves(unit, left.span()));

@@ -60,7 +60,9 @@ impl<'a> Run<'a> {
         blocks: Option<Blocks>,
     ) -> Result<Self> {
         let mut run = Self::open(task, side, slice, segments, blocks)?;
-        run.selected = run.passing(side)?;
+        if !run.rows.is_empty() {
+            run.selected = run.passing(side)?;
+        }
         Ok(run)
     }
 
@@ -85,15 +87,20 @@ impl<'a> Run<'a> {
         blocks: Option<Blocks>,
     ) -> Result<Self> {
         let layout = task.layout(side);
-        if layout.is_saved() {
-            let rows = slice.rows.start as usize..slice.rows.end as usize;
+        let has_no_blocks = blocks.as_ref().is_some_and(|blocks| blocks.0.is_empty());
+        if layout.is_saved() || has_no_blocks {
+            let rows = if has_no_blocks {
+                0..0
+            } else {
+                slice.rows.start as usize..slice.rows.end as usize
+            };
             let (keys, ra_deg, dec_deg, selected, known) = Default::default();
             return Ok(Self {
                 task,
                 side,
                 slice,
                 segments,
-                blocks: None,
+                blocks,
                 rows,
                 keys,
                 ra_deg,

@@ -10,8 +10,8 @@ use skyweave_store::{
 
 use crate::*;
 
-/// The first column has the ids, and no column is joined.
-const ROLES: Roles = Roles { id: 0, ra: usize::MAX, dec: usize::MAX, key: usize::MAX };
+/// No column has a role.
+const ROLES: Roles = Roles { id: usize::MAX, ra: usize::MAX, dec: usize::MAX, key: usize::MAX };
 const COMPRESSED: Packing = Packing::Compressed(Some(ROLES));
 const PACKINGS: [Packing; 2] = [Packing::Quick, COMPRESSED];
 
@@ -207,7 +207,7 @@ fn decimals_are_compressed_and_what_a_copy_takes_is_still_known() {
 }
 
 #[test]
-fn keys_and_positions_stay_in_place_however_well_they_would_compress() {
+fn ids_keys_and_positions_stay_in_place_however_well_they_would_compress() {
     let keys = UInt64Array::from_iter_values((0..5000).map(|row| (1 << 60) + 3 * row));
     let degrees = Float64Array::from_iter_values((0..5000).map(|row| f64::from(row) / 100.0));
     let [keys, degrees]: [ArrayRef; 2] = [Arc::new(keys), Arc::new(degrees)];
@@ -215,14 +215,17 @@ fn keys_and_positions_stay_in_place_however_well_they_would_compress() {
     let (real, _) =
         staged(Packing::Compressed(Some(Roles { id: 0, ra: 1, dec: 3, key: 4 })), &columns);
     let are_copies = real.store.read(id(0), &[0, 1, 2, 3, 4, 5]).unwrap().are_copies;
-    assert_eq!(are_copies, [true, false, true, false, false, true]);
+    assert_eq!(are_copies, [false, false, true, false, false, true]);
 }
 
 #[test]
 fn ids_that_are_text_or_unsigned_have_a_table_too() {
     let unsigned: ArrayRef = Arc::new(UInt64Array::from_iter_values((0..9000).map(noise)));
     for column in [cast(&unsigned, &DataType::Utf8).unwrap(), unsigned] {
-        let (real, _) = staged(COMPRESSED, std::slice::from_ref(&column));
+        let (real, _) = staged(
+            Packing::Compressed(Some(Roles { id: 0, ..ROLES })),
+            std::slice::from_ref(&column),
+        );
         let ids = IdSet::of(&column.slice(3 * BLOCK_ROWS - 1, 2)).unwrap();
         assert_eq!(real.store.blocks_with(id(0), 0, &ids), Ok(Some(vec![2, 3])));
     }
