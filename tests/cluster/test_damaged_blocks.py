@@ -17,7 +17,7 @@ def stars():
     random = np.random.default_rng(1)
     ra, dec = random.uniform(10.3, 10.32, (2, ROWS))
     ids, mag = random.permutation(ROWS) << 20, random.uniform(15, 25, ROWS).round(3)
-    return pa.table({"id": ids, "ra": ra, "dec": dec, "mag": mag})
+    return pa.table({"mag": mag, "id": ids, "ra": ra, "dec": dec})
 
 
 def flip(pack, place):
@@ -29,7 +29,7 @@ def flip(pack, place):
     os.utime(pack, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-@pytest.mark.parametrize("column", ["id", "ra"])
+@pytest.mark.parametrize("column", ["mag", "ra"])
 def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
     table, options = stars(), ["--nodes=5", "--repair-after=600", "--collect-after=6"]
     with Cluster(tmp_path, *options) as cluster, cluster.connect() as sky:
@@ -42,10 +42,10 @@ def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
 
         copies = eventually(lambda: len(found := packs()) == 3 and found)
         whole = copies[0][1].read_bytes()
-        assert len(whole) < 36 * ROWS
-        # The pack begins with a compressed block of ids. Positions are stored as they are.
+        assert len(whole) < 42 * ROWS
+        # The pack begins with a compressed block of magnitudes. Positions are stored plain.
         star = sky.search("stars").to_arrow().slice(0, 1)
-        place = 500 if column == "id" else whole.index(star["ra"].to_numpy().tobytes())
+        place = 500 if column == "mag" else whole.index(star["ra"].to_numpy().tobytes())
 
         def look_up(**options):
             return sky.search("stars", where=f"id = {star['id'][0]}", **options).to_arrow()
