@@ -470,6 +470,9 @@ These are the [known issues](../docs/known-issues.md).
 - [Columns are cut into blocks, and a read chooses among them](0140-blocks.md)
 - [How a block is compressed](0141-block-codecs.md)
 - [Finding ids that are in no order](0142-finding-ids.md)
+- [The gateway says how a segment is stored, and a merge compresses as it goes](0143-packing-by-roles.md)
+- [Making compression cheap enough for loads](0144-a-faster-codec.md)
+- [Look-ups and small matches, from end to end](0145-planning-reads-of-blocks.md)
 - [An embedded store deletes replaced files while it stays open](0146-collecting-while-open.md)
 - [A match with no store, and a DataFrame's index](0180-a-match-with-no-store.md)
 - [Reading the files that archives and tools hand out](0181-ordinary-files.md)
