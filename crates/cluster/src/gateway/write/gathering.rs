@@ -2,12 +2,16 @@
 //!
 //! An item that finds nothing under way leaves at once. Those that come meanwhile leave as one
 //! group when it has ended, as in a database's group commit. So groups grow with the load.
+//!
+//! That alone would cut a burst into many small groups, if groups end quickly. So where items have
+//! lately come in a crowd, the first of them waits briefly for the others.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use skyweave_protocol::Priority;
@@ -23,20 +27,46 @@ const GAPS_MS: [u64; 4] = [0, 25, 100, 400];
 const MOST_ITEMS: usize = 256;
 const MOST_BYTES: usize = 4 << 20;
 
+/// An item waits this long for each other one that is expected.
+const WAIT_PER_ITEM: Duration = Duration::from_millis(1);
+
+/// No more items than this are waited for. A larger group would save little for each of them.
+const MOST_EXPECTED: usize = 32;
+
+/// A crowd is expected again for this long.
+const CROWD_MEMORY: Duration = Duration::from_secs(2);
+
 /// The items that are waiting, by the kind that they can share a group with.
-pub(super) struct Gathering<Kind, Item>(Arc<Mutex<BTreeMap<Kind, Queue<Item>>>>);
+pub(super) struct Gathering<Kind, Item>(Arc<Mutex<Kinds<Kind, Item>>>);
+
+struct Kinds<Kind, Item> {
+    queues: BTreeMap<Kind, Queue<Item>>,
+    /// The recent crowds of the kinds that have no queue now.
+    crowds: BTreeMap<Kind, Crowd>,
+}
+
+/// The most items that have lately been waiting or under way at once.
+#[derive(Clone, Copy)]
+struct Crowd {
+    items: usize,
+    seen: Instant,
+}
 
 /// Whenever there is a queue, a task is sending its groups off.
 struct Queue<Item> {
-    items: VecDeque<(Item, usize)>,
+    /// Each with its bytes, and when it came.
+    items: VecDeque<(Item, usize, Instant)>,
     bytes: usize,
-    /// Tells that task that the queue has its first item, or has filled.
+    /// How many items are in the groups that have left and not ended.
+    under_way: usize,
+    crowd: Crowd,
+    /// Tells that task that the queue has its first item, or all that it waits for.
     news: Arc<Notify>,
 }
 
 impl<Kind, Item> Default for Gathering<Kind, Item> {
     fn default() -> Self {
-        Self(Arc::default())
+        Self(Arc::new(Mutex::new(Kinds { queues: BTreeMap::new(), crowds: BTreeMap::new() })))
     }
 }
 
@@ -49,12 +79,14 @@ impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<
         (item, bytes): (Item, usize),
         run: impl Fn(Vec<Item>) -> Run + Send + 'static,
     ) {
-        let news = match self.0.lock().entry(kind.clone()) {
-            Entry::Occupied(queue) => return queue.into_mut().push(item, bytes),
-            Entry::Vacant(none) => {
-                let (items, news) = ([(item, bytes)].into(), Arc::default());
-                none.insert(Queue { items, bytes, news }).news.clone()
-            }
+        let news = {
+            let Kinds { queues, crowds } = &mut *self.0.lock();
+            let queue = match queues.entry(kind.clone()) {
+                Entry::Occupied(queue) => return queue.into_mut().push(item, bytes),
+                Entry::Vacant(none) => none.insert(Queue::new(crowds.remove(&kind))),
+            };
+            queue.push(item, bytes);
+            queue.news.clone()
         };
         Priority::current().runtime().spawn(Self(self.0.clone()).send_off(kind, news, run));
     }
@@ -68,41 +100,75 @@ impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<
     ) {
         let (mut running, mut last_left) = (FuturesUnordered::new(), Instant::now());
         loop {
-            let due =
-                last_left + Duration::from_millis(GAPS_MS[running.len().min(GAPS_MS.len() - 1)]);
-            let (is_due, is_waiting, group);
+            let gap = Duration::from_millis(GAPS_MS[running.len().min(GAPS_MS.len() - 1)]);
+            let (due, group);
             {
-                let mut queues = self.0.lock();
+                let Kinds { queues, crowds } = &mut *self.0.lock();
                 let Some(queue) = queues.get_mut(&kind) else { return };
-                (is_due, is_waiting) = (due <= Instant::now(), !queue.items.is_empty());
-                group = (is_waiting && (is_due || queue.is_full())).then(|| queue.take());
-                if !is_waiting && running.is_empty() {
+                due = queue.ready_at().map(|ready| ready.max(last_left + gap));
+                let is_due = due.is_some_and(|due| due <= Instant::now());
+                group = (is_due || queue.is_full()).then(|| queue.take());
+                if due.is_none() && running.is_empty() {
+                    crowds.insert(kind.clone(), queue.crowd);
+                    crowds.retain(|_, crowd| crowd.items > 1 && crowd.is_recent());
                     queues.remove(&kind);
                     return;
                 }
             }
             if let Some(group) = group {
-                running.push(tokio::spawn(run(group)));
+                let items = group.len();
+                running.push(tokio::spawn(run(group)).map(move |_| items));
                 last_left = Instant::now();
                 continue;
             }
             tokio::select! {
                 biased;
-                Some(_) = running.next() => {}
+                Some(ended) = running.next() => {
+                    if let Some(queue) = self.0.lock().queues.get_mut(&kind) {
+                        queue.under_way -= ended;
+                    }
+                }
                 () = news.notified() => {}
-                () = sleep_until(due), if is_waiting => {}
+                () = sleep_until(due.unwrap_or(last_left)), if due.is_some() => {}
             }
         }
     }
 }
 
+impl Crowd {
+    fn of(items: usize) -> Self {
+        Self { items: items.min(MOST_EXPECTED), seen: Instant::now() }
+    }
+
+    fn is_recent(self) -> bool {
+        self.seen.elapsed() < CROWD_MEMORY
+    }
+}
+
 impl<Item> Queue<Item> {
+    fn new(crowd: Option<Crowd>) -> Self {
+        let (items, bytes, under_way, news) = Default::default();
+        Self { items, bytes, under_way, crowd: crowd.unwrap_or(Crowd::of(0)), news }
+    }
+
     fn push(&mut self, item: Item, bytes: usize) {
-        self.items.push_back((item, bytes));
+        self.items.push_back((item, bytes, Instant::now()));
         self.bytes += bytes;
-        if self.items.len() == 1 || self.is_full() {
+        let present = Crowd::of(self.items.len() + self.under_way);
+        let have_all_come = present.items >= self.crowd.items || !self.crowd.is_recent();
+        if have_all_come {
+            self.crowd = present;
+        }
+        if self.items.len() == 1 || have_all_come || self.is_full() {
             self.news.notify_one();
         }
+    }
+
+    /// When the first item will have waited long enough for others, if there is an item.
+    fn ready_at(&self) -> Option<Instant> {
+        let &(_, _, came) = self.items.front()?;
+        let others = if self.items.len() < self.crowd.items { self.crowd.items - 1 } else { 0 };
+        Some(came + WAIT_PER_ITEM * others as u32)
     }
 
     /// As many of the first items as make a full group, or all.
@@ -110,11 +176,12 @@ impl<Item> Queue<Item> {
         let (mut group, before) = (Vec::new(), self.bytes);
         while group.len() < MOST_ITEMS
             && before - self.bytes < MOST_BYTES
-            && let Some((item, bytes)) = self.items.pop_front()
+            && let Some((item, bytes, _)) = self.items.pop_front()
         {
             self.bytes -= bytes;
             group.push(item);
         }
+        self.under_way += group.len();
         group
     }
 
@@ -142,13 +209,24 @@ mod tests {
             });
         }
         sleep(Duration::from_secs(10)).await;
-        assert!(gathering.0.lock().is_empty());
+        assert!(gathering.0.lock().queues.is_empty());
         left.lock().clone()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_item_leaves_at_once_and_those_behind_it_leave_together() {
-        assert_eq!(departures(10, &[0, 2, 4, 6, 50]).await, [(0, 1), (10, 3), (50, 1)]);
+        assert_eq!(departures(10, &[0, 2, 4, 6, 2050]).await, [(0, 1), (10, 3), (2050, 1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn items_that_come_one_after_another_never_wait() {
+        assert_eq!(departures(10, &[0, 11, 22]).await, [(0, 1), (11, 1), (22, 1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_is_awaited_until_it_has_come_again_and_only_briefly() {
+        let times_ms = [&[0; 20][..], &[100; 5], &[105; 10], &[110; 5], &[200]].concat();
+        assert_eq!(departures(2, &times_ms).await, [(0, 20), (110, 20), (219, 1)]);
     }
 
     #[tokio::test(start_paused = true)]
