@@ -4,11 +4,12 @@
 //! Each gateway flushes what it wrote itself, so the work is shared as the batches were. The
 //! steward flushes whatever has been left for long. Two that race do no harm: the second is void.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use futures::future::TryFutureExt;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use skyweave_batch::{as_flushed, run_of_logs};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Entry, Position, Replacement, Segment, State, Version};
 use skyweave_protocol::{Ingest, Priority};
-use skyweave_store::SegmentId;
+use skyweave_store::{SegmentId, batch_bytes, budget};
 use tokio::time::{Instant, sleep};
 
 use super::staging::Staging;
@@ -32,6 +33,12 @@ const ENOUGH_BYTES: usize = 16 << 20;
 
 /// One flush has no more in memory, counting what each column takes besides its values.
 const MOST_BYTES: usize = 32 << 20;
+
+/// A gateway keeps so much of what it wrote, so that it need not read that back for the flush.
+const MOST_KEPT_BYTES: usize = 64 << 20;
+
+/// About what a column in memory takes besides its values.
+const BYTES_PER_COLUMN: usize = 256;
 
 /// The steward takes over a log segment that has waited this many times as long as it should have.
 const PATIENCE_WITH_OTHERS: u32 = 3;
@@ -54,8 +61,13 @@ pub(super) struct Flushing {
 struct Waiting {
     /// When each log segment was first seen, or last failed to be read.
     since: BTreeMap<SegmentId, Instant>,
-    /// Those that this gateway wrote.
-    own: BTreeSet<SegmentId>,
+    /// Those that this gateway wrote, with their rows if it has kept those.
+    own: BTreeMap<SegmentId, Option<Kept>>,
+}
+
+struct Kept {
+    rows: RecordBatch,
+    bytes: usize,
 }
 
 /// Log segments of one catalog that are to be flushed together.
@@ -67,9 +79,21 @@ struct Flush {
 }
 
 impl Flushing {
-    /// Notes that this gateway wrote `log`, which the ledger has now.
-    pub(super) fn note_own(&self, log: SegmentId) {
-        self.waiting.lock().own.insert(log);
+    /// Notes that this gateway wrote `log`, which the ledger has now. Its `rows` are kept if there is room.
+    pub(super) fn note_own(&self, log: SegmentId, rows: Option<RecordBatch>) {
+        let weigh = |rows: RecordBatch| Kept {
+            bytes: batch_bytes(&rows) + BYTES_PER_COLUMN * rows.num_columns(),
+            rows,
+        };
+        let new = rows.filter(|_| !budget::is_short()).map(weigh);
+        let own = &mut self.waiting.lock().own;
+        let bytes: usize = own.values().flatten().map(|kept| kept.bytes).sum();
+        own.insert(log, new.filter(|new| bytes + new.bytes <= MOST_KEPT_BYTES));
+    }
+
+    /// The rows of `log`, if they were kept. If its flush fails, the next reads them from a node.
+    fn take_rows(&self, log: SegmentId) -> Option<RecordBatch> {
+        Some(self.waiting.lock().own.get_mut(&log)?.take()?.rows)
     }
 
     /// Leaves `log` to the steward for later, so that it holds up no others.
@@ -85,7 +109,7 @@ impl Waiting {
     fn update(&mut self, state: &State, now: Instant) {
         let logs = state.catalogs.iter().flat_map(|catalog| catalog.segments.tail());
         self.since = logs.map(|log| (log.id, *self.since.get(&log.id).unwrap_or(&now))).collect();
-        self.own.retain(|log| self.since.contains_key(log));
+        self.own.retain(|log, _| self.since.contains_key(log));
     }
 
     /// The flush of `catalog` that is due `now`, if log segments are to wait for `patience`.
@@ -98,7 +122,7 @@ impl Waiting {
     ) -> Option<Flush> {
         let waited = |log: &Segment| now - *self.since.get(&log.id).unwrap_or(&now);
         let is_ours = |log: &&Segment| {
-            self.own.contains(&log.id)
+            self.own.contains_key(&log.id)
                 || (is_steward && waited(log) >= patience.saturating_mul(PATIENCE_WITH_OTHERS))
         };
         let mut logs: Vec<_> = catalog.segments.tail().filter(is_ours).collect();
@@ -215,13 +239,16 @@ impl Gateway {
         let staging = Staging::new(self.roster.lease(&state), state.position);
         let Some(shape) = logs.first().map(|log| log.shape) else { return Ok(()) };
         let layout = catalog.layout_of(shape).clone();
-        let read = async |log: Segment| match self.read_whole(&state.members, &layout, &log).await {
-            Ok(rows) => Some((log, rows.into_parts().1)),
-            Err(error) => {
+        let read = async |log: Segment| {
+            let rows = match self.writing.flushing.take_rows(log.id) {
+                Some(rows) => Ok(rows),
+                None => self.read_whole(&state.members, &layout, &log).await,
+            };
+            let rows = rows.inspect_err(|error| {
                 tracing::warn!(%error, segment = %log.id, "cannot read a log segment");
                 self.writing.flushing.put_off(log.id);
-                None
-            }
+            });
+            Some((log, rows.ok()?.into_parts().1))
         };
         let reads = Vec::from_iter(logs.into_iter().map(read));
         let logs: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).collect().await;

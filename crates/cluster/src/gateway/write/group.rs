@@ -157,7 +157,9 @@ impl Gateway {
         let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
         let group = Group { log, commits: members.iter().map(commit).collect() };
         let (_, state) = self.publish(&staging, Entry::Group(group)).await?;
-        self.writing.flushing.note_own(id);
+        // Reading rows back matters only to a busy gateway. An embedded store may not flush for days.
+        let kept = (members.len() > 1 && self.opening.get().is_none()).then(|| rows.clone());
+        self.writing.flushing.note_own(id, kept);
         members.iter_mut().for_each(|member| member.stopwatch.lap("commit"));
         let verdicts = state.verdicts_of(id).ok_or_else(in_doubt)?.clone();
         Ok((rows, state, verdicts))
