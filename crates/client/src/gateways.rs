@@ -5,10 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Patience, Peer, Service, race};
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::patch::Patch;
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
@@ -17,6 +20,13 @@ const WAIT_FOR_NEWS_OF_A_DISK: Duration = Duration::from_secs(1);
 
 /// Each overload doubles the pause, this many times at most, so that a flood does not spin.
 const MOST_DOUBLINGS: u32 = 3;
+
+/// A sender with this many calls at its patch's gateway goes on to the next gateway.
+const CALLS_OF_A_BUSY_GATEWAY: usize = 64;
+
+/// A small batch's rows go with each attempt. So once this many gateways have been too busy for it,
+/// it pauses before it tries any more.
+const MOST_REFUSALS_IN_A_ROUND: usize = 2;
 
 /// How late a round of attempts may still begin.
 #[derive(Clone, Copy)]
@@ -69,6 +79,18 @@ impl Gateways {
         order
     }
 
+    /// The same, except that the gateways of a `patch` come in its order while they have room.
+    fn in_order_for(&self, patch: Option<Patch>) -> Vec<GatewayPeer> {
+        let mut order = self.in_order();
+        if let Some(patch) = patch {
+            order.sort_by_cached_key(|gateway| {
+                let load = gateway.calls() / CALLS_OF_A_BUSY_GATEWAY;
+                (gateway.is_suspect(Patience::SHORT), load, patch.rank_of(gateway.address()))
+            });
+        }
+        order
+    }
+
     /// What is wrong with the disks of those that answer. No gateway knows of the others.
     pub(crate) async fn faulty_disks(&self) -> Vec<String> {
         let faults = self.all().iter().map(|gateway| async move {
@@ -87,15 +109,42 @@ impl Gateways {
         persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
+        self.call_for(None, patience, persistence, call).await
+    }
+
+    /// The same, beginning with the gateway of a `patch`.
+    pub(crate) async fn call_for<T, Call: Future<Output = Result<T>>>(
+        &self,
+        patch: Option<Patch>,
+        patience: Patience,
+        persistence: Persistence,
+        call: impl Fn(GatewayPeer) -> Call,
+    ) -> Result<T> {
         if let Self::Embedded(only) = self {
             return call(only.clone()).await;
         }
         let (began, mut first_fault, mut overloads) = (Instant::now(), None, 0);
         loop {
-            let error = match race(self.in_order(), patience, &call).await {
-                Err(error) if error.may_pass() => error,
-                result => return result,
+            let refusals = Mutex::new(Vec::new());
+            let attempt = |gateway| {
+                let (call, refusals) = (&call, &refusals);
+                async move {
+                    let last = refusals.lock().get(MOST_REFUSALS_IN_A_ROUND - 1).cloned();
+                    last.filter(|_| patch.is_some()).map_or(Ok(()), Err)?;
+                    let called = call(gateway).await;
+                    refusals
+                        .lock()
+                        .extend(called.as_ref().err().filter(|error| error.is_overload()).cloned());
+                    called
+                }
             };
+            let error =
+                match race(self.in_order_for(patch.filter(|_| overloads == 0)), patience, attempt)
+                    .await
+                {
+                    Err(error) if error.may_pass() => error,
+                    result => return result,
+                };
             let pause = if error.is_overload() {
                 // A gateway has answered, so a later fault is a new one.
                 first_fault = None;

@@ -37,6 +37,7 @@ mod input;
 mod once;
 mod opening;
 mod outbox;
+mod patch;
 mod pulse;
 mod receipt;
 mod running;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::Courier;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
+use crate::patch::Patch;
 use crate::sending::Sending;
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
@@ -108,6 +109,19 @@ impl Session {
         row_count: Option<u64>,
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
+        self.send_from(None, ingest, doubt, rows, row_count, time_left).await
+    }
+
+    /// The same, for a batch that may be known to lie in a `patch`.
+    pub(crate) async fn send_from(
+        &self,
+        patch: Option<Patch>,
+        ingest: &Ingest,
+        doubt: &Doubt,
+        rows: impl Fn() -> Rows,
+        row_count: Option<u64>,
+        time_left: Option<Duration>,
+    ) -> Result<Receipt> {
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
         let as_of = self.heard.lock().filter(|_| ingest.part.is_none());
         let began = Instant::now();
@@ -133,7 +147,7 @@ impl Session {
         };
         let sent = self
             .gateways
-            .call(patience, persistence, |gateway| sending.attempt(gateway))
+            .call_for(patch, patience, persistence, |gateway| sending.attempt(gateway))
             .await
             .flatten();
         // Versions go back only if an older back-up was restored. What was heard before is then void.

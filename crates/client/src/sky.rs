@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
+use crate::patch::Patch;
 use crate::receipt::look_up;
 use crate::runtime::Runtime;
 use crate::{Answer, Batch, Call, Courier, Doubt, Input, Session};
@@ -211,7 +212,11 @@ impl Sky {
             progress.restart(inputs);
             input.rows(&progress)
         };
-        let sent = self.0.session.send(ingest, doubt, rows, input.table.rows(), call.time_left());
+        let session = &self.0.session;
+        let has_choice = session.gateways.all().len() > 1 && ingest.part.is_none();
+        let patch = has_choice.then(|| Patch::of(input)).flatten();
+        let sent =
+            session.send_from(patch, ingest, doubt, rows, input.table.rows(), call.time_left());
         locate(self.0.runtime.wait(call, sent), inputs)
             .or_else(|error| doubt.acknowledged().ok_or(error))
     }

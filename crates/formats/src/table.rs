@@ -127,6 +127,11 @@ impl Table {
         Ok(Self { is_lent: self.is_lent, ..Self::whole(AsNoted::wrap(self.source.clone())?) })
     }
 
+    /// Whether its rows are read from files.
+    pub fn is_in_files(&self) -> bool {
+        !self.origin.files.is_empty()
+    }
+
     /// Whether it can be read more than once.
     pub fn is_repeatable(&self) -> bool {
         self.source.is_repeatable()

@@ -160,6 +160,8 @@ impl<Far: Ping + ?Sized> Peer<Far> {
                 self.results.fetch_add(1, Relaxed);
                 self.note_reply();
             }
+            // It has answered, and a ping for each refusal would add to its load.
+            Err(error) if error.is_overload() => {}
             Err(_) => self.probe(),
         }
         result
