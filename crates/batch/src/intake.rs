@@ -274,6 +274,14 @@ impl Intake {
                 new_null_array(field.data_type(), rows)
             });
         };
+        // This is the usual case, and for a small batch the rest costs more than its values do.
+        if let [batch] = &chunk.batches[..]
+            && let Some(values) = batch.columns().get(source)
+            && field.data_type().is_primitive()
+            && [values.data_type(), self.given.field(source).data_type()] == [field.data_type(); 2]
+        {
+            return Ok(values.clone());
+        }
         // An id or a position that cannot be converted becomes null, and is then refused by row.
         let has_role = [self.layout.id, self.layout.ra, self.layout.dec].contains(&column);
         let options = CastOptions { safe: has_role, ..CastOptions::default() };

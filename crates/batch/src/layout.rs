@@ -103,6 +103,11 @@ pub(crate) fn fitted_layout(
         let Some(field) = field.filter(|field| !field.data_type().is_null()) else { continue };
         let (is_id, is_position) =
             (column == layout.id, column == layout.ra || column == layout.dec);
+        let is_as_known =
+            field.data_type() == ours.field.data_type() && field.metadata().is_empty();
+        if is_as_known && field.data_type().is_primitive() && ours.field.metadata().is_empty() {
+            continue;
+        }
         let theirs = Column { field: &stored(field, is_id, is_position)?, seen };
         let known = ours.field.data_type();
         if is_position || (is_id && known.is_integer() && theirs.field.data_type().is_integer()) {
