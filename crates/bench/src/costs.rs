@@ -23,6 +23,9 @@ pub struct Costs {
     /// The times that they waited for a disk to keep a file or a folder.
     #[serde(default)]
     pub syncs: f64,
+    /// How many groups of small batches were stored.
+    #[serde(default)]
+    pub groups: f64,
     /// The catalog rows that moved between nodes.
     pub rows_fetched: f64,
     /// The copies that were stored on another node than their own.
@@ -93,6 +96,7 @@ impl Costs {
             network_bytes: growth("skyweave_network_bytes_total"),
             calls: growth("skyweave_calls_total"),
             syncs: growth("skyweave_syncs_total"),
+            groups: growth("skyweave_groups_total"),
             rows_fetched: growth("skyweave_rows_fetched_total"),
             stand_ins: growth("skyweave_stand_ins_total"),
             failovers: growth("skyweave_failovers_total"),

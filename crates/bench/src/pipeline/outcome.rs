@@ -127,6 +127,16 @@ fn costs(plan: &Plan, played: &Played) -> Vec<String> {
         )
     }));
     lines.extend(played.ledger_cpu_seconds.map(|it| format!("  ledger: {:.2} ms", each_ms(it))));
+    let [nodes, gateways] = &played.costs;
+    if gateways.groups > 0.0 {
+        let ledger_seconds = played.ledger_cpu_seconds.unwrap_or_default();
+        lines.push(format!(
+            "  all servers: {:.2} ms, in groups of {:.1}; nodes fetched {:.0} rows",
+            each_ms(nodes.cpu_seconds + gateways.cpu_seconds + ledger_seconds),
+            answered / gateways.groups,
+            nodes.rows_fetched / answered,
+        ));
+    }
     let own_ms = each_ms(played.sender_cpu_seconds);
     lines.push(format!("  this process, which also makes and checks the rows: {own_ms:.2} ms"));
     lines
