@@ -27,7 +27,7 @@ The rival cannot change what nodes do, and did not. It was measured with the fir
 Groups save syncs and calls in proportion to their size, which was only one to five batches here, because the starved senders got 40 to 190 batches a second through five gateways.
 In one process, twenty batches that wait together make three files and one entry. Groups save no bytes: a row now travels seven times, three to the log, once back, and three to its cell.
 
-**The rate and the wait at 1,200 batches a second have not been measured.**
+The rate and the wait at 1,200 batches a second [were measured later](0122-the-camera-at-its-full-rate.md).
 
 ## When a group leaves
 

@@ -195,8 +195,10 @@ pub(crate) fn parse_url(url: &str) -> Result<(bool, Vec<&str>)> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use skyweave_error::Error;
-    use skyweave_sky::TilingPolicy;
+    use skyweave_sky::{Cell, TilingPolicy};
 
     use super::*;
 
@@ -212,6 +214,37 @@ mod tests {
         let began = Instant::now();
         let attempt = |_| std::future::ready(at_second(began.elapsed().as_secs()));
         (gateways.call(Patience::BRIEF, persistence, attempt).await, began.elapsed().as_secs())
+    }
+
+    /// The gateways that a call for the patch at `key` tries, if its first `refusals` attempts fail.
+    async fn tried(gateways: &Gateways, key: u64, refusals: usize) -> Vec<(String, Instant)> {
+        let tried = Mutex::new(Vec::new());
+        let attempt = |gateway: GatewayPeer| {
+            tried.lock().push((gateway.address().to_owned(), Instant::now()));
+            let is_refused = tried.lock().len() <= refusals;
+            std::future::ready(if is_refused { Err(Error::overloaded("busy")) } else { Ok(()) })
+        };
+        let (patch, persistence) = (Patch(Cell::point(key)), Persistence::of(Duration::MAX));
+        gateways.call_for(Some(patch), Patience::BRIEF, persistence, attempt).await.unwrap();
+        tried.into_inner()
+    }
+
+    #[tokio::test]
+    async fn a_patch_keeps_to_one_gateway_and_pauses_after_two_refusals() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (store, _lock) = opened.unwrap();
+        let peers = ["a", "b", "c", "d"].map(|name| Peer::<dyn Service>::new(name, store.clone()));
+        let (gateways, mut chosen) = (Gateways::Remote(peers.into(), 0.into()), BTreeSet::new());
+        tokio::time::pause();
+        for key in 0..100 {
+            let first = tried(&gateways, key, 0).await.remove(0).0;
+            assert_eq!(tried(&gateways, key, 0).await[0].0, first);
+            chosen.insert(first);
+        }
+        assert_eq!(chosen.len(), 4);
+        let times = Vec::from_iter(tried(&gateways, 0, 2).await.into_iter().map(|(_, time)| time));
+        assert!(times[0] == times[1] && times[1] < times[2]);
     }
 
     fn fault() -> Result<()> {

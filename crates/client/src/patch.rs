@@ -17,7 +17,7 @@ const ORDER: u8 = 5;
 
 /// The part of the sky that a small batch begins in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Patch(Cell);
+pub(crate) struct Patch(pub(crate) Cell);
 
 impl Patch {
     /// None unless the table is small and in memory, and its first row has a position.
@@ -39,5 +39,36 @@ impl Patch {
     /// loss of a gateway moves only its own patches.
     pub(crate) fn rank_of(self, address: &str) -> u64 {
         xxh3_64_with_seed(address.as_bytes(), self.0.keys().start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float32Array, RecordBatch};
+    use skyweave_formats::Table;
+
+    use super::*;
+
+    fn patch_of(rows: usize, ra: Option<f32>, dec: f32) -> Option<Patch> {
+        let column = |value| Arc::new(Float32Array::from(vec![value; rows])) as ArrayRef;
+        let columns = [("DEC", column(Some(dec))), ("RA", column(ra))];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        Patch::of(&Table::from_batches(batch.schema(), vec![batch]).into())
+    }
+
+    #[test]
+    fn neighbouring_batches_share_a_patch_and_distant_ones_do_not() {
+        let [here, near, far] = [45.0, 45.1, 55.0].map(|ra| patch_of(50, Some(ra), 1.2).unwrap());
+        assert_eq!(here, near);
+        assert_ne!(here, far);
+    }
+
+    #[test]
+    fn a_batch_that_is_empty_or_large_or_begins_nowhere_has_no_patch() {
+        let cases =
+            [(0, Some(1.0), 1.0), (1000, Some(1.0), 1.0), (1, None, 1.0), (1, Some(1.0), 99.0)];
+        assert_eq!(cases.map(|(rows, ra, dec)| patch_of(rows, ra, dec)), [None; 4]);
     }
 }

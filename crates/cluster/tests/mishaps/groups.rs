@@ -170,6 +170,18 @@ async fn a_log_segment_that_is_lost_fails_queries_and_holds_up_no_other_flush() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_group_of_several_batches_is_flushed_without_being_read_back() {
+    let site = site(|_| {}).await;
+    hold_up_groups(&site).await;
+    let kept = Vec::from_iter(site.disks.iter().map(|(disk, _)| disk.state().names.clone()));
+    assert!(send_all(&site, &[("a", 2), ("b", 3)]).await.iter().all(Result::is_ok));
+    site.disks.iter().zip(kept).for_each(|((disk, _), kept)| disk.state().names = kept);
+    tokio::spawn(site.gateway().keep_watch());
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!((tail(&site).await, site.read("stars").await), (0, Ok(ROWS + 6)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn senders_are_slowed_and_then_refused_until_a_long_or_large_tail_has_been_flushed() {
     let limits: [fn(&mut Settings); 2] = [
         |settings| settings.upkeep.most_tail_segments = 10,
