@@ -36,6 +36,8 @@ pub struct Health {
     pub scattered_segments: u64,
     /// How many a node has lately tried to merge or divide, and could not.
     pub unmergeable_segments: u64,
+    /// How many small batches of the last minute took over a second. This is the first sign of an overload.
+    pub late_batches: u64,
     /// The catalogs whose senders are slowed or refused, until more of their segments are merged.
     pub slowed_catalogs: Vec<String>,
 }

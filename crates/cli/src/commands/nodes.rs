@@ -66,6 +66,7 @@ impl Health {
             "unmerged_segments": health.unmerged_segments,
             "scattered_segments": health.scattered_segments,
             "unmergeable_segments": health.unmergeable_segments,
+            "late_batches": health.late_batches,
             "slowed_catalogs": health.slowed_catalogs,
         });
         if self.json {

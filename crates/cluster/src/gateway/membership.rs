@@ -95,7 +95,8 @@ impl Gateway {
         let upkeep = self.settings.upkeep;
         let assessment =
             self.assessments.join(async move { examine(&roster, &workers, upkeep).await });
-        Ok(Health { absent_ledger_members, faulty_disks, ..assessment.await? })
+        let late_batches = self.late_batches(&state);
+        Ok(Health { absent_ledger_members, faulty_disks, late_batches, ..assessment.await? })
     }
 }
 
@@ -164,6 +165,7 @@ fn health(state: &State, census: &Census, debt: &Debt) -> Health {
         unmerged_segments: debt.unmerged() as u64,
         scattered_segments: debt.scattered() as u64,
         unmergeable_segments: 0,
+        late_batches: 0,
         slowed_catalogs: debt.slowed().map(String::from).collect(),
     };
     for (_, segment) in state.catalogs.segments() {

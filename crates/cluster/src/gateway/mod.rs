@@ -5,6 +5,7 @@ mod carrying;
 mod dispatch;
 mod history;
 mod keys;
+mod lateness;
 pub(crate) mod membership;
 mod overview;
 mod piece_copies;

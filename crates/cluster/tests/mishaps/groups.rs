@@ -182,6 +182,23 @@ async fn a_group_of_several_batches_is_flushed_without_being_read_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn health_warns_of_late_batches_for_a_while() {
+    let site = site(|_| {}).await;
+    tokio::spawn(site.gateway().keep_watch());
+    tokio::spawn(site.gateway().report_waits());
+    until(&site, |health| health.steward.is_some()).await;
+    for (key, rows, waited_ms) in [("prompt", 2, 900), ("late", 2, 1100), ("large", 2000, 1100)] {
+        let ingest =
+            Ingest { waited: Duration::from_millis(waited_ms), ..Ingest::new("stars", key) };
+        site.gateway().ingest(ingest, pile(rows, 1.0)).await.unwrap().gather().await.unwrap();
+    }
+    for (seconds, late) in [(5, 1), (120, 0)] {
+        sleep(Duration::from_secs(seconds)).await;
+        assert_eq!(site.gateway().health().await.unwrap().late_batches, late);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn senders_are_slowed_and_then_refused_until_a_long_or_large_tail_has_been_flushed() {
     let limits: [fn(&mut Settings); 2] = [
         |settings| settings.upkeep.most_tail_segments = 10,

@@ -78,6 +78,7 @@ impl Gateway {
                 continue;
             }
             let (state, upkeep) = (self.roster.ledger.known(), self.settings.upkeep);
+            metrics::gauge!("skyweave_late_batches").set(self.late_batches(&state) as f64);
             let count = move || Debt::count(&state, &upkeep);
             let Ok((debt, cost)) = self.workers.costed_in_background(count).await else { continue };
             metrics::gauge!("skyweave_unmerged_segments").set(debt.unmerged() as f64);
