@@ -11,7 +11,7 @@ mod recover;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Notify};
@@ -48,6 +48,8 @@ pub(crate) enum Scope {
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     file_bytes: usize,
+    /// The size of the next file. A process begins with small ones, so that a start writes little.
+    next_bytes: AtomicUsize,
     /// The number of the next file, and whether that has been made.
     next: Mutex<(u64, bool)>,
     taken: Notify,
@@ -60,18 +62,22 @@ impl Spares {
     pub(crate) fn new(disk: Arc<dyn Disk>, file_bytes: usize) -> Arc<Self> {
         let (next, taken, first_kept, given_up) =
             (Mutex::new((1, false)), Notify::new(), 0.into(), Notify::new());
-        Arc::new(Self { disk, file_bytes, next, taken, first_kept, given_up })
+        let next_bytes = (file_bytes / 32).into();
+        Arc::new(Self { disk, file_bytes, next_bytes, next, taken, first_kept, given_up })
     }
 
-    async fn take(&self) -> io::Result<u64> {
+    /// The number and the size of a file of zeros.
+    async fn take(&self) -> io::Result<(u64, usize)> {
         let mut next = self.next.lock().await;
         let (number, is_made) = *next;
+        let bytes = self.next_bytes.load(Ordering::Relaxed);
         if !is_made {
-            self.disk.create(&file_name(number), self.file_bytes).await?;
+            self.disk.create(&file_name(number), bytes).await?;
         }
         *next = (number + 1, false);
+        self.next_bytes.store(self.file_bytes.min(2 * bytes), Ordering::Relaxed);
         self.taken.notify_one();
-        Ok(number)
+        Ok((number, bytes))
     }
 
     /// Deletes the files that a label has given up. Any that stay are tried again with the next.
@@ -92,7 +98,8 @@ impl Spares {
         loop {
             self.taken.notified().await;
             let mut next = self.next.lock().await;
-            next.1 = next.1 || self.disk.create(&file_name(next.0), self.file_bytes).await.is_ok();
+            let bytes = self.next_bytes.load(Ordering::Relaxed);
+            next.1 = next.1 || self.disk.create(&file_name(next.0), bytes).await.is_ok();
         }
     }
 }
@@ -108,6 +115,8 @@ pub(crate) struct Files {
     /// Each file of the log, with the highest index that it has a slot for.
     chain: VecDeque<(Extent, u64)>,
     tail: Tail,
+    /// The size of the last file, or the most that it can be if an earlier process made it.
+    file_bytes: usize,
     /// The label that would complete a mending whose files have all been written.
     mended: Option<(Label, u64)>,
     pub(crate) progress: Progress,
@@ -126,6 +135,7 @@ enum Tail {
 impl Files {
     pub(crate) fn new(spares: Arc<Spares>) -> Self {
         Self {
+            file_bytes: spares.file_bytes,
             spares,
             label: None,
             chain: VecDeque::new(),
@@ -231,19 +241,21 @@ impl Files {
     }
 
     async fn append(&mut self, ledger: u64, slots: Vec<Slot>) -> io::Result<()> {
-        let (mut slots, file_bytes) = (slots.into_iter().peekable(), self.spares.file_bytes);
+        let mut slots = slots.into_iter().peekable();
         while let Some(first) = slots.peek() {
             let previous = self.chain.back().map(|(extent, _)| *extent);
-            let bytes = Vec::new();
+            let (bytes, previous_bytes) = (Vec::new(), self.file_bytes);
             // It stays closed if this write fails, for nobody knows what a failed sync has kept.
             let mut batch = match (std::mem::replace(&mut self.tail, Tail::Closed), previous) {
-                (Tail::Open(offset), Some(last)) if offset + first.bytes() <= file_bytes => {
+                (Tail::Open(offset), Some(last)) if offset + first.bytes() <= self.file_bytes => {
                     let after = Extent { bytes: offset, ..last };
                     Batch { ledger, after, synced_bytes: last.bytes, bytes }
                 }
                 _ => {
                     self.allow_two_syncs();
-                    let after = Extent { number: self.spares.take().await?, bytes: 0 };
+                    let (number, file_bytes) = self.spares.take().await?;
+                    let after = Extent { number, bytes: 0 };
+                    self.file_bytes = file_bytes;
                     self.note_progress();
                     let mut batch = Batch { ledger, after, synced_bytes: 0, bytes };
                     batch.push(&Body::Header(previous));
@@ -252,7 +264,7 @@ impl Files {
             };
             let (after, mut highest) = (batch.after, 0);
             while let Some(slot) = slots.next_if(|slot| {
-                highest == 0 || after.bytes + batch.bytes.len() + slot.bytes() <= file_bytes
+                highest == 0 || after.bytes + batch.bytes.len() + slot.bytes() <= self.file_bytes
             }) {
                 highest = slot.mark.index;
                 batch.push(&Body::Slot(slot));
@@ -271,7 +283,7 @@ impl Files {
             self.chain.push_back((written, same_file.map_or(highest, |old| old.1.max(highest))));
             self.tail = Tail::Open(written.bytes);
             if let Some(closed) =
-                previous.filter(|it| same_file.is_none() && it.bytes < file_bytes / 2)
+                previous.filter(|it| same_file.is_none() && it.bytes < previous_bytes / 2)
             {
                 // This only saves room, so it may fail.
                 let _ = self.disk().shorten(&file_name(closed.number), closed.bytes).await;

@@ -60,7 +60,7 @@ pub struct Settings {
 pub struct Tuning {
     /// A leader is heard from every two ticks, and is replaced after ten or more of silence.
     pub tick: Duration,
-    /// The size of each file of the log.
+    /// The size that the files of the log grow to.
     pub file_bytes: usize,
     /// A larger value is cut into pieces of this size. It also bounds a message, roughly.
     pub piece_bytes: usize,

@@ -22,7 +22,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use skyweave_launcher::ledger_member::leader;
 use skyweave_ledger::Log;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -315,9 +314,7 @@ async fn members_cut_off_from_the_running_ones_do_not_start_cold() {
 #[tokio::test]
 async fn an_old_disk_can_complete_the_quorum_that_a_leader_has_just_lost() {
     let mut members = Members::founded().await;
-    let settings = members.settings[0].clone();
-    let name = tokio::task::spawn_blocking(move || leader(&settings.members, &settings.tls));
-    let leader: usize = name.await.unwrap().unwrap().unwrap()[1..].parse().unwrap();
+    let leader = members.leader().await;
     let [old, laggards @ ..] = [1, 2, 3].map(|step| (leader + step) % 5);
     members.kill(&laggards);
     members.append().await;
