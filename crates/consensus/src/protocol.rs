@@ -60,7 +60,14 @@ impl Request {
 
     /// Whether a gateway may send this. All else must come from a member.
     pub fn is_open_to_clients(&self) -> bool {
-        matches!(self.0, Ask::Status | Ask::Propose(_) | Ask::Read { .. } | Ask::Piece { .. })
+        matches!(
+            self.0,
+            Ask::Status
+                | Ask::Propose(_)
+                | Ask::Read { .. }
+                | Ask::Piece { .. }
+                | Ask::Follow { .. }
+        )
     }
 }
 
@@ -112,6 +119,13 @@ pub(crate) enum Ask {
     Pledge {
         identity: Identity,
         pledge: Pledge,
+    },
+
+    /// A client's read that waits a little for an entry beyond `after`, and may be slightly behind.
+    Follow {
+        seen: Seen,
+        after: u64,
+        wanted: Wanted,
     },
 }
 

@@ -70,6 +70,12 @@ impl Ledger {
         self.through(pinned).await
     }
 
+    /// A recent state, as [`Log::follow`] finds it.
+    pub async fn follow(&self) -> Result<State> {
+        let known = self.state.read().position;
+        self.through(self.log.follow(known).await?).await
+    }
+
     /// The log's members that are not serving it just now.
     pub async fn absent_members(&self) -> Vec<String> {
         self.log.absent_members().await

@@ -33,6 +33,12 @@ pub trait Log: Send + Sync {
     /// this call began.
     async fn pin(&self) -> Result<Position>;
 
+    /// The position of a recent entry. It may wait a moment for one beyond the position given, and
+    /// may lack the appends of the last moment, which lets a log make it cheaper than a pin.
+    async fn follow(&self, _: Position) -> Result<Position> {
+        self.pin().await
+    }
+
     /// What takes a follower at `after` to at least `through`, with never a gap.
     ///
     /// That is every entry later than `after` and no later than `through`. If some of those have

@@ -28,6 +28,10 @@ impl Log for ReplicatedLog {
         self.0.pin().await.map(Position).map_err(Error::Unavailable)
     }
 
+    async fn follow(&self, after: Position) -> Result<Position> {
+        self.0.follow(after.0).await.map(Position).map_err(Error::Unavailable)
+    }
+
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
         let read = self.0.read(after.0, through.0).await.map_err(Error::Unavailable)?;
         let checkpoint = |(position, state)| Checkpoint { position: Position(position), state };

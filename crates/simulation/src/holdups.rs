@@ -149,6 +149,10 @@ impl Log for Waylaid {
         self.log.pin().await
     }
 
+    async fn follow(&self, after: Position) -> Result<Position> {
+        self.log.follow(after).await
+    }
+
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
         let stretch = self.log.read(after, through).await?;
         self.world.trace.count("checkpoints loaded", stretch.checkpoint.is_some().into());

@@ -44,7 +44,7 @@ impl Gateway {
         while poll.waits && page.events.is_empty() && began.elapsed() < LONGEST_WAIT {
             sleep(LOOK_EVERY).await;
             let state = match self.last_look.claim_next() {
-                true => self.latest().await?,
+                true => self.roster.next().await?,
                 false => self.roster.ledger.known(),
             };
             if state.version() > page.cursor.version {

@@ -126,6 +126,19 @@ impl Roster {
         Ok(state)
     }
 
+    /// Waits a moment for a new entry, and gives a state that may be a moment old. That spares the
+    /// ledger's leader. Whenever the ledger may have lost entries, it is [`Self::latest`] instead.
+    pub(crate) async fn next(&self) -> Result<State> {
+        let highest_position = *self.highest_position.lock();
+        if !self.is_out_of_touch() {
+            let state = self.with_ledger(|ledger| async move { ledger.follow().await }).await?;
+            if state.position >= highest_position {
+                return Ok(state);
+            }
+        }
+        self.latest().await
+    }
+
     pub(crate) fn is_out_of_touch(&self) -> bool {
         self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
     }
@@ -193,8 +206,9 @@ impl Roster {
     /// Keeps up with the ledger, and renews this process's leases.
     pub(crate) async fn follow(&self) {
         loop {
+            let rest = sleep(FOLLOW_EVERY);
             let followed = async {
-                let state = self.latest().await?;
+                let state = self.next().await?;
                 *self.last_followed.lock() = Some(Instant::now());
                 if let Some(since) = self.leases.oldest().filter(|&of| state.calendar.is_due(of)) {
                     self.record(&Entry::Hold(since)).await?;
@@ -204,7 +218,7 @@ impl Roster {
             if let Err(error) = followed.await {
                 tracing::warn!(%error, "cannot follow the ledger");
             }
-            sleep(FOLLOW_EVERY).await;
+            rest.await;
         }
     }
 

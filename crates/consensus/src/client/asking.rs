@@ -43,16 +43,19 @@ pub(super) fn no_quorum(last_failure: &str) -> String {
 pub(super) struct Route {
     links: Vec<Arc<dyn Link>>,
     first: Mutex<usize>,
+    /// How long a member may hold these requests on purpose.
+    held: Duration,
     /// When a request was last answered, and how long others are given because of that.
     last_answer: Mutex<Option<(Instant, Duration)>>,
     last_scout: Mutex<Option<Instant>>,
 }
 
 impl Route {
-    pub(super) fn new(links: Vec<Arc<dyn Link>>, first: usize) -> Self {
+    pub(super) fn new(links: Vec<Arc<dyn Link>>, first: usize, held: Duration) -> Self {
         Self {
             links,
             first: first.into(),
+            held,
             last_answer: Mutex::default(),
             last_scout: Mutex::default(),
         }
@@ -106,7 +109,7 @@ impl Route {
             }
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
-            let silence = hedge() * copies.len().max(1) as u32;
+            let silence = self.held + hedge() * copies.len().max(1) as u32;
             let next_copy =
                 if is_winding_up { deadline } else { next_retry.min(silent_since + silence) };
             if now >= next_copy {
@@ -121,7 +124,8 @@ impl Route {
             };
             let cause = match reply {
                 Ok(answer) => {
-                    let hedge = (2 * waited).clamp(self.hedge() * 3 / 4, LONGEST_HEDGE);
+                    let hedge = (2 * waited.saturating_sub(self.held))
+                        .clamp(self.hedge() * 3 / 4, LONGEST_HEDGE);
                     *self.last_answer.lock() = Some((Instant::now(), hedge));
                     if member != first {
                         self.prefer(member);

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::asking::{HEDGE, PATIENCE, Route, Unanswered, no_quorum};
 use self::window::Window;
+use crate::member::LONGEST_POLL;
 use crate::protocol::{Ask, Link, News, Outcome, Proposal, Request, Said, Seen, Value, Wanted};
 use crate::record::Content;
 
@@ -72,6 +73,7 @@ pub struct Stretch {
 pub struct Client {
     writes: Arc<Route>,
     reads: Route,
+    polls: Route,
     identity: u128,
     piece_bytes: usize,
     names_made: AtomicU64,
@@ -92,8 +94,9 @@ impl Client {
     pub fn new(links: Vec<Arc<dyn Link>>, identity: u128, tuning: crate::Tuning) -> Self {
         let home = (identity % links.len().max(1) as u128) as usize;
         Self {
-            writes: Route::new(links.clone(), home).into(),
-            reads: Route::new(links, home),
+            writes: Route::new(links.clone(), home, Duration::ZERO).into(),
+            reads: Route::new(links.clone(), home, Duration::ZERO),
+            polls: Route::new(links, home, LONGEST_POLL),
             identity,
             piece_bytes: tuning.piece_bytes,
             names_made: AtomicU64::default(),
@@ -121,6 +124,19 @@ impl Client {
     /// this call began. It writes nothing.
     pub async fn pin(&self) -> Result<u64, String> {
         Ok(self.pin_by(Instant::now() + PATIENCE).await?.0)
+    }
+
+    /// Waits a moment for an entry beyond `after`, and gives the newest position that it has heard of.
+    /// That may lack the appends of the last quarter of a second, and so seldom involves the leader.
+    pub async fn follow(&self, after: u64) -> Result<u64, String> {
+        let Some(seen) = self.last_seen() else { return self.pin().await };
+        let wanted = self.window.lock().wanted();
+        let poll = self.polls.ask(Ask::Follow { seen, after, wanted }, Instant::now() + PATIENCE);
+        let (Said::Read(mut news), _) = poll.await.map_err(|failure| failure.reason)? else {
+            return Err(ANOTHER_BUILD.into());
+        };
+        self.hear(wanted, &mut news);
+        Ok(news.seen.head)
     }
 
     /// Every entry later than `after` and no later than `through`, which the log must have reached.

@@ -23,6 +23,7 @@ impl Member {
             Ask::Propose(proposal) => self.propose(proposal, false).await,
             Ask::Forwarded(proposal) => self.propose(proposal, true).await,
             Ask::Read { seen, wanted } => self.read(seen, wanted).await,
+            Ask::Follow { seen, after, wanted } => self.follow(seen, after, wanted).await,
             Ask::Piece(mark) => self.piece(mark).await,
             Ask::Confirm { ledger } => self.confirm_for_a_follower(ledger).await,
             Ask::Copy { ledger, marks, pledged } => self.give_copy(ledger, marks, pledged),

@@ -6,6 +6,7 @@
 
 mod answers;
 mod cold_start;
+mod following;
 mod running;
 mod saving;
 mod serving;
@@ -19,8 +20,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(crate) use self::following::LONGEST_POLL;
 use self::running::Running;
 use self::saving::DiskState;
 pub(crate) use self::serving::HOLD;
@@ -112,6 +115,8 @@ struct Core {
     draws: u64,
     /// How many read indexes have been begun.
     confirmations: u64,
+    /// The last moment as of which it is known to have all that was committed.
+    caught_up_at: Option<Instant>,
     late_copies: u64,
 }
 

@@ -168,7 +168,7 @@ impl Member {
         committed.await?.ok_or(Failure::Lost("the leader has lost sight of it".into()))
     }
 
-    fn news(&self, log: &Log, wanted: Wanted) -> News {
+    pub(super) fn news(&self, log: &Log, wanted: Wanted) -> News {
         let most_bytes = self.settings.tuning.piece_bytes;
         let page = match wanted {
             Wanted::After(after) if after >= log.base.trimmed => {
@@ -209,10 +209,13 @@ impl Member {
 
     /// Waits until this member has applied all that was committed before the call.
     async fn catch_up(&self) -> Result<(), Failure> {
-        let index = self.confirm().await?;
+        let (began, index) = (Instant::now(), self.confirm().await?);
         let reached = self.until(|core| match core.running() {
             None => Some(refused(NOT_RUNNING)),
-            Some(of) => (of.is_serving() && of.log().view.applied >= index).then_some(Ok(())),
+            Some(of) => (of.is_serving() && of.log().view.applied >= index).then(|| {
+                core.caught_up_at = core.caught_up_at.max(Some(began));
+                Ok(())
+            }),
         });
         timeout(PATIENCE, reached).await.unwrap_or(refused("it is catching up"))
     }
@@ -320,7 +323,7 @@ impl Member {
 }
 
 /// Succeeds if a log that is up to date has all that a client has seen.
-fn recognise(log: &Log, seen: Seen) -> Result<(), Failure> {
+pub(super) fn recognise(log: &Log, seen: Seen) -> Result<(), Failure> {
     let is_kept = seen.mark.index < log.base.mark.index || log.has(seen.mark);
     if log.ledger != Some(seen.ledger) {
         Err(Failure::Hopeless(format!(

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use super::world::{TUNING, World, ms};
@@ -187,7 +187,21 @@ impl Follower {
             .map(|()| self.world.count("folds"))
     }
 
-    /// Two tasks share the client, as a gateway's do, and never end.
+    /// A poll may lack no entry that was known a quarter of a second before.
+    async fn follow(&self) -> Option<()> {
+        let floor = self.world.history.lock().newest();
+        sleep(ms(250)).await;
+        let after = self.log.lock().await.last().map_or(0, |last| last.0);
+        let followed = self.client.follow(after).await;
+        let followed = followed.inspect_err(|reason| self.check_failure(reason)).ok()?;
+        self.world.count("polls");
+        if followed < floor {
+            self.world.violate(format!("a poll gave {followed} long after {floor} was known"));
+        }
+        self.read(followed).await
+    }
+
+    /// Three tasks share the client, as a gateway's do, and never end.
     pub(super) async fn work(self, pause_ms: u64, folds_one_in: u64) {
         let task = async || {
             loop {
@@ -202,6 +216,12 @@ impl Follower {
                 }
             }
         };
-        join_all([task(), task()]).await;
+        let follow = async {
+            loop {
+                sleep(ms(self.world.within(1..2000))).await;
+                self.follow().await;
+            }
+        };
+        join(join_all([task(), task()]), follow).await;
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use skyweave_ledger::{Entry, Ledger, Log, WriteError};
+use skyweave_ledger::{Entry, Ledger, Log, Position, WriteError};
 use skyweave_store::ClusterId;
 use tokio::time::{Instant, sleep};
 
@@ -134,4 +134,71 @@ async fn two_members_that_fall_silent_are_soon_left_though_the_ledger_was_slow_j
         pair.iter().for_each(|&silent| gate.delays.lock()[silent].0 = NEVER);
         assert!(append(&*log, 2, 1).await < Duration::from_secs(2), "{pair:?}");
     }
+}
+
+/// The calls between members in ten seconds of commits, while gateways each look ten times a second.
+async fn calls_beside(gateways: u64, look: impl AsyncFn(&dyn Log, Position) -> Position) -> usize {
+    let members = Members::start(5).await;
+    let (writer, _) = members.log_at(&[members.leader()]);
+    let follow = async |number: u64| {
+        let ((log, _), mut known) = (members.log_at(&[number as usize % 5]), Position(0));
+        sleep(Duration::from_millis(100 * number / gateways)).await;
+        loop {
+            known = look(&*log, known).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let write = async |count| {
+        for _ in 0..count {
+            writer.append("a".into()).await.unwrap();
+            sleep(Duration::from_millis(20)).await;
+        }
+        members.between.calls.load(Relaxed)
+    };
+    tokio::select! {
+        _ = join_all((0..gateways).map(follow)) => 0,
+        (before, after) = async { (write(50).await, write(500).await) } => after - before,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn following_costs_the_leader_no_more_however_many_gateways_do_it() {
+    let follow = async |log: &dyn Log, known| log.follow(known).await.unwrap();
+    let pinning = calls_beside(40, async |log, _| log.pin().await.unwrap()).await;
+    let following = [calls_beside(40, follow).await, calls_beside(400, follow).await];
+    println!("{pinning} calls beside 40 that pin, and {following:?} beside 40 and 400 that follow");
+    // The members make 400 calls to watch each other, and four of them confirm four times a second.
+    assert!(pinning > 3000 && following.iter().all(|calls| *calls <= 420 + 164));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_follower_gets_a_new_entry_at_once_and_in_one_call() {
+    let members = Members::start(5).await;
+    let ((writer, _), (log, gate)) = (members.log(), members.log_at(&[(members.leader() + 1) % 5]));
+    writer.append("a".into()).await.unwrap();
+    let known = log.pin().await.unwrap();
+    log.read(Position(0), known).await.unwrap();
+    let (calls, began) = (gate.calls.load(Relaxed), Instant::now());
+    let (followed, appended) = tokio::join!(log.follow(known), async {
+        sleep(Duration::from_millis(200)).await;
+        writer.append("b".into()).await.unwrap()
+    });
+    assert!(began.elapsed() < Duration::from_millis(250), "{:?}", began.elapsed());
+    assert_eq!(log.read(known, followed.unwrap()).await.unwrap().entries, [(appended, "b".into())]);
+    assert_eq!(gate.calls.load(Relaxed), calls + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_leaves_a_member_that_has_fallen_behind_and_fails_without_a_quorum() {
+    let members = Members::start(5).await;
+    let [laggard, other] = [1, 2].map(|step| (members.leader() + step) % 5);
+    let ((writer, _), (log, _)) = (members.log(), members.log_at(&[laggard, other]));
+    let known = log.pin().await.unwrap();
+    members.disks[laggard].set_stuck(true);
+    let appended = writer.append("a".into()).await.unwrap();
+    sleep(Duration::from_millis(250)).await;
+    assert_eq!(log.follow(known).await.unwrap(), appended);
+
+    (0..5).filter(|place| *place != other).for_each(|place| members.kill(place));
+    assert!(log.follow(appended).await.is_err());
 }

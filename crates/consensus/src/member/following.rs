@@ -1,0 +1,45 @@
+//! Letting gateways follow the log from any member, at a cost to the leader that does not grow with
+//! their number.
+//!
+//! A follower needs recent entries, and not the very latest. So it is answered from what this member
+//! knows to be committed, provided that a quorum has lately confirmed this member to be up to date.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::Member;
+use super::running::Running;
+use super::serving::recognise;
+use crate::protocol::{Failure, Said, Seen, Wanted};
+
+/// A follower's request is held for this long if there is nothing new.
+pub(crate) const LONGEST_POLL: Duration = Duration::from_millis(400);
+/// No follower is told of a log that was confirmed longer ago than this.
+const CONFIRMATION_KEEPS_FOR: Duration = Duration::from_millis(250);
+
+impl Member {
+    /// Answers as soon as there is an entry beyond `after`.
+    pub(super) async fn follow(
+        &self,
+        seen: Seen,
+        after: u64,
+        wanted: Wanted,
+    ) -> Result<Said, Failure> {
+        let news = self.until(|core| {
+            let has_news = core.log().view.head() > after.max(seen.head.saturating_sub(1));
+            (has_news || core.running().is_none()).then_some(())
+        });
+        let _ = timeout(LONGEST_POLL, news).await;
+        {
+            let core = self.core.lock();
+            if core.caught_up_at.is_some_and(|at| at.elapsed() < CONFIRMATION_KEEPS_FOR)
+                && core.running().is_some_and(Running::is_serving)
+                && recognise(core.log(), seen).is_ok()
+            {
+                return Ok(Said::Read(self.news(core.log(), wanted)));
+            }
+        }
+        self.read(Some(seen), wanted).await
+    }
+}
