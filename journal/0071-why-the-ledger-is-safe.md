@@ -7,8 +7,8 @@ where [an independent review](0077-the-review-of-the-ledger.md) showed it to be 
 
 No acknowledged entry is lost while at most two of the five disks are **bad**. A disk is bad if it lacks something that its member
 has acknowledged: it was emptied, put back to an older copy or damaged, or a person has presumed it lost. A new machine's empty disk
-is bad too, even if the old machine still runs. A bad disk is good again once its member votes. A replaced machine's disk counts
-as a bad one again only in a cold start in which **every** member that takes part has the old address, for then nothing tells it from the member.
+is bad too, even if the old machine still runs. A bad disk is good again once its member votes. A replaced machine is
+kept out of a cold start by [a record in the log](0078-remembering-a-replaced-machine.md), even if every member has its address.
 
 ## The idea: Raft never sees a restart
 

@@ -47,7 +47,7 @@ and gives Raft fewer ticks when a quorum takes more than 60 ms to answer.
 - A proposal goes to the leader, and any other member passes it on. So a gateway that can reach one member can commit.
 - Its answer brings the entries that the client lacks. With 200 appends under way each answer would bring the other 199, so only four ask at a time.
 - A pin goes to a member that the client drew at random. That member asks the leader for one read index for all who wait, and serves the entries itself.
-  There is no stream that pushes entries to gateways, for `Log` has no call that would use one. They ask once a second, as before.
+  Gateways that only follow the log use [a long poll](0150-following-the-ledger.md) instead.
 - Every request names the ledger and the checksum of the newest entry that the client has seen. That replaced about 70 lines of `ledger.rs`,
   which guessed from a gateway's pauses when to read its last entry again.
 

@@ -444,6 +444,10 @@ These are the [known issues](../docs/known-issues.md).
 - [The tests that touched etcd, and what became of each](0075-tests-that-touched-etcd.md)
 - [The new ledger, measured against etcd](0076-the-ledger-measured.md)
 - [What an independent review of the new ledger found, and what is still open](0077-the-review-of-the-ledger.md)
+- [Remembering that a machine of the ledger was replaced](0078-remembering-a-replaced-machine.md)
+- [Bounding a member's memory and disk](0079-what-a-member-may-be-made-to-hold.md)
+- [Following the ledger without loading its leader](0150-following-the-ledger.md)
+- [The members' tests on a crowded machine](0151-the-members-tests-under-load.md)
 - [What a table says of its positions is heeded](0090-what-a-table-says-of-its-positions.md)
 - [A guessed id must lead back to its row](0091-a-guessed-id-leads-back-to-its-row.md)
 - [Lines that are not rows](0095-lines-that-are-not-rows.md)
