@@ -56,6 +56,9 @@ const LEAST_PIECE_BYTES: usize = 256 << 10;
 /// A catalog may have many earlier detections of each star. The piece has room for this many of them.
 const MOST_COUNTERPARTS: f64 = 32.0;
 
+/// A visit that wants columns of its own catalog wants light curves, which are this long in a deep field.
+const MOST_POINTS_OF_A_CURVE: f64 = 1024.0;
+
 impl Task {
     /// The size near which the piece for `units` is cut off.
     ///
@@ -66,7 +69,14 @@ impl Task {
         if !self.is_receipt() || slices_of(units).any(|(_, slice)| slice.rows.start > 0) {
             return PIECE_BYTES;
         }
-        self.bytes_for(units, SLACK_OF_A_RECEIPT, MOST_COUNTERPARTS)
+        let wants_curves = self.is_self_match() && self.columns_built(Side::Right).count() > 1;
+        // A group sets room aside for all its nodes at once, and cannot afford so much.
+        let counterparts = if wants_curves && !self.binding().is_for_group {
+            MOST_POINTS_OF_A_CURVE
+        } else {
+            MOST_COUNTERPARTS
+        };
+        self.bytes_for(units, SLACK_OF_A_RECEIPT, counterparts)
             .clamp(LEAST_PIECE_BYTES, PIECE_BYTES)
     }
 
