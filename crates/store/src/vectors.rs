@@ -1,30 +1,15 @@
 //! Running a loop with the widest vector instructions that this processor has.
 
-/// Runs `$body`, which is compiled both with AVX2 and without. Both give the same bits.
+/// Runs `$body`, which is compiled once for each width of vectors. All give the same bits.
 macro_rules! vectorised {
     ($body:expr) => {
-        $crate::vectors::run(
+        skyweave_sky::with_vectors(
             #[inline(always)]
             move || $body,
         )
     };
 }
 pub(crate) use vectorised;
-
-#[inline(always)]
-pub(crate) fn run<T>(work: impl FnOnce() -> T) -> T {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        #[target_feature(enable = "avx2")]
-        fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
-            work()
-        }
-        #[expect(unsafe_code, reason = "instructions can be chosen at run time in no other way")]
-        // SAFETY: the processor has just been seen to have AVX2.
-        return unsafe { with_avx2(work) };
-    }
-    work()
-}
 
 /// Sets each of `to` from itself and its counterpart in `from`.
 #[inline(always)]
@@ -33,14 +18,9 @@ pub(crate) fn update<To: Copy, From: Copy>(
     from: &[From],
     change: impl Fn(To, From) -> To,
 ) {
-    run(
-        #[inline(always)]
-        move || {
-            for (to, &from) in to.iter_mut().zip(from) {
-                *to = change(*to, from);
-            }
-        },
-    )
+    vectorised!(for (to, &from) in to.iter_mut().zip(from) {
+        *to = change(*to, from);
+    })
 }
 
 /// The least and the greatest of some words.

@@ -56,7 +56,7 @@ impl Gateway {
             }
         }
         let packings =
-            contents.segments().map(|(of, segment)| of.layout_of(segment.shape).compressed());
+            contents.segments().map(|(of, segment)| of.layout_stored(segment).compressed());
         let packings = Vec::from_iter(packings);
         staging.pack_with(move |number| packings.get(number as usize).copied().unwrap_or_default());
         let state = self.place(&contents, state).await?;
