@@ -53,3 +53,18 @@ In the nodes, the leading functions all compress or checksum merged segments. Ea
 At 3,000 a second, 2,419 were answered, the median wait was 1.5 s, and 247 calls timed out. Nodes fetched 789 rows for each batch, against about 200 at 1,200 a second.
 A node fetches the whole of a log segment for each set of columns that a query wants, and writes it to a file if it has over 1 MiB. So reading the tail gets dearer just when the cluster is behind.
 The sorted runs that [we left out](0121-reading-and-flushing-the-tail.md) would end that. At 5,000 a second, the benchmark's own process aborted.
+
+On eight shared cores, we sent 9,000 narrow batches a second for 8 s. No answer was wrong, and no server had over 160 MiB of its own when it was sampled. But only 1,072 a second were answered,
+and the others timed out, 6,093 of them with an unknown outcome. The senders were starved too, and handed most batches over with almost no time left. So **that an overload gives only explicit refusals has not been shown.**
+
+Nothing warned of such an overload, because the tail's limits are far away when the gateways are already full. `health` and the metrics now count the small batches of the last minute that took over a second.
+The ledger had those waits already, so any gateway can answer for all.
+
+## With a rack lost
+
+On the same eight cores, with the data in memory, we played 300 batches a second with full receipts for 30 s, at `--scale 0.1`. After 5 s we killed the rack of the ledger's leader.
+No batch failed and no answer was wrong. The slowest visits of the four quarters took 1,070, 177, 407 and 343 ms. We did not count the segments that waited to be merged.
+
+## Not measured
+
+The build that has all these changes has not run on a quiet machine. Nor have the four-minute run, full receipts at 1,200 a second, or any rate between 1,200 and 3,000.
