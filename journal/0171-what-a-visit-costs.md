@@ -5,6 +5,14 @@
 On a local cluster with TLS, 9d90355 spent 116 ms of processor time on a visit of 40,000 rows, and 61 ms on one of 100. A bare model of the same promises needs 21 and 2.1. The targets are 40 and 8.
 `bench/visit_cost.py` measures this in every role. We profiled its nights with `perf`, on a machine that was busy with other work, so a figure for one function is more to be trusted than a total.
 
+## The result
+
+Both targets were missed. On a quiet machine, a large visit fell from 120 to 152 ms to 77 to 84, and a small one from 78 to 88 to 28 to 33. [Performance](../docs/performance.md#on-one-machine) has every run.
+Nearly all of that gain is the new ledger's. **The nodes are no cheaper than they were in 9d90355**, in spite of the changes below. Blocks, compression and flushes were added in between, and may have used up the gain.
+The builds in between were not timed on the quiet machine, so that is a guess.
+
+Our filter on the output dropped the full nights' own p50 and p99, so that page gives the means of their timed steps instead. The stalls of seconds in four of the six nights were in storing, copying and committing. We took them for the shared disk's, but did not show it.
+
 ## A large visit
 
 These are milliseconds for a visit of 40,000 rows, in the sender and the nodes together. There was one profile before the changes and one after.
