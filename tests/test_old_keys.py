@@ -112,3 +112,27 @@ def test_a_copy_that_differs_only_in_filed_batches_does_not_replace_a_back_up(tm
     assert "second" not in unfiled_keys(copy, tmp_path / "elsewhere")
     run(tmp_path / "store", "backup", tmp_path / "vault")
     assert "another store" in refusal(CONFLICT, copy, "backup", tmp_path / "vault")
+
+
+def test_a_clusters_copy_cannot_take_its_back_ups_once_their_version_has_expired(tmp_path):
+    folder, vault = tmp_path / "cluster", tmp_path / "vault"
+    with Cluster(folder, "--nodes=5") as cluster:
+        with cluster.connect() as sky:
+            sky.ingest("stars", VISITS[0], key="common")
+        cluster.command("down")
+        shutil.copytree(folder / "data", tmp_path / "copy")
+        cluster.command("up")
+        with cluster.connect() as sky:
+            sky.ingest("stars", VISITS[1], key="only in the back-up")
+        run(cluster, "backup", vault)
+
+        cluster.command("down")
+        shutil.rmtree(folder / "data")
+        shutil.move(tmp_path / "copy", folder / "data")
+        cluster.command("up")
+        with cluster.connect() as sky:
+            sent = sorted(fill(sky), key=lambda receipt: receipt.version)
+            wait_for(lambda: sent[0].key not in unfiled_keys(cluster, tmp_path / "own"))
+            sky.expire(sent[-1].version)
+        assert "another store" in refusal(CONFLICT, cluster, "backup", vault)
+        run(cluster, "backup", tmp_path / "own")

@@ -95,6 +95,21 @@ def test_a_full_outbox_holds_back_senders_but_not_callbacks(tmp_path, monkeypatc
     assert [future.result().rows for future in chained.result()] == [1, 1, 1]
 
 
+def test_a_callback_that_exits_leaves_later_futures_working(tmp_path):
+    sky, sender, has_exited = skyweave.open(tmp_path), threading.current_thread(), threading.Event()
+
+    def leave(_):
+        if threading.current_thread() is not sender:
+            has_exited.set()
+            sys.exit()
+
+    while not has_exited.is_set():
+        future = sky.submit("night", part(0))
+        future.add_done_callback(leave)
+        future.result(timeout=120)
+    assert sky.submit("night", part(1)).result(timeout=120).rows == 1
+
+
 def test_batches_under_way_outlast_closing_and_exiting(tmp_path):
     program = """if True:
         import sys, skyweave

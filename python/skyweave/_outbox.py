@@ -1,6 +1,7 @@
 """The batches that `Sky.submit` has under way, and the thread that completes their futures."""
 
 import itertools
+import logging
 import os
 import threading
 from collections.abc import Callable
@@ -20,6 +21,19 @@ class _Pending(NamedTuple):
     future: Future[Receipt]
     receipt_of: Callable[[dict[str, Any]], Receipt]
     values: int
+
+    def complete(self, outcome: dict[str, Any] | BaseException) -> None:
+        """Never raises, for the other futures need this thread, even if a callback calls `exit`."""
+        try:
+            if isinstance(outcome, BaseException):
+                self.future.set_exception(outcome)
+            else:
+                self.future.set_result(self.receipt_of(outcome))
+        except BaseException as failure:
+            if self.future.done():
+                logging.getLogger("skyweave").exception("a callback of a submitted batch failed")
+            else:
+                self.future.set_exception(failure)
 
 
 class Outbox:
@@ -93,9 +107,5 @@ class Outbox:
                     self._collector = None
                     return
             for number, outcome in native.take():
-                if (pending := self._remove(number)) is None:
-                    continue
-                if isinstance(outcome, BaseException):
-                    pending.future.set_exception(outcome)
-                else:
-                    pending.future.set_result(pending.receipt_of(outcome))
+                if pending := self._remove(number):
+                    pending.complete(outcome)

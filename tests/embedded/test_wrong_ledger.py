@@ -232,7 +232,7 @@ def merged_on_opening(store):
 
 def test_a_mirror_that_has_merged_may_be_copied_over_again(tmp_path):
     ours, mirror, rows = tmp_path / "ours", tmp_path / "mirror", 0
-    # While a store is in use it merges nothing, so its mirror has that to do each time.
+    # A store that is in use leaves some merging undone, so its mirror has that to do each time.
     with skyweave.open(ours) as sky:
         for batches in 60, 0, 1, 60:
             for _ in range(batches):

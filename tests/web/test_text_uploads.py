@@ -22,9 +22,9 @@ def test_a_table_of_vizier_has_its_rows_and_its_units(anonymous, mark):
 @pytest.mark.parametrize(
     "text",
     [
-        ECSV + "vega 0.5\n#altair 9\ndeneb nan\n",
+        ECSV + "vega 0.5\n# altair is left out\ndeneb nan\n",
         "# targets\nname,mag\n,mag\nvega,0.5\n# a note\ndeneb,---\n",
-        "# targets, bright\nname\tmag\nvega\t0.5\n#altair\t9\ndeneb\tnan\n",
+        "# targets, bright\nname\tmag\nvega\t0.5\n# altair is left out\ndeneb\tnan\n",
     ],
 )
 def test_comments_are_not_rows_and_a_missing_number_is_null(anonymous, text):
@@ -35,10 +35,12 @@ def test_comments_are_not_rows_and_a_missing_number_is_null(anonymous, text):
     ("text", "words"),
     [
         ("# star\nvega\nsirius\n", "may be a row"),
+        (ECSV + "vega 0.5\n#altair 9\n", "comment"),
+        ("name\tmag\nvega\t0.5\n#altair\t9\n", "comment"),
         ("," * 10_000 + "\n", "over 10000 columns"),
         (ECSV.replace("float64", "string, subtype: 'float64[900000]'") + 'a ""\n', "over 1 MiB"),
     ],
-    ids=["header", "columns", "arrays"],
+    ids=["header", "ecsv", "tsv", "columns", "arrays"],
 )
 def test_what_is_unclear_or_too_wide_is_refused(anonymous, text, words):
     reply = ask(anonymous, text)

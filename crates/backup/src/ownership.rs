@@ -109,7 +109,8 @@ async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -
         (Likeness::Different, _) => Ok(true),
         (Likeness::Unknown, Some(mark)) => Ok(!source.gateway.clone().has_had(mark).await?),
         (Likeness::Unknown, None) if is_reached => {
-            has_other_digest(ours, &theirs.contents, source).await
+            Ok(has_other_digest(ours, &theirs.contents, source).await?
+                || lacks_a_last_batch(ours, &theirs.contents, source).await?)
         }
         (Likeness::Unknown, None) | (Likeness::Same, _) => Ok(false),
     }
@@ -131,6 +132,28 @@ async fn has_other_digest(ours: &Contents, theirs: &Contents, source: Source<'_>
     };
     // The second question shows that the digest was the cause, and not a drop of that catalog.
     Ok(!follows(Some(theirs.digest()?)).await? && follows(None).await?)
+}
+
+/// Whether the source lacks the last batch of one of `theirs`' catalogs. Key files outlast versions.
+async fn lacks_a_last_batch(
+    ours: &Contents,
+    theirs: &Contents,
+    source: Source<'_>,
+) -> Result<bool> {
+    for catalog in &theirs.catalogs {
+        let is_same = |of: &Catalog| {
+            (&of.name, of.created, of.dropped) == (&catalog.name, catalog.created, None)
+        };
+        let last = catalog.unfiled.iter().max_by_key(|(_, batch)| batch.version);
+        let Some((key, batch)) = last.filter(|_| ours.catalogs.iter().any(is_same)) else {
+            continue;
+        };
+        let found = source.gateway.clone().receipt(catalog.name.clone(), key.to_string()).await?;
+        if found.is_none_or(|of| (of.version, of.rows) != (batch.version, batch.fingerprint.rows)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether `other` has made each change that `one` knows of, as far as it has come. It may have

@@ -33,6 +33,18 @@ async fn the_originals_of_a_merged_segment_that_is_missing_are_kept_until_it_is_
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_segments_are_kept_while_what_they_were_flushed_to_is_missing() {
+    let site = Site::new();
+    site.ingest("empty", Rows { batches: stream::empty().boxed(), ..stars() }).await.unwrap();
+    for key in ["a", "b", "c", "d"] {
+        site.ingest(key, stars()).await.unwrap();
+    }
+    assert_eq!(site.state().await.catalogs.get("stars").unwrap().segments.tail().len(), 4);
+    lose_the_merged_segment_for_a_while(&site, async {}).await;
+    assert_eq!(site.read("stars").await, Ok(4 * ROWS));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_merged_parts_of_a_load_are_kept_too_whether_or_not_it_is_whole_by_then() {
     for is_whole in [false, true] {
         let site = Site::new();

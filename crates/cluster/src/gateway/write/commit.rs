@@ -189,6 +189,7 @@ fn staged_by(entry: &Entry) -> Vec<Segment> {
         Entry::Restore(contents, _) => contents.segments().map(|(_, of)| of.clone()).collect(),
         Entry::Group(group) => vec![group.log.clone()],
         Entry::Flush(_, flushed) => flushed.new.clone(),
+        Entry::File(_, filing) => filing.new.iter().map(|file| file.segment.clone()).collect(),
         _ => Vec::new(),
     }
 }
@@ -203,6 +204,10 @@ fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
         Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
         Entry::Flush(epoch, flushed) => {
             Entry::Flush(epoch, Replacement { new: segments, ..flushed })
+        }
+        Entry::File(epoch, mut filing) => {
+            filing.new.iter_mut().zip(segments).for_each(|(file, renewed)| file.segment = renewed);
+            Entry::File(epoch, filing)
         }
         other => other,
     }
