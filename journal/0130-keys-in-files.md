@@ -60,3 +60,22 @@ The simulation keeps one to four records, and divides an index at 4 or 30 rows. 
 `mishaps/keys.rs` makes 500 random calls on two sites, of which one files everything and is restored halfway, and the other files nothing. Every answer must be the same, messages and digests included.
 
 The first 60 seeds passed while every filing was void, because the ledger counted a file's heading as a record. Only the tally showed it. The test of seeds now demands filings, merges and divisions.
+
+Filing also hid an older planted bug. A group that counts copies from before a roll-back was caught by 7 of 40 seeds, where 20 had caught it when it was written.
+A filing could overtake the group's look-up while it was held up, and so void it for another reason. A filing now waits behind a held entry, and 15 catch it. Other changes came between those two counts.
+
+## What was measured
+
+`skyweave bench age --local-nodes 3 --racks 3` ran once, with random keys and its data in memory. The nine processes and the senders shared three cores with other tests, in a build at opt-level 1, so its waits mean nothing.
+It was stopped at about 540,000 batches, and the second column was read from the logs and from the operating system. **The target of ten million batches has not been run.**
+
+| | at 100,000 batches | at about 500,000 |
+|---|--:|--:|
+| the checkpoint | 1.14 MB | 0.99 MB; all 34 were between 0.88 and 1.37 |
+| the largest gateway, without mapped files | 137 MiB | 81 to 97 |
+| the largest node, likewise | 120 MiB | 157 to 175 |
+| calls to look up keys, for each batch | 0.34 | |
+| a gateway's restart | 264 ms | |
+
+By the old arithmetic, 500,000 records would have taken 50 MB of each checkpoint and 250 MB of each gateway. We did not find out why the largest node grew.
+A look-up served about three batches, so random keys cost more than one call for each group.

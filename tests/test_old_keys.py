@@ -20,9 +20,9 @@ VISITS = [crowds(seed, rows=40 + seed, first_id=1000 * seed) for seed in range(5
 FILLERS = 2100
 
 
-def fill(sky):
+def fill(sky, catalog="stars", like=VISITS[0]):
     def send(number):
-        return sky.ingest("stars", VISITS[0][:0], key=f"filler-{FILLERS - number}")
+        return sky.ingest(catalog, like[:0], key=f"filler-{FILLERS - number}")
 
     with ThreadPoolExecutor(8) as pool:
         return list(pool.map(send, range(FILLERS)))
@@ -32,8 +32,8 @@ def unfiled_keys(target, vault):
     """Backs `target` up, and gives the keys that its ledger still has."""
     version = run(target, "backup", vault)["version"]
     manifests = (path.read_text().splitlines()[1] for path in vault.glob(f"version-{version}-*"))
-    each = (json.loads(text)["contents"]["catalogs"][0]["unfiled"] for text in manifests)
-    return {batch["key"] for batch in min(each, key=len)}
+    each = (json.loads(text)["contents"]["catalogs"] for text in manifests)
+    return min(({batch["key"] for of in all_ for batch in of["unfiled"]} for all_ in each), key=len)
 
 
 def pairs(receipt):

@@ -23,6 +23,7 @@ from tests.backup.commands import run
 from tests.embedded.test_wrong_ledger import described
 from tests.local_cluster import Cluster
 from tests.skies import all_sky, rows_of
+from tests.test_old_keys import FILLERS, fill, unfiled_keys
 
 
 @pytest.fixture(scope="module")
@@ -129,3 +130,15 @@ def test_its_checkpoint_is_read(earlier):
         assert ledger.execute("SELECT count(*) FROM checkpoints").fetchall() == [(1,)]
     live_past_a_checkpoint(earlier / "new")
     assert answers(earlier / "folded") == answers(earlier / "new")
+
+
+def test_its_keys_still_get_their_receipts_once_they_are_filed(earlier):
+    with skyweave.open(earlier / "store") as sky:
+        batches = sky.batches("seen")
+        first = {key: history.send(sky, key, visit) for key, visit in history.VISITS.items()}
+        fill(sky, "seen", next(iter(history.VISITS.values())))
+        assert not first.keys() & unfiled_keys(earlier / "store", earlier / "new vault")
+        for key, visit in history.VISITS.items():
+            again = history.send(sky, key, visit)
+            assert (again.version, again.retracted) == (first[key].version, first[key].retracted)
+        assert sky.batches("seen")[:-FILLERS] == batches

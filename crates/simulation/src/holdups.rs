@@ -132,6 +132,14 @@ impl Log for Waylaid {
         if self.world.bug == Some(Bug::FlushKeepsLog) {
             bytes = keeping_a_log(&self.world, entry.clone()).encode()?;
         }
+        // A filing would void the look-ups of a held entry, and then its copies would never be judged.
+        let is_holding = || matches!(*self.world.holdup.lock(), Holdup::Holding(_));
+        if matches!(entry.bare(), Entry::File(..)) && is_holding() {
+            while is_holding() {
+                sleep(Duration::from_millis(50)).await;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
         let_a_rival_be_filed(&self.world, entry.clone()).await;
         if self.world.bug == Some(Bug::TrustsOldLookup) {
             bytes = trusting_lookups(entry.clone()).encode()?;
