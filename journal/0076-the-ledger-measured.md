@@ -22,7 +22,7 @@ The old commit's wait was not timed alone. A visit became 2.4 to 7 ms shorter, a
 
 ## The members alone
 
-These come from `crates/launcher/tests/ledger_members/speed.rs`, with TLS and real syncs.
+These come from `crates/launcher/benches/member_costs.rs`, with TLS and real syncs.
 
 | what | quietest | at a load of 300 to 500 |
 |---|---|---|

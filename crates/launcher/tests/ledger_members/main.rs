@@ -11,7 +11,6 @@ mod old_address;
 mod replaced_machine;
 mod returning;
 mod soak;
-mod speed;
 mod strangers;
 mod writers;
 

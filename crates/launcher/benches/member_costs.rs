@@ -1,6 +1,14 @@
-//! Measurements of five real members, which assert no time and so run only when asked for.
+//! Measures five real members: a commit's cost, their rate, and a change of leader.
 //!
-//! `cargo test --workspace --release --test ledger_members speed -- --ignored --nocapture --test-threads 1`
+//! `cargo test --workspace --release --bench member_costs -- --nocapture --test-threads 1`
+
+#![allow(clippy::unwrap_used, clippy::expect_used)]
+#![allow(dead_code, reason = "the tests use the rest of their harness")]
+
+#[path = "../tests/ledger_members/members.rs"]
+mod members;
+#[path = "../tests/ledger_members/writers.rs"]
+mod writers;
 
 use std::fs;
 use std::sync::Arc;
@@ -24,7 +32,6 @@ fn processor_time(members: &Members) -> Duration {
 }
 
 #[tokio::test]
-#[ignore = "it only measures"]
 async fn one_commit_of_4_kib_at_a_time() {
     let members = Members::founded().await;
     let (before, mut known, mut waits) = (processor_time(&members), Position(0), Vec::new());
@@ -40,7 +47,6 @@ async fn one_commit_of_4_kib_at_a_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it only measures"]
 async fn small_entries_from_four_gateways() {
     let members = Members::founded().await;
     let logs = [(); 4].map(|()| Arc::new(connect(&members.settings[0].members, &members.tls)));
@@ -59,7 +65,6 @@ async fn small_entries_from_four_gateways() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it only measures"]
 async fn writes_after_the_leader_is_killed_or_paused() {
     let mut members = Members::founded().await;
     let writers = Writers::start(&members);
@@ -82,7 +87,6 @@ async fn writes_after_the_leader_is_killed_or_paused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it only measures"]
 async fn writes_beside_an_entry_and_a_checkpoint_of_200_mb() {
     let members = Members::founded().await;
     let (writers, leader) = (Writers::start(&members), members.leader().await);
