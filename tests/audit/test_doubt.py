@@ -12,8 +12,9 @@ from tests.audit.relay import Relay
 from tests.audit.test_late_attempts import FRAME_COUNTS, LANDING_SECONDS, LATE, NEW, OLD
 from tests.local_cluster import Cluster
 
-# So many that the connection's turn comes to the gateway that is held up, and passes again.
+# So many that the connection tries the gateway that is held up, and passes it again.
 SENDINGS = 3
+ALL_FRAMES = 10**9
 
 
 def refuse_and_deliver(cluster, frame_count):
@@ -21,10 +22,16 @@ def refuse_and_deliver(cluster, frame_count):
     catalog, absent = f"visits_{frame_count}", f"absent_{frame_count}"
     operator = Recorder(cluster.connect(), Record())
     assert operator.ingest(catalog=catalog, key="first", rows=OLD).error is None
-    held, clear = (each["address"] for each in cluster.processes(role="gateway")[:2])
-    with closing(Relay(held, frame_count)) as relay:
-        sky = skyweave.connect(f"{relay.url},{clear}", token=cluster.description["token"])
-        sender, batch = Recorder(sky, Record()), {"catalog": catalog, "key": "late"}
+    relays = [Relay(each["address"], ALL_FRAMES) for each in cluster.processes(role="gateway")[:2]]
+    with closing(relays[0]), closing(relays[1]):
+        url = f"{relays[0].url},{relays[1].url.removeprefix('grpc://')}"
+        connect = partial(skyweave.connect, url, token=cluster.description["token"])
+        # These rows always try the same gateway first. A trial shows which one to hold up.
+        trial = Recorder(connect(), Record())
+        trial.ingest(catalog=catalog, key="trial", rows=LATE, radii_arcsec={"nowhere": 2.0})
+        relay = min(relays, key=lambda each: each.frame_count)
+        relay.frame_count = frame_count
+        sender, batch = Recorder(connect(), Record()), {"catalog": catalog, "key": "late"}
         for _ in range(SENDINGS):
             call = sender.ingest(**batch, rows=LATE, radii_arcsec={absent: 2.0})
         assert operator.ingest(catalog=absent, key="first", rows=NEW).error is None
