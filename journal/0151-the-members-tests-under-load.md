@@ -30,3 +30,9 @@ tries its disk before it answers anyone, so it is never taken for writable, and 
 
 **Open: starved members lose their leader.** In each of those failures a call waited five seconds, and some say "it knows of no leader" or "the leader has changed". Nothing was lost.
 A leader steps down after 160 ms without a quorum. Members slow their elections when their calls to each other are slow, but each new measurement replaces the last, so one quick one undoes that.
+
+## Remembering a slow spell
+
+A member now keeps its slower pace, at most five times the usual, and gives it up one step at each look while there is a leader. It also slows down when its own tick comes late.
+With all 58 tests at once on two cores, one run then passed, and in the other both tests of `leaders.rs` failed with "none answered". Before, they had failed in three runs of three.
+So this helps, on little evidence, and 290 members on two cores can still keep a call waiting for five seconds. Its price is a slower change of leader for about two seconds after a member was starved.

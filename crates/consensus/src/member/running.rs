@@ -26,6 +26,8 @@ const QUORUM_TICKS: usize = 8;
 const ELECTION_TICKS: usize = 10;
 /// A leader whose disk has been behind a quorum's for this many ticks hands over to another.
 const HANDOVER_TICKS: u32 = 12;
+/// A spell of slowness that is over slows elections by at most this factor, and less with every look.
+pub(super) const MOST_REMEMBERED_PACE: u32 = 5;
 /// Bounds what waits for a stuck disk, or for a member that is paused. Raft sends again.
 const MOST_MESSAGES: usize = 4096;
 
@@ -280,6 +282,9 @@ impl Member {
                 core.disk.saving_since.is_some_and(|at| at.elapsed() > tick * HANDOVER_TICKS);
             let is_slow = is_slow || !core.disk.is_writable();
             let Some(running) = core.running_mut() else { return };
+            // If this process is short of time, those that it waits for may well be too.
+            let late_ticks = next_tick.deadline().elapsed().div_duration_f32(tick) as u32;
+            running.pace = running.pace.max(late_ticks.min(MOST_REMEMBERED_PACE));
             running.feed();
             self.obey(core);
             if next_tick.is_elapsed() {

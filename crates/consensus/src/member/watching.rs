@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::Member;
+use super::running::MOST_REMEMBERED_PACE;
 use super::waiting::PATIENCE;
 use crate::protocol::Ask;
 
@@ -37,8 +38,10 @@ impl Member {
                 let core = &mut *self.core.lock();
                 let identity = core.identity;
                 let Some(running) = core.running_mut() else { return };
-                running.pace =
-                    1 + round_trip.div_duration_f32(tick * TICKS_FOR_A_ROUND_TRIP) as u32;
+                let pace = 1 + round_trip.div_duration_f32(tick * TICKS_FOR_A_ROUND_TRIP) as u32;
+                // One quick round trip does not show that a crowded machine has time again.
+                let remembered = running.pace.min(MOST_REMEMBERED_PACE);
+                running.pace = pace.max(remembered - u32::from(running.leader().is_some()));
                 let ours =
                     census.present().filter(|(_, of)| of.disk.ledger == running.log().ledger);
                 let mut rosters = ours.filter_map(|(_, of)| Some(&of.running.as_ref()?.roster));
