@@ -88,7 +88,7 @@ def test_a_member_that_returns_again_and_again_keeps_no_old_data(cluster):
         members = cluster.processes(name=members[0]["name"])
     # That is the file that it writes, a spare one, and a few small ones from before.
     files = Path(members[0]["dir"])
-    eventually(lambda: sum(path.stat().st_size for path in files.glob("*.log")) < 10 << 20)
+    eventually(lambda: sum(path.stat().st_size for path in files.glob("*.log")) < 600 << 10)
 
 
 def test_a_change_or_a_save_with_a_timeout_outlasts_a_long_fault(cluster, sky):
