@@ -17,6 +17,7 @@ import numpy as np
 
 from tests.audit import logs, nights, tally
 from tests.audit.changes import night as changes
+from tests.audit.crowds import night as crowds
 from tests.audit.direct import nights as direct
 from tests.audit.failing_disks import FAILING_DISKS
 from tests.audit.full_disks import FULL_DISKS
@@ -63,6 +64,8 @@ NIGHTS = {
         for name, night in rough.NIGHTS.items()
     },
     "changes": (changes.audit, changes.KINDS + changes.MORE_KINDS),
+    "crowds": (crowds.audit, crowds.KINDS),
+    "crowds and cuts": (crowds.audit_cuts, crowds.CUTS),
     "full disks": (partial(_small, run_on_small_disks), list(FULL_DISKS)),
     "failing disks": (partial(_small, run_on_ext4), list(FAILING_DISKS)),
     "staging": (partial(_small, run_local), list(STAGING)),
@@ -85,6 +88,8 @@ def account(name, seed, folder):
     counts.update({f"steward's {noun} begun during faults": each for noun, each in upkeep.items()})
     if name == "changes":
         counts.update(changes.tally(record))
+    if name.startswith("crowds"):
+        counts.update(crowds.tally(record))
     if name == "web":
         counts.update(web.tally(record))
     if name.startswith("rough"):

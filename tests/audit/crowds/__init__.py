@@ -1,0 +1,1 @@
+"""A night in which crowds of small batches share commits, and ask for tables of every kind."""
