@@ -24,6 +24,7 @@ These are the [known issues](../docs/known-issues.md).
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
+- [`submit` can raise a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 
 ### Fixed, and checked independently
 
@@ -463,6 +464,7 @@ These are the [known issues](../docs/known-issues.md).
 - [The ledger's old formats are read in one place](0105-ledger-format-11.md)
 - [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
 - [An independent check of following, replacing, changing columns and the members of the ledger](0115-the-check-after-9d90355.md)
+- [An independent check of the new ledger, grouped batches and old keys](0190-the-check-of-the-new-ledger.md)
 - [The audits and nights that were played before 9d90355](0116-the-nights-before-9d90355.md)
 - [A batch replaces others in one version](0107-replacing-batches.md)
 - [Small batches share a file, an entry and their calls](0120-groups-of-small-batches.md)
