@@ -64,3 +64,9 @@ Some tests can fail by chance on a busy machine. `Members::append` and `outlast_
 
 The later commit `53a4558`, which slows elections after starvation, was read but not played. Nor were full or failing disks, loss of power, expiry, back-ups, floods, strangers,
 the rough nights, the web's night, or a real move from etcd.
+
+## Does the new code ask more of a disk?
+
+The nights that failed on healing shared one disk with a dozen other clusters and a full build, and had thousands of threads waiting for it. So we counted the syncs of one night,
+`empty disks`, with its folders in memory. The nodes of `9d90355` made 44,825 for 4,945 calls, and those of `eb729e7` made 22,686 for 4,750. The new members made about 10,400, and etcd's were not counted.
+Both nights held. So the nodes sync half as often as they did, which speaks against the new code as the cause of the waits for the disk.

@@ -24,7 +24,6 @@ These are the [known issues](../docs/known-issues.md).
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
-- [`submit` can raise a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 
 ### Fixed, and checked independently
 
@@ -472,6 +471,7 @@ These are the [known issues](../docs/known-issues.md).
 - [The records of older batches move to files](0130-keys-in-files.md)
 - [The camera at its full rate, and what binds beyond it](0122-the-camera-at-its-full-rate.md)
 - [Keeping many batches under way from one Python process](0135-submit.md)
+- [`submit` raised a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
 - [Checking the types of new Python files](0111-types-of-new-python.md)
 - [Columns are cut into blocks, and a read chooses among them](0140-blocks.md)

@@ -78,6 +78,21 @@ def test_a_bad_batch_fails_alone(sky, name):
     assert ids_in(sky, name) == [0, 4]
 
 
+def test_a_timeout_while_copying_is_raised_by_the_future(sky, name):
+    may_go_on = threading.Event()
+
+    def stalled():
+        may_go_on.wait()
+        yield pa.record_batch(part(0))
+
+    rows = pa.RecordBatchReader.from_batches(pa.table(part(0)).schema, stalled())
+    try:
+        future = sky.submit(name, rows, key="one", timeout=0.05)
+    finally:
+        may_go_on.set()
+    assert isinstance(future.exception(), skyweave.OutcomeUnknown)
+
+
 def test_a_full_outbox_holds_back_senders_but_not_callbacks(tmp_path, monkeypatch):
     monkeypatch.setattr(_outbox, "MOST_BATCHES", 1)
     sky, chained = skyweave.open(tmp_path), Future()

@@ -18,7 +18,7 @@ from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
-from skyweave.errors import Denied, Error, InvalidInput, NotFound
+from skyweave.errors import Denied, Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
@@ -161,14 +161,19 @@ class Sky:
         """
         outbox = self._outbox
         outbox.wait_for_room()
-        with (
-            self._outgoing(catalog, table, **options) as (native, batch, call, skipped),
-            _batch.before_sending(options.get("key")),
-        ):
-            receipt_of = partial(
-                self._receipt, native, catalog, timeout=options.get("timeout"), skipped=skipped
-            )
-            return outbox.put(native, batch, call, receipt_of)
+        try:
+            with (
+                self._outgoing(catalog, table, **options) as (native, batch, call, skipped),
+                _batch.before_sending(options.get("key")),
+            ):
+                receipt_of = partial(
+                    self._receipt, native, catalog, timeout=options.get("timeout"), skipped=skipped
+                )
+                return outbox.put(native, batch, call, receipt_of)
+        except (Unavailable, OutcomeUnknown) as error:
+            failed: Future[Receipt] = Future()
+            failed.set_exception(error)
+            return failed
 
     @contextmanager
     def _outgoing(
