@@ -464,6 +464,7 @@ These are the [known issues](../docs/known-issues.md).
 - [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
 - [An independent check of following, replacing, changing columns and the members of the ledger](0115-the-check-after-9d90355.md)
 - [An independent check of the new ledger, grouped batches and old keys](0190-the-check-of-the-new-ledger.md)
+- [Two tests of the audit that failed by chance](0191-two-tests-that-failed-by-chance.md)
 - [The audits and nights that were played before 9d90355](0116-the-nights-before-9d90355.md)
 - [A batch replaces others in one version](0107-replacing-batches.md)
 - [Small batches share a file, an entry and their calls](0120-groups-of-small-batches.md)
