@@ -11,7 +11,7 @@ Both targets were missed. On a quiet machine, a large visit fell from 120 to 152
 Nearly all of that gain is the new ledger's. **The nodes are no cheaper than they were in 9d90355**, in spite of the changes below. Blocks, compression and flushes were added in between, and may have used up the gain.
 The builds in between were not timed on the quiet machine, so that is a guess.
 
-Our filter on the output dropped the full nights' own p50 and p99, so that page gives the means of their timed steps instead. The stalls of seconds in four of the six nights were in storing, copying and committing. We took them for the shared disk's, but did not show it.
+Our filter on the output dropped the full nights' own p50 and p99, so we have only [the means of their timed steps](0123-the-loads-at-full-length.md#the-nights-of-b5c105e). The stalls of seconds in four of the six nights were in storing, copying and committing. We took them for the shared disk's, but did not show it.
 
 ## A large visit
 

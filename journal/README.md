@@ -469,6 +469,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Reading the tail, and flushing it](0121-reading-and-flushing-the-tail.md)
 - [The records of older batches move to files](0130-keys-in-files.md)
 - [The camera at its full rate, and what binds beyond it](0122-the-camera-at-its-full-rate.md)
+- [At their full length, the loads miss most of their targets](0123-the-loads-at-full-length.md)
 - [Keeping many batches under way from one Python process](0135-submit.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
 - [Checking the types of new Python files](0111-types-of-new-python.md)
