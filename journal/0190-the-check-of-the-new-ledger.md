@@ -70,3 +70,7 @@ the rough nights, the web's night, or a real move from etcd.
 The nights that failed on healing shared one disk with a dozen other clusters and a full build, and had thousands of threads waiting for it. So we counted the syncs of one night,
 `empty disks`, with its folders in memory. The nodes of `9d90355` made 44,825 for 4,945 calls, and those of `eb729e7` made 22,686 for 4,750. The new members made about 10,400, and etcd's were not counted.
 Both nights held. So the nodes sync half as often as they did, which speaks against the new code as the cause of the waits for the disk.
+
+One thing points the other way, and is not explained. A full run of the tests on `71741a2`, with no other work on the machine, passed every night, but its load average peaked at 2,502.
+A run before these changes peaked at 224. The host was also twice as busy. The eight ordinary nights by themselves then passed again, `damage and change` among them, and peaked at 101.
+So the peak is probably in the starved nights. A node starts a thread for each use of its disk, and once had about 1,400 waiting across those clusters. What they wait in has not been looked at.
