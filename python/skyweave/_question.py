@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from skyweave import _arguments, _native
+from skyweave import _arguments, _motion, _native
 from skyweave._arguments import wrong
 from skyweave.records import Catalog
 from skyweave.regions import native_region
@@ -17,10 +17,17 @@ class Pairing(NamedTuple):
     find: str
     k: int
     keep: str
+    at_epoch: str | None
 
     @classmethod
     def checked(
-        cls, right: str | int, radius: object, find: object, k: object, keep: object
+        cls,
+        right: str | int,
+        radius: object,
+        find: object,
+        k: object,
+        keep: object,
+        at_epoch: object,
     ) -> "Pairing":
         """From the arguments of `Sky.match`."""
         find = _arguments.choice("find", find, "all", "nearest", "mutual")
@@ -32,6 +39,7 @@ class Pairing(NamedTuple):
             find,
             1 if k is None else _arguments.integer("k", k, 1, 65_535),
             _arguments.choice("keep", keep, "matched", "left", "unmatched"),
+            _motion.at_epoch(at_epoch),
         )
 
 

@@ -24,6 +24,7 @@ from skyweave import (
 from skyweave._arguments import is_instance
 from skyweave._call import Call
 from skyweave._feeder import Feeder
+from skyweave._motion import Declared
 from skyweave.errors import Error, InvalidInput
 from skyweave.result import Result
 
@@ -39,6 +40,8 @@ class Names(NamedTuple):
     hdu: str | None = None
     null: list[tuple[str | None, str]] | None = None
     as_text: list[str] | None = None
+    epoch: Declared | None = None
+    pm: tuple[Declared, Declared] | None = None
 
     @classmethod
     def checked(cls, *given: object, prefix: str = "") -> "Names":

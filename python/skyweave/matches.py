@@ -25,6 +25,8 @@ class Match:
             `"*"` for all, or `{"left": [...], "right": [...]}`.
         where: A condition in SQL that filters rows before they are matched, or
             `{"left": "...", "right": "..."}`. All the batch's rows are still stored.
+        at_epoch: The epoch to which rows are moved, as in `Sky.match`. If the batch was given an
+            `epoch`, it is `"left"` by default.
         catalog: The catalog to match with, if that is not the table's name in the dict. This lets
             one catalog be matched twice.
 
@@ -48,12 +50,13 @@ class Match:
     keep: Literal["matched", "left", "unmatched"] = "matched"
     columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None
     where: str | Mapping[str, str] | None = None
+    at_epoch: Any = None
     catalog: str | None = None
     _question: Question = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         right = "" if self.catalog is None else text("catalog", self.catalog)
-        pairing = Pairing.checked(right, self.radius, self.find, self.k, self.keep)
+        pairing = Pairing.checked(right, self.radius, self.find, self.k, self.keep, self.at_epoch)
         question = Question.checked("", pairing, None, self.columns, self.where, None)
         object.__setattr__(self, "_question", question)
 

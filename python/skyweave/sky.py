@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
-from skyweave import _arguments, _batch, _html, _native
+from skyweave import _arguments, _batch, _html, _motion, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
@@ -76,6 +76,8 @@ class Sky:
         hdu: int | str | None = None,
         null: Any = None,
         as_text: str | Sequence[str] | None = None,
+        epoch: Any = None,
+        pm: Sequence[str | float] | None = None,
         skip_invalid: bool = False,
         match: str | Sequence[str] | Mapping[str, Any] | None = None,
         radius: Any = None,
@@ -94,6 +96,13 @@ class Sky:
                 and adds nothing. That holds after a retraction too, and the receipt then says
                 `retracted`. If none is given, a new one is made. If the call is then interrupted,
                 as by Ctrl-C, the traceback names it, and the exception has it as `key`.
+            epoch: When the rows were at their positions, as a Julian year, an astropy `Time` or a
+                column's name. A number is stored in a column called `epoch_jyear`. The receipt
+                moves each catalog that has proper motions to this epoch.
+            pm: The proper motion `(east, north)`, as columns' names or numbers. They are in mas/yr
+                unless a column has a unit, and the first is already times cos(dec). Gaia's `pmra`,
+                `pmdec` and `ref_epoch` need not be named. The catalog's first batch settles which
+                columns these are.
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
                 itself, those include the pairs inside the batch, once each. For columns, the
                 nearest rows or a filter, give a dict with a `Match` or a radius for each catalog.
@@ -131,6 +140,8 @@ class Sky:
             hdu=hdu,
             null=null,
             as_text=as_text,
+            epoch=epoch,
+            pm=pm,
             skip_invalid=skip_invalid,
             match=match,
             radius=radius,
@@ -190,6 +201,8 @@ class Sky:
         hdu: object = None,
         null: object = None,
         as_text: object = None,
+        epoch: object = None,
+        pm: object = None,
         skip_invalid: object = False,
         match: object = None,
         radius: object = None,
@@ -204,6 +217,7 @@ class Sky:
             text("catalog", catalog),
             Names.checked(id, ra, dec, unit, frame, hdu, null, as_text),
         )
+        names = names._replace(**_motion.declared(epoch, pm))
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces)
@@ -315,6 +329,7 @@ class Sky:
         keep: Literal["matched", "left", "unmatched"] = "matched",
         columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None,
         where: str | Mapping[str, str] | None = None,
+        at_epoch: Any = None,
         id: str | None = None,
         ra: str | None = None,
         dec: str | None = None,
@@ -323,6 +338,8 @@ class Sky:
         hdu: int | str | None = None,
         null: Any = None,
         as_text: str | Sequence[str] | None = None,
+        epoch: Any = None,
+        pm: Sequence[str | float] | None = None,
         right_id: str | None = None,
         right_ra: str | None = None,
         right_dec: str | None = None,
@@ -331,6 +348,8 @@ class Sky:
         right_hdu: int | str | None = None,
         right_null: Any = None,
         right_as_text: str | Sequence[str] | None = None,
+        right_epoch: Any = None,
+        right_pm: Sequence[str | float] | None = None,
         # This lets a table with a few bad rows be used as it is. It is off because rows would be
         # left out unasked. Turn it on once you know why they have no position. See
         # journal/0182-rows-with-no-position.md.
@@ -365,6 +384,10 @@ class Sky:
                 `{"left": "...", "right": "..."}`. If it lets a pair of a self-match through only
                 with the larger id on the left, the pair comes that way round. If the left
                 table has its own `right_mag`, write `right.mag` or `left.right_mag`.
+            at_epoch: Moves the rows by their proper motions before they are compared. Give a Julian
+                year, or `"left"` or `"right"` for the epoch of that row of each pair. A row with no
+                motion stays where it is. Regions and columns still have the stored positions.
+            epoch, pm: As in `ingest`, for a left table, and with `right_` for a right one.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
                 Rows are numbered from 0 with `id="row_number"`, and also if a column that
                 is taken for the ids by its name would not lead back to each row.
@@ -384,9 +407,11 @@ class Sky:
         left_names = Names.checked(id, ra, dec, unit, frame, hdu, null, as_text)
         roles = right_id, right_ra, right_dec, right_unit, right_frame
         right_names = Names.checked(*roles, right_hdu, right_null, right_as_text, prefix="right_")
+        left_names = left_names._replace(**_motion.declared(epoch, pm))
+        right_names = right_names._replace(**_motion.declared(right_epoch, right_pm, "right_"))
         left, right, indexes = with_indexes(left, right)
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
-        pairing = Pairing.checked(right_source, radius, find, k, keep)
+        pairing = Pairing.checked(right_source, radius, find, k, keep, at_epoch)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
         question.columns.extend(indexes)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))

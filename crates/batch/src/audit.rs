@@ -15,7 +15,7 @@ use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
-use crate::evolve::seen_in;
+use crate::evolve::seen_in_each;
 use crate::{fingerprint, seen_in_all};
 
 /// What some segments add to the check of their visit.
@@ -65,7 +65,7 @@ impl Audit {
             balance: hash_places(places.iter().copied(), key)
                 .wrapping_add(owed)
                 .wrapping_sub(given),
-            seen: at_home.iter().map(seen_in).collect(),
+            seen: seen_in_each(layout, &at_home),
         })
     }
 
@@ -115,7 +115,14 @@ mod tests {
         ];
         let rows = RecordBatch::try_from_iter(columns).unwrap();
         let schema = Arc::new(rows.schema().project(&[0, 1, 2, 3]).unwrap());
-        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        let layout = Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::USUAL_MARGIN,
+            motion: Default::default(),
+        };
         Audit::of(&rows, Cell::new(0, 4).unwrap(), &layout, &Tiling::default(), key)
             .unwrap()
             .balance

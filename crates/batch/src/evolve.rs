@@ -97,6 +97,13 @@ pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
     Seen::VALUE.with(Seen::DECLARED).with(if is_there { kind } else { Seen::NOTHING })
 }
 
+/// What each of the `columns` of some rows of `layout` has.
+pub(crate) fn seen_in_each(layout: &Layout, columns: &[ArrayRef]) -> Vec<Seen> {
+    let mut seen = Vec::from_iter(columns.iter().map(seen_in));
+    crate::motion::note_bounds(layout, columns, &mut seen);
+    seen
+}
+
 /// What each of `width` columns has held in any of `parts`.
 pub fn seen_in_all<'a>(width: usize, parts: impl IntoIterator<Item = &'a [Seen]>) -> Vec<Seen> {
     let mut all = vec![Seen::NOTHING; width];
@@ -248,9 +255,12 @@ fn join(
         return Ok((layout.clone(), (0..layout.key()).map(seen).collect()));
     }
     check_names(&given.schema, layout, is_asked)?;
-    if layout.margin != given.margin || layout.role_names() != given.role_names() {
+    if layout.margin != given.margin
+        || layout.role_names() != given.role_names()
+        || layout.motion_names() != given.motion_names()
+    {
         return Err(Error::Unavailable(
-            "the catalog was begun meanwhile with another margin, id or position; send the batch again".into(),
+            "the catalog was begun meanwhile with another margin, id, position or motion; send the batch again".into(),
         ));
     }
     let mut found = columns_by_name(&given.schema);

@@ -13,13 +13,13 @@ use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Position, Radius};
 
 use crate::doubts::Doubts;
-use crate::evolve::seen_in;
+use crate::evolve::{seen_in, seen_in_each};
 use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
 use crate::types::stored_type;
 use crate::{
-    ColumnNames, Columns, Joining, Run, as_type, check_rows, check_unpacked, convertible,
-    fingerprint, fixed_bytes, sort, unpacked_bytes,
+    ColumnNames, Columns, Joining, Run, as_type, check_rows, check_track, check_unpacked,
+    convertible, fingerprint, fixed_bytes, sort, tracks_of, unpacked_bytes,
 };
 
 /// Columns are found by name, which takes time in the square of their number.
@@ -82,6 +82,8 @@ pub struct Intake {
     pub layout: Arc<Layout>,
     /// The table's column for each of them, or none for row numbers and for one that it lacks.
     sources: Vec<Option<usize>>,
+    /// The values that were declared as one number. As `sources`, they follow the table's columns.
+    constants: Vec<f64>,
     /// Why the table may give only nulls to a column, if that is so.
     refusals: Vec<Option<Error>>,
     is_repeat: bool,
@@ -96,6 +98,13 @@ impl Intake {
         if given.fields().len() > MOST_COLUMNS {
             return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
         }
+        let sent = given.clone();
+        let (added, constants) = names.motion.constants(given)?;
+        let extended = (!added.is_empty()).then(|| {
+            let fields = given.fields().iter().cloned().chain(added.into_iter().map(Arc::new));
+            Schema::new(Vec::from_iter(fields))
+        });
+        let given = extended.as_ref().unwrap_or(given);
         let (mut fields, columns) = (given.fields().iter().enumerate(), columns_by_name(given));
         if let Some((_, twice)) =
             fields.find(|(index, field)| columns[field.name().as_str()] != *index)
@@ -130,7 +139,16 @@ impl Intake {
         let source = |field: &FieldRef| columns.get(field.name().as_str()).copied();
         let sources = layout.schema.fields().iter().map(source).collect();
         let doubts = Doubts::new(given, names, &layout, purpose)?;
-        Ok(Self { layout, sources, refusals, is_repeat, is_guessed, given: given.clone(), doubts })
+        Ok(Self {
+            layout,
+            sources,
+            constants,
+            refusals,
+            is_repeat,
+            is_guessed,
+            given: sent,
+            doubts,
+        })
     }
 
     /// Whether some column is of a type that does not fit, and so may have only nulls.
@@ -152,12 +170,13 @@ impl Intake {
                 "a batch has other columns than its table's heading; give every batch the table's schema"
             ));
         }
-        for &source in self.sources.iter().flatten() {
-            convertible(batch.column(source))?;
+        let sent = |source: &Option<usize>| batch.columns().get((*source)?);
+        for values in self.sources.iter().filter_map(sent) {
+            convertible(values)?;
         }
         let bytes = |(field, source): (&FieldRef, &Option<usize>)| {
             let of_nulls = || batch.num_rows().saturating_mul(fixed_bytes(field.data_type()));
-            source.map_or_else(of_nulls, |of| unpacked_bytes(batch.column(of), field.data_type()))
+            sent(source).map_or_else(of_nulls, |values| unpacked_bytes(values, field.data_type()))
         };
         let columns = self.layout.schema.fields().iter().zip(&self.sources).map(bytes);
         check_rows(batch, check_unpacked(columns.fold(0, usize::saturating_add))?)
@@ -170,8 +189,15 @@ impl Intake {
         self.doubts.check_may_add()?;
         let mut columns = self.check(chunk, Position::of_row)?;
         self.doubts.check_rows(&self.layout, &columns, start)?;
+        if self.layout.motion.is_declared {
+            let tracks = tracks_of(&self.layout, columns[0].len(), |it| Ok(columns[it].clone()))?;
+            for (row, track) in (start.1..).zip(tracks) {
+                check_track(track, true, &self.layout)
+                    .map_err(|error| error.at_row(start.0, row))?;
+            }
+        }
         let fingerprint = fingerprint::of(&columns, self.layout.id, first_place);
-        let seen = columns.iter().map(seen_in).collect();
+        let seen = seen_in_each(&self.layout, &columns).into();
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
         let keys = UInt64Array::from(skyweave_sky::keys_of(ra.values(), dec.values()));
@@ -206,7 +232,7 @@ impl Intake {
     pub fn finish(&self) -> Result<()> {
         let is_text = |field: &&Field| stored_type(field.data_type()) == Some(DataType::Utf8);
         let given = [self.layout.ra, self.layout.dec]
-            .map(|column| Some(self.given.field(self.sources[column]?)));
+            .map(|column| Some(&**self.given.fields().get(self.sources[column]?)?));
         given.into_iter().flatten().find(is_text).map_or(Ok(()), |field| Err(not_degrees(field)))
     }
 
@@ -274,6 +300,17 @@ impl Intake {
                 new_null_array(field.data_type(), rows)
             });
         };
+        if let Some(added) = source.checked_sub(self.given.fields().len()) {
+            return match field.data_type() {
+                DataType::Float64 => {
+                    Ok(Arc::new(Float64Array::from_value(self.constants[added], rows)))
+                }
+                kind => Err(invalid!(
+                    "the catalog's column '{}' is {kind}; give the table that column instead of a number",
+                    field.name()
+                )),
+            };
+        }
         // This is the usual case, and for a small batch the rest costs more than its values do.
         if let [batch] = &chunk.batches[..]
             && let Some(values) = batch.columns().get(source)

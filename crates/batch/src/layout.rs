@@ -52,7 +52,8 @@ pub(crate) fn new_layout(
         let stored = column_type(field, column == id, column == ra || column == dec)?;
         *field = Field::new(field.name(), stored, true).with_metadata(stored_metadata(field));
     }
-    Ok(Layout { schema: Arc::new(Schema::new(fields)), id, ra, dec, margin })
+    let schema = Arc::new(Schema::new(fields));
+    Ok(Layout { motion: names.motion.find(&schema)?, schema, id, ra, dec, margin })
 }
 
 /// How a table is to join the columns that a catalog has.
@@ -88,6 +89,7 @@ pub(crate) fn fitted_layout(
             ));
         }
     }
+    names.motion.check_fits(given, layout)?;
     check_names(given, layout, may_evolve)?;
     let stored = |field: &Field, is_id, is_position| {
         let stored = Field::new(field.name(), column_type(field, is_id, is_position)?, true);

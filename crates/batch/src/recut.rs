@@ -218,7 +218,14 @@ mod tests {
     /// Merges two segments that each have these `columns`. Also gives the most that were read at once.
     fn merged(mut columns: Vec<ArrayRef>) -> (Recut, usize) {
         let schema = nameless(columns.clone()).unwrap().schema();
-        let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::ZERO });
+        let layout = Arc::new(Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::ZERO,
+            motion: Default::default(),
+        });
         let zeros = Arc::new(UInt64Array::from_value(0, columns[0].len())) as ArrayRef;
         columns.extend([zeros.clone(), zeros]);
         let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
@@ -260,7 +267,14 @@ mod tests {
         let lists = Arc::new(FixedSizeListArray::new(item, ITEMS as i32, nulls, None)) as ArrayRef;
         let words = Arc::new(UInt64Array::from_value(0, ROWS)) as ArrayRef;
         let schema = Arc::new(Schema::new(vec![Field::new("x", lists.data_type().clone(), true)]));
-        let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::ZERO });
+        let layout = Arc::new(Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::ZERO,
+            motion: Default::default(),
+        });
         let columns = vec![lists, words.clone(), words];
         let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
         let segment = Segment::saved(id, cell, &nameless(columns.clone()).unwrap());

@@ -117,6 +117,32 @@ pub fn degrees_per_unit(field: &Field) -> Option<f64> {
     Some(scale * degrees)
 }
 
+/// How many mas/yr the unit of a column of proper motion is. One with no unit is taken to be in those.
+pub fn mas_per_year(field: &Field) -> skyweave_error::Result<f64> {
+    let Some(unit) = unit_of(field) else { return Ok(1.0) };
+    let scale = factors(unit).and_then(|(scale, powers)| {
+        let with_power = |power| {
+            powers.iter().find(|(_, its)| **its == power).map(|(name, _)| name.to_lowercase())
+        };
+        let mas = match with_power(1)?.as_str() {
+            "uas" => 1e-3,
+            "mas" => 1.0,
+            "arcsec" => 1e3,
+            "deg" => 3.6e6,
+            "rad" => 3.6e6_f64.to_degrees(),
+            _ => return None,
+        };
+        let is_yearly = matches!(with_power(-1)?.as_str(), "yr" | "year" | "a");
+        (is_yearly && powers.len() == 2).then_some(scale * mas)
+    });
+    scale.filter(|scale| scale.is_normal() && *scale > 0.0).ok_or_else(|| {
+        skyweave_error::invalid!(
+            "column '{}' is in '{unit}'; give proper motions in mas/yr",
+            field.name()
+        )
+    })
+}
+
 /// A column's unit, unless it has none.
 pub fn unit_of(field: &Field) -> Option<&str> {
     field.metadata().get("unit").map(|unit| unit.trim()).filter(|unit| !unit.is_empty())

@@ -61,7 +61,7 @@ pub use outbox::Outbox;
 pub use session::Session;
 pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
-pub use skyweave_batch::{ColumnNames, Icrs, PositionUnit, Stated};
+pub use skyweave_batch::{ColumnNames, Declared, DeclaredMotion, Icrs, PositionUnit, Stated};
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{Event, Layout, Match, MatchList, Part, Status, Version};
@@ -69,6 +69,6 @@ pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,
 };
 pub use skyweave_query::{
-    Condition, Find, Join, Keep, Language, Query, Question, Side, Source, Statement,
+    AtEpoch, Condition, Find, Join, Keep, Language, Query, Question, Side, Source, Statement,
 };
 pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};

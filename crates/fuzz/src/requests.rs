@@ -128,6 +128,7 @@ fn query(bytes: &mut Unstructured<'_>) -> Result<Query> {
         Ok(Condition { sql: sql(bytes, 3)?, side })
     };
     Ok(Query {
+        at_epoch: None,
         batch: bytes.ratio(1, 16)?.then(|| "first".into()),
         left: source(bytes)?,
         join: bytes.ratio(2, 3)?.then_some(join),

@@ -153,7 +153,14 @@ mod tests {
     /// A restore of one segment, which has this many `copies`.
     fn restore(state: &State, version: u64, copies: u32) -> Entry {
         let schema = Arc::new(Schema::empty());
-        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        let layout = Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::USUAL_MARGIN,
+            motion: Default::default(),
+        };
         let mut catalog = Catalog::new("stars", Version(1), Arc::new(layout));
         catalog.segments.insert(Segment {
             id: SegmentId::LOWEST,

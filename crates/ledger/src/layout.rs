@@ -9,7 +9,7 @@ use skyweave_error::{Result, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::{Packing, Roles};
 
-use crate::schema_bytes;
+use crate::{Motion, schema_bytes};
 
 /// The columns of a catalog at some version, or of some of its segments.
 ///
@@ -31,6 +31,8 @@ pub struct Layout {
     pub dec: usize,
     /// Every segment has all of its batch's rows that are this near its cell.
     pub margin: Radius,
+    /// Which columns say how the rows move.
+    pub motion: Motion,
 }
 
 impl Layout {
@@ -40,7 +42,14 @@ impl Layout {
     /// only so that it has nodes: those of the cell that the point is in.
     pub fn saved(schema: SchemaRef) -> Self {
         let none = schema.fields().len();
-        Self { schema, id: none, ra: none, dec: none, margin: Radius::ZERO }
+        Self {
+            schema,
+            id: none,
+            ra: none,
+            dec: none,
+            margin: Radius::ZERO,
+            motion: Motion::default(),
+        }
     }
 
     /// Whether this is the layout of a saved result. A catalog's roles are three different columns.
@@ -62,6 +71,11 @@ impl Layout {
     pub fn role_names(&self) -> Option<[&str; 3]> {
         let name = |column| self.schema.field(column).name().as_str();
         (!self.is_saved()).then(|| [self.id, self.ra, self.dec].map(name))
+    }
+
+    /// The names of the [columns of its motion](Motion::columns).
+    pub fn motion_names(&self) -> [Option<&str>; 3] {
+        self.motion.columns().map(|column| Some(self.schema.fields().get(column?)?.name().as_str()))
     }
 
     /// Which column of a segment holds the keys.

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Radius;
 
+use crate::AtEpoch;
+
 /// The tables of one receipt. Most batches of a night ask for the same, and then share the list.
 pub type MatchList = Arc<[Match]>;
 
@@ -25,6 +27,8 @@ pub struct Match {
     pub find: Find,
     /// Which left rows appear.
     pub keep: Keep,
+    /// The epoch at which pairs are measured. With none, it is the batch's own, if it has declared one.
+    pub at_epoch: Option<AtEpoch>,
     /// The columns to add after `left_id`, `right_id` and `sep_arcsec`, named as in a query.
     #[serde(deserialize_with = "crate::lists::bounded")]
     pub columns: Vec<String>,
@@ -38,7 +42,16 @@ impl Match {
     pub fn all_pairs(catalog: impl Into<String>, radius: Radius) -> Self {
         let (catalog, (columns, conditions)) = (catalog.into(), Default::default());
         let (find, keep) = (Find::All, Keep::Matched);
-        Self { name: catalog.clone(), catalog, radius, find, keep, columns, conditions }
+        Self {
+            name: catalog.clone(),
+            catalog,
+            radius,
+            find,
+            keep,
+            at_epoch: None,
+            columns,
+            conditions,
+        }
     }
 
     /// Every name and condition in it.

@@ -341,7 +341,7 @@ struct Layout {
 
 impl From<Layout> for Arc<today::Layout> {
     fn from(Layout { schema, id, ra, dec, margin }: Layout) -> Self {
-        Arc::new(today::Layout { schema, id, ra, dec, margin })
+        Arc::new(today::Layout { schema, id, ra, dec, margin, motion: today::Motion::default() })
     }
 }
 

@@ -42,7 +42,14 @@ impl Cluster {
     /// A batch that is staged now, on the first three nodes.
     fn staged(&self, key: &str) -> Commit {
         let schema = Arc::new(Schema::empty());
-        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        let layout = Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::USUAL_MARGIN,
+            motion: Default::default(),
+        };
         Commit {
             catalog: "stars".into(),
             key: key.into(),

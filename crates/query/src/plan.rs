@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skyweave_ledger::{Segment, Snapshot};
-use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
+use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
 use crate::unit::bundled;
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
@@ -59,14 +59,14 @@ impl Plan {
         let left = self.slices(Side::Left, self.left_segments(cell), |_| left_keys.clone());
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
-            let radius = join.radius.angle();
+            let reach = self.reach();
             right =
-                if is_spread { self.at_home(cell) } else { self.within(radius, cell, Side::Right) };
+                if is_spread { self.at_home(cell) } else { self.within(reach, cell, Side::Right) };
             if join.find == Find::Mutual {
                 rivals = if is_spread {
                     left.clone()
                 } else {
-                    self.within(radius + radius, cell, Side::Left)
+                    self.within(reach + reach, cell, Side::Left)
                 };
             }
             kinds = match (join.find, join.keep) {
@@ -107,6 +107,13 @@ impl Plan {
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
     fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
         let index = &self.sources[side as usize].segments;
+        let keys = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
+        if distance > Radius::WIDEST.angle() + Radius::WIDEST.angle() {
+            // Only motion reaches so far, which may be past the cell's surroundings.
+            let is_near = |home: &Cell| home.may_be_within(distance, cell);
+            let near = index.iter().filter(|it| it.home_rows > 0 && it.homes().iter().any(is_near));
+            return self.slices(side, near, keys);
+        }
         // A log segment has each of its rows once, wherever that is at home.
         let tail = index.tail_near(cell, distance);
         let has_margins = side == Side::Right || self.task.carried_places().is_none();
@@ -122,7 +129,6 @@ impl Plan {
         // The cell's own segments go first, for they have most of the nearest neighbours.
         segments.sort_unstable_by_key(|segment| (!segment.cell.contains(cell), segment.id));
         segments.dedup_by_key(|segment| segment.id);
-        let keys = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
         self.slices(side, segments.into_iter().chain(tail), keys)
     }
 
@@ -135,6 +141,7 @@ impl Plan {
     ) -> Vec<Slice> {
         let snapshot = &self.sources[side as usize];
         let carried = self.task.carried_places().filter(|_| side == Side::Left);
+        let drift_arcsec = self.drift_arcsec();
         let slice = |segment: &Segment| {
             let versions = snapshot.versions.shared_with(segment.versions)?;
             let retracted = snapshot.retracted_among(versions);
@@ -153,6 +160,7 @@ impl Plan {
                 holders: segment.holders.clone(),
                 places: carried.cloned().or_else(|| snapshot.shapes.places(segment.shape)),
                 numbering,
+                drift_arcsec,
             })
         };
         segments.filter_map(slice).collect()

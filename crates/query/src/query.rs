@@ -1,7 +1,7 @@
 //! What a caller asks. Everything here changes the answer; nothing here tunes speed.
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::{Condition, Find, Keep, Match, Version};
+use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Match, Version};
 use skyweave_sky::{Radius, Region};
 
 /// A search of one table or, with a [`Join`], a match of two.
@@ -14,7 +14,10 @@ pub struct Query {
     pub batch: Option<String>,
     /// What they are matched with, if anything.
     pub join: Option<Join>,
-    /// Selects left rows only.
+    /// The epoch to which a match moves its rows. With none, nothing moves, except that a batch which
+    /// has declared its epoch is matched at that.
+    pub at_epoch: Option<AtEpoch>,
+    /// Selects left rows only, by their stored positions.
     pub region: Option<Region>,
     /// For a search, the columns to return; all if none is named.
     ///
@@ -41,6 +44,7 @@ impl Query {
             left,
             batch: None,
             join: None,
+            at_epoch: None,
             region: None,
             columns: Vec::new(),
             conditions: Vec::new(),
@@ -56,10 +60,16 @@ impl Query {
 
     /// What `wanted` asks about the rows of `catalog`.
     pub fn of_match(catalog: &str, wanted: &Match) -> Self {
-        let Match { catalog: right, radius, find, keep, columns, conditions, name: _ } =
+        let Match { catalog: right, radius, find, keep, at_epoch, columns, conditions, name: _ } =
             wanted.clone();
         let join = Some(Join { right: Source::Catalog(right), radius, find, keep });
-        Self { join, columns, conditions, ..Self::search(Source::Catalog(catalog.into())) }
+        Self {
+            join,
+            at_epoch,
+            columns,
+            conditions,
+            ..Self::search(Source::Catalog(catalog.into()))
+        }
     }
 
     /// The left source, and then the right one if there is one.

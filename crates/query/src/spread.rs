@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skyweave_error::Result;
-use skyweave_ledger::Segment;
+use skyweave_ledger::{Segment, Snapshot};
 use skyweave_sky::{Cell, Radius};
 
 use crate::{
@@ -24,19 +24,6 @@ const MOST_ROWS: u64 = 1_000_000;
 const LEAST_ROWS_OF_A_ROUND: u64 = 10_000;
 
 impl Task {
-    /// The radius of a match whose left rows had better be spread. None if the margin covers it, or
-    /// if the left rows are a whole catalog.
-    pub fn wide_radius(&self) -> Option<Radius> {
-        let Binding { query, is_of_batches, pushdown, .. } = self.binding();
-        let join = query.join.as_ref()?;
-        let can_spread = (*is_of_batches || matches!(query.left, Source::Upload(_)))
-            && matches!(join.right, Source::Catalog(_))
-            // A statement works on each piece before any two could meet.
-            && (pushdown.is_none() || join.is_every_pair());
-        let is_wide = join.radius.angle() > self.layout(Side::Right).margin.angle();
-        (can_spread && is_wide).then_some(join.radius)
-    }
-
     pub(crate) fn is_spread(&self) -> bool {
         self.binding().is_spread && self.binding().query.join.is_some()
     }
@@ -65,11 +52,25 @@ impl Task {
 }
 
 impl Plan {
+    /// The reach of a match whose left rows had better be spread. None if the margin covers it, or
+    /// if the left rows are a whole catalog.
+    pub fn wide_radius(&self) -> Option<Radius> {
+        let Binding { query, is_of_batches, pushdown, .. } = self.task.binding();
+        let join = query.join.as_ref()?;
+        let can_spread = (*is_of_batches || matches!(query.left, Source::Upload(_)))
+            && matches!(join.right, Source::Catalog(_))
+            // A statement works on each piece before any two could meet.
+            && (pushdown.is_none() || join.is_every_pair());
+        let reach = self.reach();
+        let is_wide = reach > self.task.layout(Side::Right).margin.angle();
+        Radius::from_arcsec(reach.arcsec()).ok().filter(|_| can_spread && is_wide)
+    }
+
     /// `cells` in rounds, the left rows of each of which are to be spread together. None if they are
     /// to be matched where they are.
     pub fn rounds(&self, cells: &[Cell]) -> Option<Vec<Vec<Cell>>> {
         let query = &self.task.binding().query;
-        let join = self.task.wide_radius().and(query.join.as_ref())?;
+        let join = self.wide_radius().and(query.join.as_ref())?;
         let partners = if let Find::Nearest(k) = join.find { k.get().into() } else { 1 };
         let words = self.task.columns_carried().len() as u64 + partners * self.task.words_per_row();
         let most_rows = (MOST_SPREAD_BYTES as u64 / (32 * words)).max(LEAST_ROWS_OF_A_ROUND);
@@ -113,7 +114,7 @@ impl Plan {
     /// The plan for left rows that have been [spread](Carried::spread) from their `homes`.
     pub fn spread(&self, left: &Carried, homes: &[Cell]) -> Result<Self> {
         let mut right = self.sources[Side::Right as usize].clone();
-        if let Some(radius) = self.task.wide_radius().filter(|_| right.segments.tail().len() > 0) {
+        if let Some(radius) = self.wide_radius().filter(|_| right.segments.tail().len() > 0) {
             // A log segment at the far side of a cell is out of reach, so no survey has looked for it.
             let index = &right.segments;
             let logs = left.cells().into_iter().flat_map(|cell| index.tail_overlapping(cell));
@@ -122,7 +123,8 @@ impl Plan {
                 [BTreeSet::from_iter(logs.map(Segment::key)), near.map(Segment::key).collect()];
             logs.difference(&near).for_each(|&far| drop(right.segments.remove(far)));
         }
-        let sources = vec![left.snapshot.clone(), right];
+        let shapes = self.sources[Side::Left as usize].shapes.clone();
+        let sources = vec![Snapshot { shapes, ..left.snapshot.clone() }, right];
         Ok(Self { task: self.task.spread()?, tiling: self.tiling.clone(), sources })
     }
 }

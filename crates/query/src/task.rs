@@ -71,7 +71,7 @@ impl Binding {
         self.is_of_batches && self.query.batch.is_none()
     }
 
-    fn sides(&self) -> Vec<(Side, &Layout)> {
+    pub(crate) fn sides(&self) -> Vec<(Side, &Layout)> {
         [Side::Left, Side::Right].into_iter().zip(self.layouts.iter().map(AsRef::as_ref)).collect()
     }
 
@@ -175,6 +175,7 @@ impl Task {
                 }
             }
         }
+        binding.check_motion()?;
         if let Some(Pushdown { filters, pair_test, .. }) = &binding.pushdown {
             let filter = |(side, test): &(Side, _)| Ok((*side, Filter::decode(test, layouts)?));
             let filters = filters.iter().map(filter).collect::<Result<_>>()?;
@@ -273,6 +274,7 @@ impl Task {
         let mut columns = Vec::new();
         if !layout.is_saved() {
             columns.extend([layout.id, layout.ra, layout.dec, layout.key(), layout.place()]);
+            columns.extend(self.binding.motion_columns(side));
         }
         columns.extend(
             self.filters
@@ -299,7 +301,9 @@ impl Task {
             self.filters.iter().filter(|(of, _)| *of == Side::Left || self.has_one_source());
         let filtered = filters.flat_map(|(_, filter)| filter.columns.iter().copied());
         let all = [id, ra, dec].into_iter().chain(filtered).chain(self.columns_built(Side::Left));
-        BTreeSet::from_iter(all).into_iter().collect()
+        BTreeSet::from_iter(all.chain(self.binding.motion_columns(Side::Left)))
+            .into_iter()
+            .collect()
     }
 
     /// Where the left rows have their columns, if they are [carried](crate::Carried).
@@ -427,7 +431,14 @@ mod tests {
         let fields = ["source", "ra", "dec", "id_", "id"];
         let fields = fields.map(|name| Field::new(name, DataType::Float64, true));
         let schema = Arc::new(Schema::new(fields.to_vec()));
-        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::ZERO };
+        let layout = Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::ZERO,
+            motion: Default::default(),
+        };
         let mut query = Query::all_pairs(Source::Upload(0), Source::Upload(1), Radius::ZERO);
         query.columns = ["left_id_", "left_id", "left_id"].map(String::from).into();
         let chosen = choose_columns(&query, &[(Side::Left, &layout), (Side::Right, &layout)]);

@@ -47,6 +47,8 @@ pub struct Slice {
     pub places: Option<Arc<Places>>,
     /// Set if it is a log segment, whose rows have the numbers of their batches and no versions.
     pub numbering: Option<Box<Numbering>>,
+    /// If rows move, its rows may be stored so much farther from their partners than the radius.
+    pub drift_arcsec: u32,
 }
 
 impl Slice {

@@ -144,6 +144,7 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
     let rows = 0..places.len() as u32;
     Slice {
         numbering: None,
+        drift_arcsec: 0,
         places: None,
         segment,
         versions,
@@ -168,7 +169,14 @@ fn task_of(query: Query) -> Task {
     ];
     let schema =
         Arc::new(Schema::new(fields.map(|(name, kind)| Field::new(name, kind, true)).to_vec()));
-    let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
+    let layout = Arc::new(Layout {
+        schema,
+        id: 0,
+        ra: 1,
+        dec: 2,
+        margin: Radius::USUAL_MARGIN,
+        motion: Default::default(),
+    });
     let layouts = query.sources().map(|_| layout.clone()).collect();
     let (is_of_batches, is_count, pushdown) = Default::default();
     Task::new(Binding {

@@ -47,6 +47,7 @@ fn slices(count: u32) -> Vec<Slice> {
         let (segment, (versions, holders)) = (staging.segment(number), Default::default());
         Slice {
             numbering: None,
+            drift_arcsec: 0,
             places: None,
             segment,
             versions,
@@ -64,7 +65,14 @@ fn task_of(query: Query) -> Task {
     let fields =
         Vec::from_iter((0..COLUMNS).map(|at| Field::new(format!("c{at}"), kind(at), true)));
     let schema = Arc::new(Schema::new(fields));
-    let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
+    let layout = Arc::new(Layout {
+        schema,
+        id: 0,
+        ra: 1,
+        dec: 2,
+        margin: Radius::USUAL_MARGIN,
+        motion: Default::default(),
+    });
     let layouts = query.sources().map(|_| layout.clone()).collect();
     let (is_of_batches, is_count, pushdown) = Default::default();
     Task::new(Binding {

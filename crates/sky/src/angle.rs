@@ -84,9 +84,12 @@ impl Radius {
     /// The margin of a new catalog, unless its store is told otherwise.
     pub const USUAL_MARGIN: Self = Self(Angle::from_arcsec(10.0));
 
+    /// No radius is wider.
+    pub const WIDEST: Self = Self(Angle::from_arcsec(3600.0));
+
     /// Checks a radius in arcseconds.
     pub fn from_arcsec(arcsec: f64) -> Result<Self> {
-        if (0.0..=3600.0).contains(&arcsec) {
+        if (0.0..=Self::WIDEST.0.arcsec()).contains(&arcsec) {
             Ok(Self(Angle::from_arcsec(arcsec)))
         } else {
             Err(invalid!("radius is {arcsec} arcseconds; give one from 0 to 3600"))

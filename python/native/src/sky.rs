@@ -260,6 +260,7 @@ struct Pairing {
     find: String,
     k: NonZeroU16,
     keep: String,
+    at_epoch: Option<String>,
 }
 
 #[derive(FromPyObject)]
@@ -271,17 +272,19 @@ enum NameOrUpload {
 impl Question<'_> {
     /// The table of a receipt that asks this about its batch.
     fn into_match(self, name: String) -> PyResult<Match> {
-        let Query { join, columns, conditions, .. } = self.into_query()?;
+        let Query { join, at_epoch, columns, conditions, .. } = self.into_query()?;
         let Some(Join { right: Source::Catalog(catalog), radius, find, keep }) = join else {
             return Err(raise(client::Error::internal("a match names no catalog")));
         };
-        Ok(Match { name, catalog, radius, find, keep, columns, conditions })
+        Ok(Match { name, catalog, radius, find, keep, at_epoch, columns, conditions })
     }
 
     fn into_query(self) -> PyResult<Query> {
         let side = |side: String| if side == "left" { Side::Left } else { Side::Right };
         let condition = |(name, sql): (Option<String>, _)| Condition { sql, side: name.map(side) };
+        let at_epoch = self.pairing.as_ref().and_then(|pairing| pairing.at_epoch.as_deref());
         Ok(Query {
+            at_epoch: at_epoch.map(str::parse).transpose().map_err(raise)?,
             left: self.left.into(),
             batch: self.batch,
             join: self.pairing.map(Pairing::into_join).transpose()?,

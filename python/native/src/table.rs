@@ -13,7 +13,8 @@ use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use pyo3::prelude::*;
 use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
 use skyweave_client::{
-    self as client, ColumnNames, Input, NullValue, Opening, Radius, Stated, on_own_thread,
+    self as client, ColumnNames, Declared, DeclaredMotion, Input, NullValue, Opening, Radius,
+    Stated, on_own_thread,
 };
 use skyweave_formats::{mark_frame, noted_columns};
 
@@ -31,11 +32,29 @@ pub(crate) struct Names {
     hdu: Option<String>,
     null: Option<Vec<(Option<String>, String)>>,
     as_text: Option<Vec<String>>,
+    epoch: Option<NameOrNumber>,
+    pm: Option<[NameOrNumber; 2]>,
+}
+
+#[derive(FromPyObject)]
+enum NameOrNumber {
+    Name(String),
+    Number(f64),
+}
+
+impl From<NameOrNumber> for Declared {
+    fn from(given: NameOrNumber) -> Self {
+        match given {
+            NameOrNumber::Name(name) => Self::Column(name),
+            NameOrNumber::Number(number) => Self::Number(number),
+        }
+    }
 }
 
 impl From<Names> for ColumnNames {
-    fn from(Names { id, ra, dec, .. }: Names) -> Self {
-        Self { id, ra, dec }
+    fn from(Names { id, ra, dec, epoch, pm, .. }: Names) -> Self {
+        let (epoch, pm) = (epoch.map(Declared::from), pm.map(|pm| pm.map(Declared::from)));
+        Self { id, ra, dec, motion: DeclaredMotion { epoch, pm } }
     }
 }
 
@@ -115,7 +134,7 @@ impl Table {
         let work = move || table.with_plain_roles(names, unit, may_lack);
         let (table, names) =
             waiter.wait(python, || on_own_thread("positions", waiter.call(), work))?;
-        let ColumnNames { id, ra, dec } = names.clone();
+        let ColumnNames { id, ra, dec, .. } = names.clone();
         Ok((Self(Input { table, names }), [id, ra, dec]))
     }
 

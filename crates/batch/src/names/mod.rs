@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
+use crate::DeclaredMotion;
 use crate::ids::is_row_number;
 use crate::labels::{Standing, declared_axis};
 use crate::types::{id_type, stored_type};
@@ -19,6 +20,8 @@ pub struct ColumnNames {
     pub ra: Option<String>,
     /// The column of declination, in degrees.
     pub dec: Option<String>,
+    /// The rows' epoch and proper motion.
+    pub motion: DeclaredMotion,
 }
 
 impl ColumnNames {
@@ -38,7 +41,7 @@ impl ColumnNames {
             Some(column) => Ok(Some(schema.field(column).name().clone())),
             None => Err(role.missing(&self, schema)),
         };
-        Ok(Self { ra: name(Role::Ra)?, dec: name(Role::Dec)?, id: self.id })
+        Ok(Self { ra: name(Role::Ra)?, dec: name(Role::Dec)?, ..self })
     }
 
     /// The column that a match takes for the ids if none is named, to judge by names and types.
@@ -256,7 +259,7 @@ mod tests {
         let fields = columns.split(' ').map(|name| Field::new(name, DataType::Float64, true));
         let schema = Schema::new(fields.collect::<Vec<_>>());
         let [ra, dec] = [ra, dec].map(|name| (!name.is_empty()).then(|| name.to_owned()));
-        let names = ColumnNames { id: None, ra, dec };
+        let names = ColumnNames { ra, dec, ..ColumnNames::default() };
         let find = |role: Role| match role.find(&names, &schema) {
             Some(column) => schema.field(column).name().clone(),
             None => role.missing(&names, &schema).to_string(),

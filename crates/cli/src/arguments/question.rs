@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU16;
 
-use skyweave_client::{Answer, Condition, Find, Join, Keep, Query, Radius, Side, Version};
+use skyweave_client::{Answer, AtEpoch, Condition, Find, Join, Keep, Query, Radius, Side, Version};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
 
@@ -24,6 +24,9 @@ pub(crate) struct QuestionOptions {
     /// Which left rows appear. With 'left', a self-match has each pair both ways round
     #[arg(long, default_value = "matched")]
     keep: KeepChoice,
+    /// Move the rows by their proper motions to this Julian year, or to the 'left' or 'right' row's epoch
+    #[arg(long, value_name = "YEAR")]
+    pub(crate) at_epoch: Option<AtEpoch>,
     /// Filter each side that has these columns before matching, as in 'mag < 20'
     #[arg(long = "where", value_name = "SQL", allow_hyphen_values = true)]
     either_where: Vec<String>,
@@ -105,6 +108,7 @@ impl QuestionOptions {
         let (conditions, at) = (self.conditions(), self.at.map(Version));
         let query = Query {
             join: Some(join.clone()),
+            at_epoch: self.at_epoch,
             region,
             columns,
             conditions,

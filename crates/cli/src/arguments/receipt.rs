@@ -31,6 +31,9 @@ pub(crate) struct ReceiptOptions {
     /// Which of the rows appear in a match: matched, left or unmatched [default: matched]
     #[arg(long, value_name = "NAME=KEEP")]
     keep: Vec<String>,
+    /// The epoch of a match: a Julian year, left or right [default: left, if the rows have an --epoch]
+    #[arg(long, value_name = "NAME=YEAR")]
+    at_epoch: Vec<String>,
     /// Filter each side of a match that has these columns, as in 'optical=mag < 20'
     #[arg(long = "where", value_name = "NAME=SQL")]
     either_where: Vec<String>,
@@ -50,6 +53,7 @@ impl ReceiptOptions {
             ("--find", &self.find),
             ("-k", &self.k),
             ("--keep", &self.keep),
+            ("--at-epoch", &self.at_epoch),
             ("--where", &self.either_where),
             ("--left-where", &self.left_where),
             ("--right-where", &self.right_where),
@@ -95,6 +99,8 @@ impl ReceiptOptions {
         let keep = only("--keep", given(&self.keep), "matched, left or unmatched", |of| {
             KeepChoice::from_str(of, true)
         })?;
+        let at_epoch =
+            only("--at-epoch", given(&self.at_epoch), "a year, left or right", str::parse)?;
         let columns = given(&self.columns).flat_map(|list| list.split(',')).map(str::trim);
         let sides = [
             (None, &self.either_where),
@@ -107,6 +113,7 @@ impl ReceiptOptions {
         Ok(Match {
             find: FindChoice::with_k(find, k)?,
             keep: keep.map_or(Keep::Matched, Keep::from),
+            at_epoch,
             columns: columns.filter(|name| !name.is_empty()).map(String::from).collect(),
             conditions: conditions.collect(),
             ..plain.clone()

@@ -5,11 +5,13 @@ use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
 use skyweave_client::{
-    Icrs, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source, Stated, Table, open_table,
+    Declared, DeclaredMotion, Icrs, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source,
+    Stated, Table, open_table,
 };
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
+use super::columns::proper_motion;
 use super::{ColumnOptions, OutputOptions, StoreOptions};
 use crate::input::InputFile;
 use crate::signals::TemporaryFolder;
@@ -40,6 +42,12 @@ pub(crate) struct SideOptions {
     /// As --frame, for LEFT only
     #[arg(long, value_name = "FRAME")]
     left_frame: Option<Icrs>,
+    /// As --epoch, for LEFT only
+    #[arg(long, value_name = "YEAR")]
+    left_epoch: Option<Declared>,
+    /// As --pm, for LEFT only
+    #[arg(long, value_name = "EAST,NORTH", value_parser = proper_motion, allow_hyphen_values = true)]
+    left_pm: Option<[Declared; 2]>,
     /// As --hdu, for LEFT only
     #[arg(long, value_name = "TABLE")]
     left_hdu: Option<String>,
@@ -64,6 +72,12 @@ pub(crate) struct SideOptions {
     /// As --frame, for RIGHT only
     #[arg(long, value_name = "FRAME")]
     right_frame: Option<Icrs>,
+    /// As --epoch, for RIGHT only
+    #[arg(long, value_name = "YEAR")]
+    right_epoch: Option<Declared>,
+    /// As --pm, for RIGHT only
+    #[arg(long, value_name = "EAST,NORTH", value_parser = proper_motion, allow_hyphen_values = true)]
+    right_pm: Option<[Declared; 2]>,
     /// As --hdu, for RIGHT only
     #[arg(long, value_name = "TABLE")]
     right_hdu: Option<String>,
@@ -138,11 +152,20 @@ impl SideOptions {
             Side::Left => Stated { unit: self.left_unit, frame: self.left_frame },
             Side::Right => Stated { unit: self.right_unit, frame: self.right_frame },
         };
+        let (epoch, pm) = match side {
+            Side::Left => (self.left_epoch.clone(), self.left_pm.clone()),
+            Side::Right => (self.right_epoch.clone(), self.right_pm.clone()),
+        };
         if let Some(name) = catalog_name(path, sky, watch)? {
             if own.iter().any(|column| column.is_some()) {
                 return Err(invalid!(
                     "'{name}' is a catalog, whose id, ra and dec are fixed; \
                      leave out --{side}-id, --{side}-ra and --{side}-dec"
+                ));
+            }
+            if epoch.is_some() || pm.is_some() {
+                return Err(invalid!(
+                    "'{name}' is a catalog; leave out --{side}-epoch and --{side}-pm"
                 ));
             }
             if stated.is_any() {
@@ -169,12 +192,19 @@ impl SideOptions {
         let table =
             twin.and(opened.take()).map_or_else(|| open_table(path, opening, watch.call()), Ok)?;
         *opened = Some(table.clone());
-        let roles = (self.both.names(own), self.both.stated(stated));
+        let mut names = self.both.names(own);
+        names.motion =
+            DeclaredMotion { epoch: epoch.or(names.motion.epoch), pm: pm.or(names.motion.pm) };
+        let moves_alike = twin.is_none_or(|twin| twin.input.names.motion == names.motion);
+        let roles = (names, self.both.stated(stated));
         let (input, _) = self.both.input((path, table), roles, true, watch.call())?;
         let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
         let (id, position) = file.columns();
         // One file with two sets of positions is two tables.
         match twin.map(InputFile::columns).filter(|&(_, twin)| twin == position) {
+            Some(_) if !moves_alike => {
+                Err(invalid!("a self-match has one epoch and one motion; give --epoch and --pm"))
+            }
             Some((twin_id, _)) if twin_id == id => Ok(Source::Upload(0)),
             Some(_) => Err(invalid!("a self-match has one column of ids; name it with --id")),
             None => {

@@ -61,6 +61,7 @@ impl Ask {
             [None, None] => Vec::new(),
         };
         let query = Query {
+            at_epoch: None,
             batch: None,
             left,
             join: Some(Join { right, radius, find: self.find, keep: self.keep }),

@@ -136,9 +136,7 @@ impl Gateway {
         for (source, side) in task.binding().query.sources().zip([Side::Left, Side::Right]) {
             job.plan.sources.push(match source {
                 Source::Catalog(name) => snapshot(&task, side, name, state, version)?,
-                Source::Upload(number) => {
-                    Snapshot { segments: uploaded[*number].clone(), ..Snapshot::default() }
-                }
+                Source::Upload(number) => uploaded[*number].clone(),
             });
         }
         cut_around(missing, &mut job.plan.tiling)?;
@@ -279,6 +277,9 @@ impl Gateway {
         let reach_arcsec =
             radii * query.join.as_ref().map_or(0.0, |join| join.radius.angle().arcsec());
         let widest = state.tiling.fitting_margin(self.settings.tiling.margin);
+        if query.at_epoch.is_some() {
+            return Ok(widest);
+        }
         Radius::from_arcsec(if reach_arcsec <= widest.angle().arcsec() {
             reach_arcsec
         } else {
@@ -287,12 +288,7 @@ impl Gateway {
     }
 
     /// Cuts an upload into segments that the job carries, and refines the job's tiling to fit them.
-    async fn upload(
-        &self,
-        incoming: Incoming,
-        state: &State,
-        job: &mut Job,
-    ) -> Result<SegmentIndex> {
+    async fn upload(&self, incoming: Incoming, state: &State, job: &mut Job) -> Result<Snapshot> {
         let scratch = self.scratch.charged_to(job.ticket.clone());
         let sorted = self.sort(incoming, &scratch).await?;
         let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
@@ -323,7 +319,9 @@ impl Gateway {
             job.plan.tiling.refine_to(cut.cell);
             job.uploads.insert(id, rows);
         }
-        Ok(index)
+        let mut snapshot = Snapshot { segments: index, ..Snapshot::default() };
+        snapshot.shapes.seen = sorted.seen[..].into();
+        Ok(snapshot)
     }
 }
 

@@ -91,7 +91,7 @@ impl Gateway {
         job: &Job,
         rows: &RecordBatch,
     ) -> Result<Option<Charged<Carried>>> {
-        let Some(radius) = job.plan.task.wide_radius() else { return Ok(None) };
+        let Some(radius) = job.plan.wide_radius() else { return Ok(None) };
         let (rows, versions, tiling) =
             (rows.clone(), job.plan.sources[0].versions, job.plan.tiling.clone());
         let spread = move || Carried::spread(&rows, versions, &tiling, radius);

@@ -42,7 +42,8 @@ impl Table {
         };
         let own = names.clone();
         let id = id.filter(|id| id.contains('.'));
-        let completed = ColumnNames { id: own.id.or(id), ra: own.ra.or(ra), dec: own.dec.or(dec) };
+        let completed =
+            ColumnNames { id: own.id.or(id), ra: own.ra.or(ra), dec: own.dec.or(dec), ..own };
         if self.has_plain_roles(&names) && self.has_plain_roles(&completed) {
             names
         } else {

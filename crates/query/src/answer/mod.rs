@@ -16,13 +16,13 @@ use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, filter};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
-use skyweave_sky::join::MOST_MEASURED;
+use skyweave_sky::join::{MOST_MEASURED, When};
 use skyweave_store::{array_bytes, batch_bytes, detach};
 
 use crate::pace::widest_bytes;
 use crate::portion::share_of_cell;
 use crate::task::Output;
-use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit, slices_of};
+use crate::{AtEpoch, Find, Keep, Piece, Segments, Side, Slice, Task, Unit, slices_of};
 use gathered::{Gathered, groups};
 use run::{Run, once};
 use searched::Searched;
@@ -284,6 +284,17 @@ struct Job<'a> {
     right: &'a Searched<'a>,
     rivals: &'a Searched<'a>,
     radius: Angle,
+}
+
+impl Job<'_> {
+    /// When the rows are compared, if they move, for a join in which `prober` probes.
+    fn when(&self, prober: Side) -> Option<When> {
+        Some(match self.task.binding().at_epoch()? {
+            AtEpoch::Year(year) => When::Year(year),
+            _ if self.task.binding().gives_epochs(prober) => When::Probing,
+            _ => When::Searched,
+        })
+    }
 }
 
 /// How many steps a piece has taken so far.

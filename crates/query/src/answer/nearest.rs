@@ -9,8 +9,8 @@ use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_
 use arrow::compute::{interleave, take};
 use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
-use skyweave_sky::Points;
-use skyweave_sky::join::{Nearest, Neighbour, RunRow};
+use skyweave_sky::join::{Moving, Nearest, Neighbour, RunRow, When};
+use skyweave_sky::{Points, Track};
 
 use super::rank::{Id, Identities, Identity};
 use super::run::Run;
@@ -163,7 +163,10 @@ impl Job<'_> {
                 let own = identities.of(row);
                 other == own || (is_of_batches && other.0 > own.0)
             };
-            let nearest = self.search(left, is_self_match.then_some(is_barred), right, k)?;
+            let tracks = |when| self.left.tracks().map(|tracks| (tracks, when));
+            let motion = self.when(Side::Left).map(tracks).transpose()?;
+            let nearest =
+                self.search(left, motion, is_self_match.then_some(is_barred), right, k)?;
             effort.add_measured(nearest.measured());
             if nearest.has_given_up() {
                 return Ok(None);
@@ -213,7 +216,11 @@ impl Job<'_> {
                 || (is_for_group && rival.0 != left.of(suitors[partner]).0)
         };
         let is_barred = (is_self_match || is_for_group).then_some(is_barred);
-        let nearest = self.search(points, is_barred, &rivals, 1)?;
+        let when = self.when(Side::Right);
+        let track = |at: &RunRow| Ok(right.runs[at.run as usize].tracks()?[at.row as usize]);
+        let tracks =
+            when.map(|_| partners.iter().map(track).collect::<Result<Vec<_>>>()).transpose()?;
+        let nearest = self.search(points, tracks.as_deref().zip(when), is_barred, &rivals, 1)?;
         effort.add_measured(nearest.measured());
         if nearest.has_given_up() {
             return Ok(None);
@@ -233,6 +240,7 @@ impl Job<'_> {
     fn search<'p>(
         &self,
         probing: Points<'p>,
+        motion: Option<(&[Track], When)>,
         is_barred: Option<impl Fn(usize, Identity) -> bool>,
         searched: &'p Ranked<'_>,
         k: usize,
@@ -242,9 +250,16 @@ impl Job<'_> {
         for (number, (run, identities)) in (0..).zip(searched.runs.iter().zip(&searched.identities))
         {
             self.segments.check_wanted()?;
-            nearest.search(number, run.points(), |row, other| {
+            let is_barred = |row, other| {
                 is_barred.as_ref().is_some_and(|is_barred| is_barred(row, identities.of(other)))
-            });
+            };
+            match motion {
+                None => nearest.search(number, run.points(), is_barred),
+                Some((probing, when)) => {
+                    let moving = Moving { probing, searched: run.tracks()?, when };
+                    nearest.search_moving(number, run.points(), moving, is_barred);
+                }
+            }
         }
         nearest.finish();
         searched.failure.get().cloned().map_or(Ok(nearest), Err)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Float64Array, UInt32Array};
 use arrow::compute::take;
 use skyweave_error::{Error, Result};
-use skyweave_sky::join::{Pairs, pairs_within};
+use skyweave_sky::join::{Moving, Pairs, pairs_within};
 
 use super::run::Run;
 use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
@@ -97,7 +97,7 @@ impl Job<'_> {
         let is_of_batches = self.task.binding().is_of_batches;
         let is_earlier = is_of_batches && right.slice.versions.newest < oldest_left;
         if !self.task.is_self_match() || is_earlier {
-            return Ok(self.join_if(right, prober, enough, |_, _| true));
+            return self.join_if(right, prober, enough, |_, _| true);
         }
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
         // A batch is paired with every row of an earlier batch, and with none of a later one.
@@ -108,22 +108,22 @@ impl Job<'_> {
         };
         // Every left row must appear on the left, so each gets all its partners.
         if self.task.binding().query.join.as_ref().is_some_and(|join| join.keep == Keep::Left) {
-            return Ok(self.join_if(right, prober, enough, |left_row, right_row| {
+            return self.join_if(right, prober, enough, |left_row, right_row| {
                 by_age(left_row, right_row).unwrap_or_else(|| {
                     left_ranks.identity(left_row) != right_ranks.identity(right_row)
                 })
-            }));
+            });
         }
         // Each pair is also met the other way round, unless one row is kept off its side by a filter.
         let (may_be_right, may_be_left) = (self.left.swappable()?, right.swappable()?);
         let passes =
             |passing: Option<&[bool]>, row: usize| passing.is_none_or(|passing| passing[row]);
-        Ok(self.join_if(right, prober, enough, |left_row, right_row| {
+        self.join_if(right, prober, enough, |left_row, right_row| {
             by_age(left_row, right_row).unwrap_or_else(|| {
                 left_ranks.of(left_row) < right_ranks.of(right_row)
                     || !(passes(may_be_right, left_row) && passes(may_be_left, right_row))
             })
-        }))
+        })
     }
 
     fn join_if(
@@ -132,13 +132,27 @@ impl Job<'_> {
         prober: Side,
         enough: usize,
         wanted: impl Fn(usize, usize) -> bool,
-    ) -> Pairs {
-        let (left, right) = (self.left.points(), right.points());
+    ) -> Result<Pairs> {
         match prober {
-            Side::Left => pairs_within(left, right, self.radius, enough, wanted),
+            Side::Left => self.probe([&self.left, right], prober, enough, wanted),
             Side::Right => {
-                pairs_within(right, left, self.radius, enough, |right, left| wanted(left, right))
+                self.probe([right, &self.left], prober, enough, |right, left| wanted(left, right))
             }
         }
+    }
+
+    fn probe(
+        &self,
+        [probing, searched]: [&Run<'_>; 2],
+        prober: Side,
+        enough: usize,
+        wanted: impl Fn(usize, usize) -> bool,
+    ) -> Result<Pairs> {
+        let (ours, theirs) = (probing.points(), searched.points());
+        let Some(when) = self.when(prober) else {
+            return Ok(pairs_within(ours, theirs, self.radius, enough, wanted));
+        };
+        let moving = Moving { probing: probing.tracks()?, searched: searched.tracks()?, when };
+        Ok(moving.pairs_within(ours, theirs, self.radius, enough, wanted))
     }
 }

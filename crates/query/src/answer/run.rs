@@ -8,10 +8,11 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
-use skyweave_batch::as_type;
+use arrow::util::display::array_value_to_string;
+use skyweave_batch::{as_type, check_track, tracks_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_sky::{Key, Points, Region, rows_in};
+use skyweave_sky::{Key, Points, Region, Track, rows_in};
 use skyweave_store::array_bytes;
 
 use super::blocks::{Blocks, Choice};
@@ -44,6 +45,7 @@ pub(super) struct Run<'a> {
 #[derive(Default)]
 struct Known {
     ranks: OnceCell<Ranks>,
+    tracks: OnceCell<Vec<Track>>,
     swappable: OnceCell<Option<Vec<bool>>>,
     output_bytes_per_row: OnceCell<usize>,
     /// The columns that the segment lacks, or has in another type than the query's version.
@@ -264,6 +266,29 @@ impl<'a> Run<'a> {
         once(&self.known.ranks, || {
             Ranks::new(&self.column(self.task.layout(self.side).id)?, self.identities()?)
         })
+    }
+
+    /// How each row moves. Columns that were only recognised by their names have not been checked before.
+    pub(super) fn tracks(&self) -> Result<&[Track]> {
+        if self.rows.is_empty() {
+            return Ok(&[]);
+        }
+        let read = || {
+            let layout = self.task.layout(self.side);
+            let tracks = tracks_of(layout, self.rows.len(), |column| self.column(column))?;
+            let needs_epoch = self.task.binding().gives_epochs(self.side);
+            for row in self.points().selected_rows() {
+                if let Err(error) = check_track(tracks[row], needs_epoch, layout) {
+                    let id = array_value_to_string(&self.column(layout.id)?, row)
+                        .map_err(Error::internal)?;
+                    return Err(
+                        error.within(format_args!("the {} row with the id {id}", self.side))
+                    );
+                }
+            }
+            Ok(tracks)
+        };
+        once(&self.known.tracks, read).map(Vec::as_slice)
     }
 
     pub(super) fn identities(&self) -> Result<Identities> {

@@ -5,7 +5,7 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use skyweave_error::Result;
-use skyweave_sky::{Angle, Points};
+use skyweave_sky::{Angle, Points, Radius};
 
 use super::blocks::Choice;
 use super::run::{Run, once};
@@ -39,7 +39,8 @@ impl<'a> Searched<'a> {
         Self { task, side, slices, segments, opened }
     }
 
-    /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`.
+    /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`,
+    /// or may be once they have moved.
     pub(super) fn run_near(
         &self,
         number: usize,
@@ -51,8 +52,10 @@ impl<'a> Searched<'a> {
         let Opened { choice, blocks_asked_for, shared } = &self.opened[number];
         let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
         let load = |blocks| Run::load(task, side, slice, segments, blocks).map(Rc::new);
+        let reach = radius + Angle::from_arcsec(slice.drift_arcsec.into());
         if let Some(choice) = choice.filter(|_| shared.get().is_none())
-            && let Some(blocks) = choice.near(probing, radius)
+            && reach <= Radius::WIDEST.angle()
+            && let Some(blocks) = choice.near(probing, reach)
         {
             blocks_asked_for.set(blocks_asked_for.get() + blocks.0.len());
             if choice.are_few(blocks_asked_for.get()) {

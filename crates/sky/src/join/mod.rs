@@ -5,12 +5,14 @@
 //! not to count, the join notices the waste and builds a tree, once the waste has paid for it.
 
 mod blocks;
+mod moving;
 mod nearest;
 mod pairs;
 mod sweep;
 mod tree;
 
 pub use blocks::blocks_near;
+pub use moving::{Moving, When};
 pub use nearest::{Nearest, Neighbour, RunRow};
 pub use pairs::{Pairs, pairs_within};
 

@@ -3,9 +3,9 @@
 use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
-use super::MOST_MEASURED;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
+use super::{MOST_MEASURED, Moving};
 use crate::reach::Reach;
 use crate::{Angle, Key, Points, Position};
 
@@ -73,6 +73,36 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
     /// The neighbours of a probing row. Once the search is finished, the nearest is first.
     pub fn of(&self, row: usize) -> &[Neighbour] {
         &self.neighbours[row * self.k..][..self.counts[row] as usize]
+    }
+
+    /// The same as [`Self::search`] for rows that move. It measures every pair within the radius.
+    pub fn search_moving(
+        &mut self,
+        run: u32,
+        searched: Points<'_>,
+        moving: Moving<'_>,
+        is_barred: impl Fn(usize, usize) -> bool,
+    ) {
+        const PAIRS_AT_ONCE: usize = 1 << 20;
+        let (Points { keys, ra_deg, dec_deg, selected }, mut done) = (self.probing, 0);
+        while done < keys.len() && !self.has_given_up() {
+            let rest = Points {
+                keys: &keys[done..],
+                ra_deg: &ra_deg[done..],
+                dec_deg: &dec_deg[done..],
+                selected: selected.map(|selected| &selected[done..]),
+            };
+            let moving = Moving { probing: &moving.probing[done..], ..moving };
+            let is_wanted = |row, other| !is_barred(done + row, other);
+            let pairs = moving.pairs_within(rest, searched, self.radius, PAIRS_AT_ONCE, is_wanted);
+            for (pair, &row) in pairs.probing.iter().enumerate() {
+                let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
+                let at = RunRow { run, row: pairs.searched[pair] };
+                self.offer(done + row as usize, Neighbour { separation, at });
+            }
+            done += pairs.rows_done;
+            self.measured += pairs.measured;
+        }
     }
 
     /// Searches one more run. `is_barred` tells whether a probing row must pass over a row of the run,

@@ -33,6 +33,12 @@ pub struct Pairs {
 }
 
 impl Pairs {
+    pub(super) fn push(&mut self, probing: u32, searched: u32, separation_arcsec: f64) {
+        self.probing.push(probing);
+        self.searched.push(searched);
+        self.separation_arcsec.push(separation_arcsec);
+    }
+
     /// Measures the candidates that follow the measured pairs, and keeps those within `radius`.
     fn measure(&mut self, probing: Points<'_>, searched: Points<'_>, radius: Angle) {
         let candidates = self.separation_arcsec.len()..self.probing.len();

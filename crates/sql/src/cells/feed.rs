@@ -75,7 +75,10 @@ impl Feed {
 
     pub(super) fn heading(&self) -> Heading {
         let [ra, dec] = ["ra", "dec"].map(|name| Some(name.to_owned()));
-        Heading { schema: self.schema.clone(), names: ColumnNames { id: None, ra, dec } }
+        Heading {
+            schema: self.schema.clone(),
+            names: ColumnNames { id: None, ra, dec, ..Default::default() },
+        }
     }
 
     /// The upload that the batches of [`Feed::plan`] make.

@@ -130,6 +130,6 @@ fn placed(Answer { schema, batches }: Answer, position: [usize; 2], passed: Pass
         passed.lock().append_buffer(placed.values());
         ready(filter_record_batch(&batch, &placed).map_err(Error::internal))
     };
-    let heading = Heading { schema, names: ColumnNames { id: None, ra, dec } };
+    let heading = Heading { schema, names: ColumnNames { ra, dec, ..ColumnNames::default() } };
     Rows { heading, batches: batches.and_then(keep_placed).boxed() }
 }

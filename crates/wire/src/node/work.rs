@@ -192,6 +192,7 @@ mod tests {
             Slice {
                 places: None,
                 numbering: None,
+                drift_arcsec: 0,
                 segment,
                 versions,
                 shown,

@@ -47,6 +47,11 @@ impl Verify {
                  filter the rows into a file, and verify that"
             ));
         }
+        if self.question.at_epoch.is_some() {
+            return Err(skyweave_error::invalid!(
+                "verify cannot check proper motion yet; leave --at-epoch out"
+            ));
+        }
         let asked = self.question.ask(Vec::new(), &OutputOptions::default(), &watch)?;
         let claims = match &self.pairs {
             Some(path) => rows::claims_in_file(path, asked.answer.schema(), &watch)?,

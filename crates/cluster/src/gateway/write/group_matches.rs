@@ -13,7 +13,7 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::UInt64Type;
 use skyweave_batch::{as_type, committed_rows};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Layout, Match, Numbering, State, Version, Versions};
+use skyweave_ledger::{Commit, Layout, Match, Numbering, Snapshot, State, Version, Versions};
 use skyweave_query::{Carried, PIECE_BYTES, Plan};
 use skyweave_store::{batch_bytes, nameless};
 use tokio::sync::oneshot;
@@ -172,10 +172,11 @@ impl Gateway {
                 new.insert((Left::from((rows, Vec::new())), Arc::new(at_home)))
             }
         };
-        let sources = vec![at_home.snapshot.clone(), right.at(newest)];
+        let carried = Snapshot { shapes: own.shapes.clone(), ..at_home.snapshot.clone() };
+        let sources = vec![carried, right.at(newest)];
         let job =
             self.job(Plan { task, tiling: state.tiling.clone(), sources }, state, ticket.clone());
-        match job.plan.task.wide_radius() {
+        match job.plan.wide_radius() {
             Some(_) => self.spread_matching(&job, &at_home.cells(), left).await,
             None => Ok(Some(Matching::new(job, &at_home.cells(), at_home.clone()))),
         }

@@ -196,13 +196,16 @@ fn matched_on_nodes<'a>(
     own: &Catalog,
     visit: &Visit,
 ) -> Result<Vec<Option<&'a Catalog>>> {
-    let right = |Match { catalog: name, radius, find, .. }: &Match| {
+    let right = |Match { catalog: name, radius, find, at_epoch, .. }: &Match| {
         let right = state.catalogs.at(name, state.version())?;
         right.check_has_positions()?;
         let is_local = *name != visit.catalog && radius.angle() <= right.layout.margin.angle();
         let has_rivals =
             *find != Find::Mutual || radius.angle() + radius.angle() <= own.layout.margin.angle();
-        Ok((is_local && has_rivals).then_some(right))
+        // How far rows move depends on the epochs and speeds of the visit, which no gateway has seen.
+        let is_still =
+            at_epoch.or(own.layout.motion.epoch_of_receipt(right.layout.motion)).is_none();
+        Ok((is_local && has_rivals && is_still).then_some(right))
     };
     visit.matches.iter().map(right).collect()
 }

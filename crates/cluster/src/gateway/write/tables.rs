@@ -97,7 +97,7 @@ impl Finding {
         let (mut numbers, mut matchings) = (Vec::new(), Vec::new());
         for number in 0..tasks.len() {
             let (job, cells) = self.job(number)?;
-            let matching = if job.plan.task.wide_radius().is_none() {
+            let matching = if job.plan.wide_radius().is_none() {
                 Some(Matching::new(job, &cells, Arc::default()))
             } else {
                 // No cell of a wide match is settled, so all of them have the same left rows.

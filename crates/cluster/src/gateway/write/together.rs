@@ -86,7 +86,7 @@ impl Gateway {
         homes: &[Cell],
         left: &mut Left,
     ) -> Result<Option<Matching>> {
-        let Some(radius) = job.plan.task.wide_radius() else { return Ok(None) };
+        let Some(radius) = job.plan.wide_radius() else { return Ok(None) };
         let spread = match left.spreads.iter().find(|(of, _)| *of == radius) {
             Some((_, spread)) => spread.clone(),
             None => {

@@ -85,7 +85,14 @@ impl Scene {
         };
         let schema =
             Arc::new(Schema::new(vec![Field::new("flux", DataType::Float32, true); columns]));
-        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        let layout = Layout {
+            schema,
+            id: 0,
+            ra: 1,
+            dec: 2,
+            margin: Radius::USUAL_MARGIN,
+            motion: Default::default(),
+        };
         self.apply(Entry::Commit(Commit {
             catalog: "stars".into(),
             key: staging.to_string(),

@@ -1,0 +1,101 @@
+"""Stars that move, and their pairs by brute force. Nothing here is shared with the engine."""
+
+import numpy as np
+import pyarrow as pa
+
+MAS = np.radians(1 / 3.6e6)
+MOTION = {"epoch": "t", "pm": ("east", "north")}
+
+# Both poles, the seam, a corner of three faces, and an ordinary place.
+FIELDS = np.array([(0, 90), (0, -90), (0, 0), (90, 41.8103), (123, -17)])
+
+
+def axes(ra, dec):
+    ra, dec = np.radians(ra), np.radians(dec)
+    out = np.stack([np.cos(dec) * np.cos(ra), np.cos(dec) * np.sin(ra), np.sin(dec)], -1)
+    east = np.stack([-np.sin(ra), np.cos(ra), 0 * ra], -1)
+    return out, east, np.cross(out, east)
+
+
+def stars(seed, count, speed=300.0, spread_arcsec=60, fast=(), fields=FIELDS):
+    """Rows with epochs from 1990 to 2030. The first move at the `fast` speeds, in mas/yr."""
+    rng = np.random.default_rng(seed)
+    out, east, north = axes(*fields[rng.integers(len(fields), size=count)].T)
+    x, y = rng.normal(0, spread_arcsec * 1000 * MAS, (2, count, 1))
+    x, y, z = (out + x * east + y * north).T
+    ra, dec = np.degrees(np.arctan2(y, x)) % 360, np.degrees(np.arctan2(z, np.hypot(x, y)))
+    dec[-2:] = 90, -90
+    speeds = speed * rng.lognormal(-1, 1.2, count)
+    speeds[: len(fast)] = fast
+    angle, row = rng.uniform(0, 2 * np.pi, count), np.arange(count)
+    return pa.table(
+        {
+            "id": seed * 1_000_000 + row,
+            "ra": ra,
+            "dec": dec,
+            "t": rng.uniform(1990, 2030, count),
+            "east": pa.array(speeds * np.sin(angle), mask=row % 20 == 19),
+            "north": np.where(row % 30 == 28, np.nan, speeds * np.cos(angle)),
+        }
+    )
+
+
+def directions(table, years):
+    """Where each row is in `years`, whose last axis runs over the rows, if it has any."""
+    ra, dec, t, pm_east, pm_north = (
+        table[column].to_numpy() for column in ("ra", "dec", "t", "east", "north")
+    )
+    out, east, north = axes(ra, dec)
+    velocity = np.nan_to_num(pm_east[:, None] * east + pm_north[:, None] * north) * MAS
+    moved = out + (years - t)[..., None] * velocity
+    return moved / np.linalg.norm(moved, axis=-1, keepdims=True)
+
+
+def seen(table, year):
+    """A detection of each row in `year`. It has the row's id, and no motion."""
+    x, y, z = directions(table, year).T
+    ra, dec = np.degrees(np.arctan2(y, x)) % 360, np.degrees(np.arctan2(z, np.hypot(x, y)))
+    return pa.table({"id": table["id"], "ra": ra, "dec": dec})
+
+
+def separations(left, right, at_epoch):
+    """The arcseconds between every left row and every right row."""
+    left_t, right_t = left["t"].to_numpy(), right["t"].to_numpy()
+    if at_epoch == "right":
+        return separations(right, left, "left").T
+    years = (left_t, left_t[:, None] + 0 * right_t) if at_epoch == "left" else (at_epoch, at_epoch)
+    chords = directions(left, years[0])[:, None] - directions(right, years[1])
+    return np.degrees(2 * np.arcsin(np.minimum(1, np.linalg.norm(chords, axis=-1) / 2))) * 3600
+
+
+def expected(left, right, radius, at_epoch, find="all", k=None, keep="matched"):
+    """The separation of each pair by its ids, or None for a row with no partner."""
+    arcsec = separations(left, right, at_epoch)
+    if left is right:
+        arcsec[np.tril_indices(len(left)) if find == "all" else np.diag_indices(len(left))] = np.inf
+    is_pair = arcsec <= radius
+    if find != "all":
+        is_pair &= arcsec <= np.sort(arcsec, axis=1)[:, [(k or 1) - 1]]
+    if find == "mutual":
+        is_pair &= arcsec <= arcsec.min(axis=0)
+    ours, theirs = left["id"].to_pylist(), right["id"].to_pylist()
+    pairs = {(ours[a], theirs[b]): arcsec[a, b] for a, b in np.argwhere(is_pair)}
+    alone = {(ours[a], None): None for a in np.flatnonzero(~is_pair.any(axis=1))}
+    return {"matched": pairs, "left": pairs | alone, "unmatched": alone}[keep]
+
+
+def found(table):
+    """The same for an answer, which must have no pair twice."""
+    left, right, arcsec = (table[it].to_pylist() for it in ("left_id", "right_id", "sep_arcsec"))
+    pairs = dict(zip(zip(left, right, strict=True), arcsec, strict=True))
+    assert len(pairs) == len(table)
+    return pairs
+
+
+def check(table, wanted, tolerance_arcsec=1e-7):
+    pairs = found(table)
+    assert wanted
+    assert pairs.keys() == wanted.keys()
+    assert all(
+        abs(pairs[ids] - arcsec) < tolerance_arcsec for ids, arcsec in wanted.items() if arcsec
+    )
