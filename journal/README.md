@@ -492,6 +492,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Four more ways in which a text file was silently misread](0184-four-silent-misreadings.md)
 - [Alerts in Avro](0185-alerts-in-avro.md)
 - [Files and HATS over HTTP](0186-hats-over-http.md)
+- [How far a match with proper motion must look](0200-the-reach-of-moving-rows.md)
+- [Declaring an epoch and a proper motion](0201-declaring-motion.md)
 - [Huge pages are for large allocations only, and the threads stay as they are](0170-huge-pages-and-threads.md)
 - [What a visit costs, and where the rest of it goes](0171-what-a-visit-costs.md)
 - [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)

@@ -207,6 +207,8 @@ def test_a_match_that_lacks_an_epoch_or_a_motion_says_so(sky, name):
     sky.ingest(name, GAIA, evolve=True)
     with pytest.raises(InvalidInput, match="was not created with pm"):
         sky.match(GAIA, name, 1, at_epoch=2026).count()
+    with pytest.raises(InvalidInput, match="was not created with pm"):
+        sky.ingest(f"{name}_night", IN_2026, epoch=2026, radius={name: 1})
 
 
 def test_the_commands_move_rows_as_python_does(tmp_path):

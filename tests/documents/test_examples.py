@@ -42,7 +42,9 @@ def reader():
         yield reader
 
 
-@pytest.mark.parametrize("document", ["README.md", "docs/tutorial.md", "docs/night.md"])
+@pytest.mark.parametrize(
+    "document", ["README.md", "docs/tutorial.md", "docs/night.md", "docs/motion.md"]
+)
 def test_a_newcomer_needs_nothing_but_the_page(document):
     with Reader() as reader:
         reader.follow(ROOT / document)

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::str::FromStr;
 
 use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::ScalarBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, Schema};
 use serde::{Deserialize, Serialize};
@@ -16,9 +17,9 @@ use crate::units::mas_per_year;
 /// For the epoch and each half of a motion: its argument, its usual columns, and the column and the
 /// unit that it is stored in if it is given as one number.
 const ROLES: [(&str, &[&str], &str, &str); 3] = [
-    ("epoch", &["ref_epoch"], "epoch_jyear", "yr"),
-    ("pm", &["pmra"], "pmra_mas_yr", "mas/yr"),
-    ("pm", &["pmdec", "pmde"], "pmdec_mas_yr", "mas/yr"),
+    ("epoch", &["ref_epoch", "epoch_jyear"], "epoch_jyear", "yr"),
+    ("pm", &["pmra", "pmra_mas_yr"], "pmra_mas_yr", "mas/yr"),
+    ("pm", &["pmdec", "pmde", "pmdec_mas_yr"], "pmdec_mas_yr", "mas/yr"),
 ];
 
 /// This is over 250 degrees a year, and keeps all arithmetic on motions finite.
@@ -160,19 +161,22 @@ impl DeclaredMotion {
 }
 
 /// The values of a column, with NaN for each that is null or no number.
-fn numbers(values: &ArrayRef) -> Vec<f64> {
-    match cast(values, &DataType::Float64) {
-        Ok(all) => {
-            all.as_primitive::<Float64Type>().iter().map(|it| it.unwrap_or(f64::NAN)).collect()
-        }
-        Err(_) => vec![f64::NAN; values.len()],
-    }
+fn numbers(values: Option<&ArrayRef>, rows: usize) -> ScalarBuffer<f64> {
+    let Some(Ok(all)) = values.map(|values| cast(values, &DataType::Float64)) else {
+        return vec![f64::NAN; rows].into();
+    };
+    let numbers = all.as_primitive::<Float64Type>().values();
+    let Some(nulls) = all.nulls() else { return numbers.clone() };
+    let mut numbers = numbers.to_vec();
+    (!nulls.inner()).set_indices().for_each(|row| numbers[row] = f64::NAN);
+    numbers.into()
 }
 
 /// The track of each of so many `rows`, in the columns' own units. A row that lacks either half of
 /// its motion is still.
 fn unscaled_tracks(columns: [Option<&ArrayRef>; 3], rows: usize) -> Vec<Track> {
-    let [epochs, east, north] = columns.map(|it| it.map_or_else(|| vec![f64::NAN; rows], numbers));
+    let [epochs, east, north] = columns.map(|it| numbers(it, rows));
+    let (epochs, east, north) = (&epochs[..], &east[..], &north[..]);
     let track = |row: usize| {
         let is_known = !east[row].is_nan() && !north[row].is_nan();
         let mas_per_year = if is_known { [east[row], north[row]] } else { [0.0; 2] };
@@ -197,6 +201,7 @@ pub fn tracks_of(
 }
 
 /// Succeeds if a row of `layout` can be moved, and has an epoch if it `needs_epoch` even when still.
+#[inline]
 pub fn check_track(track: Track, needs_epoch: bool, layout: &Layout) -> Result<()> {
     let blame = |role: usize, error: Error| {
         error.within(format_args!("column '{}'", layout.motion_names()[role].unwrap_or_default()))
@@ -208,7 +213,7 @@ pub fn check_track(track: Track, needs_epoch: bool, layout: &Layout) -> Result<(
         );
         return Err(blame(1 + axis, error));
     }
-    if needs_epoch || !track.is_still() {
+    if !YEARS.contains(&track.epoch) && (needs_epoch || !track.is_still()) {
         check_year("the epoch", track.epoch).map_err(|error| blame(0, error))?;
     }
     Ok(())

@@ -31,6 +31,13 @@ impl Binding {
 
     /// Succeeds if both sides have what it takes to move their rows, or if nothing is to move.
     pub(crate) fn check_motion(&self) -> Result<()> {
+        if self.is_of_batches
+            && self.query.join.is_some()
+            && self.layouts[0].motion.is_declared
+            && !self.gives_epochs(Side::Right)
+        {
+            self.check_none_is_overlooked(Side::Right)?;
+        }
         let Some(at_epoch) = self.at_epoch() else { return Ok(()) };
         if let AtEpoch::Year(year) = at_epoch {
             check_year("at_epoch", year)?;
@@ -48,11 +55,7 @@ impl Binding {
             if gives_epochs {
                 continue;
             }
-            if motion.pm.is_none() && DeclaredMotion::default().find(&layout.schema)?.pm.is_some() {
-                return Err(invalid!(
-                    "the {side} catalog has columns of proper motion, but was not created with pm, which cannot be added later; ingest its rows into a new catalog"
-                ));
-            }
+            self.check_none_is_overlooked(side)?;
             for column in motion.pm.into_iter().flatten() {
                 mas_per_year(layout.schema.field(column))?;
             }
@@ -60,6 +63,19 @@ impl Binding {
         if self.layouts.iter().all(|layout| layout.motion.pm.is_none()) {
             return Err(invalid!(
                 "at_epoch is given, but neither side has proper motions; give pm with a table or when its catalog is created, or leave at_epoch out"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses a side whose rows would stay put although they plainly have proper motions.
+    fn check_none_is_overlooked(&self, side: Side) -> Result<()> {
+        let layout = &self.layouts[side as usize];
+        if layout.motion.pm.is_none()
+            && DeclaredMotion::default().find(&layout.schema)?.pm.is_some()
+        {
+            return Err(invalid!(
+                "the {side} catalog has columns of proper motion, but was not created with pm, which cannot be added later; ingest its rows into a new catalog"
             ));
         }
         Ok(())

@@ -7,6 +7,7 @@ use crate::Query;
 
 /// Anything whose answer is a table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a call has only one question")]
 pub enum Question {
     /// A search or a match.
     Query(Query),

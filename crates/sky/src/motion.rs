@@ -1,5 +1,6 @@
 //! Proper motion: where a row is at another epoch than its own.
 
+use crate::position::wrap_ra;
 use crate::trigonometry::{cosine, sine};
 use crate::{Angle, Position};
 
@@ -14,11 +15,13 @@ pub struct Track {
 
 impl Track {
     /// Whether the row stays where it is.
+    #[inline]
     pub fn is_still(self) -> bool {
-        self.mas_per_year == [0.0; 2]
+        self.mas_per_year[0] == 0.0 && self.mas_per_year[1] == 0.0
     }
 
     /// How far at most the row is from its stored position, from the `first` year to the `last`.
+    #[inline]
     pub fn drift(self, [first, last]: [f64; 2]) -> Angle {
         let [east, north] = self.mas_per_year;
         let years = (first - self.epoch).abs().max((last - self.epoch).abs());
@@ -31,6 +34,7 @@ impl Track {
     /// Where a row that is `stored` at some position is in `year`.
     ///
     /// Its unit vector moves along a straight line, which is as true at a pole as anywhere else.
+    #[inline]
     pub fn position_in(self, year: f64, stored: Position) -> Position {
         if self.is_still() || year == self.epoch {
             return stored;
@@ -39,9 +43,22 @@ impl Track {
         let [east, north] = self.mas_per_year.map(step);
         // The axes are turned so that the stored position has an RA of zero.
         let (sin_dec, cos_dec) = (sine(stored.dec_deg), cosine(stored.dec_deg));
-        let (outward, up) = (cos_dec - north * sin_dec, sin_dec + north * cos_dec);
-        let ra_deg = stored.ra_deg + libm::atan2(east, outward).to_degrees();
-        let dec_deg = libm::atan2(up, libm::hypot(outward, east)).to_degrees();
-        Position { ra_deg: crate::position::wrap_ra(ra_deg), dec_deg: dec_deg.clamp(-90.0, 90.0) }
+        let outward = cos_dec - north * sin_dec;
+        // A step to the east also takes the row this much farther from the axis.
+        let aside = (outward * outward + east * east).sqrt() - outward;
+        let ra_deg = stored.ra_deg + angle_deg(east, outward);
+        let dec_deg = stored.dec_deg + angle_deg(north - aside * sin_dec, 1.0 + aside * cos_dec);
+        Position { ra_deg: wrap_ra(ra_deg), dec_deg: dec_deg.clamp(-90.0, 90.0) }
     }
+}
+
+/// The angle of the point `(x, y)`. Most are so small that three terms of a series are exact.
+#[inline]
+fn angle_deg(y: f64, x: f64) -> f64 {
+    if y.abs() >= 1e-3 * x {
+        return libm::atan2(y, x).to_degrees();
+    }
+    let tangent = y / x;
+    let square = tangent * tangent;
+    (tangent * (1.0 - square * (1.0 / 3.0 - square * 0.2))).to_degrees()
 }

@@ -8,12 +8,9 @@
 use super::{MOST_MEASURED, Pairs, pairs_within};
 use crate::{Angle, Key, Points, Radius, Track};
 
-/// The slowest class may drift this far.
-const LEAST_DRIFT_ARCSEC: f64 = 1.0;
-
-/// Each class may drift so many times as far as the one before, and the last any distance.
-const GROWTH: f64 = 4.0;
-const CLASSES: usize = 8;
+/// How far the rows of each class but the last may drift.
+const LIMITS_ARCSEC: [f64; 7] = [1.0, 4.0, 16.0, 64.0, 256.0, 1024.0, 4096.0];
+const CLASSES: usize = LIMITS_ARCSEC.len() + 1;
 
 /// This is far more than rounding can add to a separation.
 const SLACK: Angle = Angle::from_arcsec(1e-6);
@@ -119,8 +116,10 @@ fn classes(points: Points<'_>, tracks: &[Track], years: Option<[f64; 2]>) -> Vec
     let mut classes = vec![Class::default(); CLASSES];
     for row in points.selected_rows() {
         let drift = years.map_or_else(Angle::default, |years| tracks[row].drift(years));
-        let limits = std::iter::successors(Some(LEAST_DRIFT_ARCSEC), |limit| Some(limit * GROWTH));
-        let number = limits.take(CLASSES - 1).take_while(|&limit| drift.arcsec() > limit).count();
+        let mut number = 0;
+        while number < LIMITS_ARCSEC.len() && drift.arcsec() > LIMITS_ARCSEC[number] {
+            number += 1;
+        }
         let class = &mut classes[number];
         if drift > class.drift {
             class.drift = drift;
