@@ -96,6 +96,16 @@ def test_a_few_targets_read_the_blocks_that_their_stars_have_left(tmp_path):
             assert pairs.to_arrow()["right_id"].to_pylist() == [table["id"][row].as_py()]
 
 
+@pytest.mark.parametrize("find", ["all", "nearest"])
+def test_stars_cross_the_edges_of_cells_that_have_many_blocks(tmp_path, find):
+    table = stars(7, 400_000, speed=1, spread_arcsec=9000, fast=[2000] * 40_000, fields=FIELDS[:3])
+    with skyweave.open(tmp_path, rows_per_cell=50_000) as sky:
+        sky.ingest("stars", table, **MOTION)
+        sky.ingest("later", seen(table[:-2], 2040))
+        for sides in [("stars", "later"), ("later", "stars")]:
+            assert sky.match(*sides, 1e-6, at_epoch=2040, find=find).count() == len(table) - 2
+
+
 def test_an_answer_of_many_pieces_has_each_pair_once(tmp_path):
     left, right = (stars(seed, 1500, spread_arcsec=10, fields=FIELDS[4:]) for seed in (5, 6))
     pairs = skyweave.match(left, right, 30, at_epoch=2010, **MOTION, **RIGHT_MOTION).to_arrow()

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
-use skyweave_sky::{Cell, EVERY_KEY, Key};
+use skyweave_sky::{Angle, Cell, EVERY_KEY, Key};
 use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, pick_blocks};
 
 use crate::Side;
@@ -52,6 +52,10 @@ pub struct Slice {
 }
 
 impl Slice {
+    pub(crate) fn drift(&self) -> Angle {
+        Angle::from_arcsec(self.drift_arcsec.into())
+    }
+
     /// Whether a last column tells the batches of its rows apart.
     pub(crate) fn has_version_column(&self) -> bool {
         self.versions.is_mixed() || self.numbering.is_some()

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skyweave_error::Result;
-use skyweave_sky::join::blocks_near;
+use skyweave_sky::join::{blocks_around, blocks_near};
 use skyweave_sky::{Angle, Points, Region};
 use skyweave_store::{BLOCK_ROWS, Outline};
 
@@ -69,6 +69,15 @@ impl Choice {
         let Outline { rows, least, greatest, .. } = &*self.keys;
         probing.selected_rows().nth(rows / ROWS_PER_PROBE).is_none().then(|| {
             let are_near = blocks_near(probing, radius, least, greatest);
+            Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
+        })
+    }
+
+    /// The same, more roughly, for any number of rows that are in order.
+    pub(super) fn around(&self, probing: Points<'_>, radius: Angle) -> Option<Blocks> {
+        probing.keys.is_sorted().then(|| {
+            let are_near =
+                blocks_around(probing.keys, radius, &self.keys.least, &self.keys.greatest);
             Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
         })
     }

@@ -256,7 +256,12 @@ impl Job<'_> {
             match motion {
                 None => nearest.search(number, run.points(), is_barred),
                 Some((probing, when)) => {
-                    let moving = Moving { probing, searched: run.tracks()?, when };
+                    let moving = Moving {
+                        probing,
+                        searched: run.tracks()?,
+                        when,
+                        most_drift: run.slice.drift(),
+                    };
                     nearest.search_moving(number, run.points(), moving, is_barred);
                 }
             }

@@ -152,7 +152,12 @@ impl Job<'_> {
         let Some(when) = self.when(prober) else {
             return Ok(pairs_within(ours, theirs, self.radius, enough, wanted));
         };
-        let moving = Moving { probing: probing.tracks()?, searched: searched.tracks()?, when };
+        let moving = Moving {
+            probing: probing.tracks()?,
+            searched: searched.tracks()?,
+            when,
+            most_drift: searched.slice.drift(),
+        };
         Ok(moving.pairs_within(ours, theirs, self.radius, enough, wanted))
     }
 }

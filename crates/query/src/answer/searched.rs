@@ -52,10 +52,12 @@ impl<'a> Searched<'a> {
         let Opened { choice, blocks_asked_for, shared } = &self.opened[number];
         let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
         let load = |blocks| Run::load(task, side, slice, segments, blocks).map(Rc::new);
-        let reach = radius + Angle::from_arcsec(slice.drift_arcsec.into());
+        let reach = radius + slice.drift();
+        // A row that moves costs far more to read than one that does not.
+        let roughly = || choice.filter(|_| slice.drift_arcsec > 0)?.around(probing, reach);
         if let Some(choice) = choice.filter(|_| shared.get().is_none())
             && reach <= Radius::WIDEST.angle()
-            && let Some(blocks) = choice.near(probing, reach)
+            && let Some(blocks) = choice.near(probing, reach).or_else(roughly)
         {
             blocks_asked_for.set(blocks_asked_for.get() + blocks.0.len());
             if choice.are_few(blocks_asked_for.get()) {

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use crate::reach::Reach;
 use crate::window::Window;
-use crate::{Angle, Key, Points};
+use crate::{Angle, Cell, Key, Points};
 
 /// For each block, whether it may have a row within `radius` of a selected row of `probing`.
 ///
@@ -21,6 +21,33 @@ pub fn blocks_near(
             mark(window, first_keys, last_keys, &mut are_near);
             ControlFlow::Continue(())
         });
+    }
+    are_near
+}
+
+/// The same, more roughly, for `sorted` keys that are too many to be tried one by one.
+pub fn blocks_around(
+    sorted: &[Key],
+    radius: Angle,
+    first_keys: &[Key],
+    last_keys: &[Key],
+) -> Vec<bool> {
+    /// Marking the surroundings of a cell costs about as much as joining this many rows.
+    const ROWS_PER_CELL: usize = 128;
+    let cells_of = |order: u8| {
+        let mut rest = sorted;
+        std::iter::from_fn(move || {
+            let cell = Cell::containing(*rest.first()?, order);
+            rest = &rest[rest.partition_point(|&key| key < cell.keys().end)..];
+            Some(cell)
+        })
+    };
+    let are_few =
+        |&order: &u8| cells_of(order).nth(4 + sorted.len() / (4 * ROWS_PER_CELL)).is_none();
+    let order = (0..=Reach::new(radius).deepest_wider_order()).take_while(are_few).last();
+    let mut are_near = vec![false; first_keys.len()];
+    for cell in cells_of(order.unwrap_or(0)).flat_map(|cell| cell.surroundings(radius)) {
+        mark(cell.into(), first_keys, last_keys, &mut are_near);
     }
     are_near
 }

@@ -11,7 +11,7 @@ mod pairs;
 mod sweep;
 mod tree;
 
-pub use blocks::blocks_near;
+pub use blocks::{blocks_around, blocks_near};
 pub use moving::{Moving, When};
 pub use nearest::{Nearest, Neighbour, RunRow};
 pub use pairs::{Pairs, pairs_within};

@@ -5,12 +5,15 @@
 //! stored, at a radius that is wide enough for those two. The candidates are then moved and measured.
 //! A fast row widens the search of its own class only.
 
-use super::{MOST_MEASURED, Pairs, pairs_within};
+use super::{MOST_MEASURED, Pairs, blocks_around, pairs_within};
 use crate::{Angle, Key, Points, Radius, Track};
 
 /// How far the rows of each class but the last may drift.
 const LIMITS_ARCSEC: [f64; 7] = [1.0, 4.0, 16.0, 64.0, 256.0, 1024.0, 4096.0];
 const CLASSES: usize = LIMITS_ARCSEC.len() + 1;
+
+/// Rows are passed over in runs of so many, if they are out of reach of the whole other side.
+const ROWS_PER_RUN: usize = 64;
 
 /// This is far more than rounding can add to a separation.
 const SLACK: Angle = Angle::from_arcsec(1e-6);
@@ -35,6 +38,8 @@ pub struct Moving<'a> {
     pub searched: &'a [Track],
     /// When they are compared.
     pub when: When,
+    /// No two rows drift farther than this together.
+    pub most_drift: Angle,
 }
 
 impl Moving<'_> {
@@ -47,14 +52,17 @@ impl Moving<'_> {
         enough: usize,
         wanted: impl Fn(usize, usize) -> bool,
     ) -> Pairs {
+        let widest = radius + self.most_drift;
+        let (our_rows, their_rows) =
+            (rows_near(probing, searched, widest), rows_near(searched, probing, widest));
         let (our_years, their_years) = match self.when {
             When::Year(year) => (Some([year; 2]), Some([year; 2])),
-            When::Probing => (None, epochs_of(probing, self.probing)),
-            When::Searched => (epochs_of(searched, self.searched), None),
+            When::Probing => (None, epochs_of(&our_rows, self.probing)),
+            When::Searched => (epochs_of(&their_rows, self.searched), None),
         };
         let mut pairs = Pairs { rows_done: probing.keys.len(), ..Pairs::default() };
-        let their_classes = classes(searched, self.searched, their_years);
-        for ours in classes(probing, self.probing, our_years) {
+        let their_classes = classes(searched, &their_rows, self.searched, their_years);
+        for ours in classes(probing, &our_rows, self.probing, our_years) {
             for theirs in &their_classes {
                 let count = ours.rows.partition_point(|&row| (row as usize) < pairs.rows_done);
                 let reach = radius + ours.drift + theirs.drift + SLACK;
@@ -111,10 +119,38 @@ impl Class {
     }
 }
 
-/// The selected rows by their drift, if they are moved to any time between two `years`.
-fn classes(points: Points<'_>, tracks: &[Track], years: Option<[f64; 2]>) -> Vec<Class> {
+/// The selected rows of `points` that may be within `reach` of `others`. Between two cells that only
+/// touch, these are few.
+fn rows_near(points: Points<'_>, others: Points<'_>, reach: Angle) -> Vec<usize> {
+    let keys = points.keys;
+    if reach > Radius::WIDEST.angle() || !keys.is_sorted() || !others.keys.is_sorted() {
+        return points.selected_rows().collect();
+    }
+    let (first, last): (Vec<_>, Vec<_>) =
+        keys.chunks(ROWS_PER_RUN).map(|run| (run[0], run[run.len() - 1])).unzip();
+    let mut rows = Vec::new();
+    for (start, is_near) in
+        (0..).step_by(ROWS_PER_RUN).zip(blocks_around(others.keys, reach, &first, &last))
+    {
+        if is_near {
+            rows.extend(
+                (start..keys.len().min(start + ROWS_PER_RUN))
+                    .filter(|&row| points.is_selected(row)),
+            );
+        }
+    }
+    rows
+}
+
+/// Some `rows` by their drift, if they are moved to any time between two `years`.
+fn classes(
+    points: Points<'_>,
+    rows: &[usize],
+    tracks: &[Track],
+    years: Option<[f64; 2]>,
+) -> Vec<Class> {
     let mut classes = vec![Class::default(); CLASSES];
-    for row in points.selected_rows() {
+    for &row in rows {
         let drift = years.map_or_else(Angle::default, |years| tracks[row].drift(years));
         let mut number = 0;
         while number < LIMITS_ARCSEC.len() && drift.arcsec() > LIMITS_ARCSEC[number] {
@@ -133,9 +169,9 @@ fn classes(points: Points<'_>, tracks: &[Track], years: Option<[f64; 2]>) -> Vec
     classes
 }
 
-/// The first and the last epoch of the selected rows.
-fn epochs_of(points: Points<'_>, tracks: &[Track]) -> Option<[f64; 2]> {
-    let each = points.selected_rows().map(|row| [tracks[row].epoch; 2]);
+/// The first and the last epoch of some `rows`.
+fn epochs_of(rows: &[usize], tracks: &[Track]) -> Option<[f64; 2]> {
+    let each = rows.iter().map(|&row| [tracks[row].epoch; 2]);
     each.reduce(|[first, last], [epoch, _]| [first.min(epoch), last.max(epoch)])
 }
 
@@ -199,7 +235,12 @@ mod tests {
         let (mut mixed, fast) = (slow.clone(), grid.dec_deg.iter().position(|&dec| dec == 10.0));
         mixed[fast.unwrap()].mas_per_year = [0.0, 30_000.0];
         let [without, with] = [&slow, &mixed].map(|searched| {
-            let moving = Moving { probing: &slow, searched, when: When::Year(2020.0) };
+            let moving = Moving {
+                probing: &slow,
+                searched,
+                when: When::Year(2020.0),
+                most_drift: Angle::from_arcsec(601.0),
+            };
             moving
                 .pairs_within(grid.all(), grid.all(), Angle::from_arcsec(1.0), 1 << 20, |_, _| true)
         });
