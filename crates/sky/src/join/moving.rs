@@ -222,6 +222,7 @@ mod tests {
         let mut all = Vec::from_iter((0..3600).map(|row| Position::try_from(at(row)).unwrap()));
         all.sort_by_key(|position| position.key());
         Class {
+            rows: (0..3600).collect(),
             keys: all.iter().map(|position| position.key()).collect(),
             ra_deg: all.iter().map(|position| position.ra_deg).collect(),
             dec_deg: all.iter().map(|position| position.dec_deg).collect(),
