@@ -129,6 +129,16 @@ impl Call {
         })
     }
 
+    /// Waits until the call's time is up, and gives its error.
+    pub(crate) async fn timed_out(&mut self) -> Error {
+        loop {
+            match self.check() {
+                Ok(()) => tokio::time::sleep(self.time_left().unwrap_or(Duration::MAX)).await,
+                Err(error) => return error,
+            }
+        }
+    }
+
     fn interruption(&mut self) -> Option<&'static str> {
         if self.time_left() == Some(Duration::ZERO) {
             return Some("timed out");

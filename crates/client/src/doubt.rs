@@ -28,6 +28,11 @@ pub struct Doubt {
 }
 
 impl Doubt {
+    /// For attempts that can store nothing, and so leave no doubt, but may bring the receipt.
+    pub(crate) fn for_a_repeat(&self) -> Self {
+        Self { attempts: Arc::default(), acknowledged: self.acknowledged.clone() }
+    }
+
     /// Makes one attempt, by giving `rows` to `send`.
     pub(crate) async fn attempt<T, Sent: Future<Output = Result<T>>>(
         &self,

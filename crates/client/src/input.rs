@@ -10,7 +10,9 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
 use skyweave_ledger::{MatchList, Part};
 use skyweave_protocol::{Heading, Rows};
+use tokio::task::spawn_blocking;
 
+use crate::Courier;
 use crate::call::SharedProgress;
 
 /// A table, and which of its columns hold ids and positions.
@@ -90,13 +92,22 @@ impl Input {
     /// The rows as a stream, which reads nothing until it is polled.
     pub(crate) fn rows(&self, progress: &SharedProgress) -> Rows {
         let (table, progress) = (self.table.clone(), progress.clone());
+        // A thread would cost more than reading such a table does, and a crowd of them would start many.
+        let is_quick =
+            table.is_in_memory() && table.rows().is_some_and(|rows| rows < Courier::LEAST_ROWS);
         let next = move |batches: Option<Batches>| {
             let table = table.clone();
-            let read = tokio::task::spawn_blocking(move || {
+            let read = move || {
                 let mut batches = batches.map_or_else(|| read_for_sending(table), Ok)?;
                 Ok(batches.next().transpose()?.map(|batch| (batch, Some(batches))))
-            });
-            async { read.await.map_err(Error::internal)? }
+            };
+            async move {
+                if is_quick {
+                    read()
+                } else {
+                    spawn_blocking(read).await.map_err(Error::internal)?
+                }
+            }
         };
         let batches =
             stream::try_unfold(None, next).inspect_ok(move |batch| progress.sent(batch.num_rows()));

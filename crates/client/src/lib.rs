@@ -33,6 +33,7 @@ mod export;
 mod gateways;
 mod history;
 mod ids;
+mod ingesting;
 mod input;
 mod once;
 mod opening;

@@ -1,30 +1,34 @@
 //! Sending batches in the background, so that one thread can keep many of them under way.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
 
+use futures::FutureExt;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Receipt;
+use tokio::sync::Semaphore;
 
 use crate::doubt::in_doubt;
+use crate::ingesting::Ingesting;
 use crate::input::locate;
-use crate::runtime::Runtime;
-use crate::{Batch, Call, Sky};
+use crate::{Batch, Call, Session, Sky};
+
+/// Further batches wait for their turn here, since the gateways would only refuse them.
+const MOST_UNDER_WAY: usize = 512;
 
 /// Sends the batches that are put in it, all at once and in no particular order.
 pub struct Outbox {
     sky: Sky,
-    /// Each batch waits on one of these threads. They are not the store's own, which the batches
-    /// need for reading their tables.
-    threads: Runtime,
+    turns: Arc<Semaphore>,
 }
 
 impl Outbox {
-    /// An outbox for `sky`. It must be kept until all its batches have ended.
-    pub fn new(sky: Sky) -> Result<Self> {
-        Ok(Self { sky, threads: Runtime::new()? })
+    /// An outbox for `sky`.
+    pub fn new(sky: Sky) -> Self {
+        Self { sky, turns: Arc::new(Semaphore::new(MOST_UNDER_WAY)) }
     }
 
-    /// Begins [`Sky::ingest_with_spare_key`], and gives its outcome to `ended` on another thread.
+    /// Begins [`Sky::ingest_with_spare_key`], and gives its outcome to `ended`, which must be quick.
     ///
     /// Rows in memory or in a stream have been copied by the time that this returns. If it fails,
     /// nothing has been sent, and `ended` is not called.
@@ -44,12 +48,32 @@ impl Outbox {
         batch.input.table = locate(copy, std::slice::from_ref(&batch.input))?;
 
         let (sky, call) = (self.sky.clone(), Call::default().within(call.time_left()));
-        self.threads.start_blocking(move || {
+        let turn = self.turns.clone().acquire_owned();
+        self.sky.0.runtime.start(async move {
+            let _turn = turn.await;
             let key = batch.key.clone().unwrap_or_else(|| spare_key.clone());
-            let ingest = AssertUnwindSafe(|| sky.ingest_with_spare_key(batch, spare_key, call));
-            let panicked = |_| Err(in_doubt(&Error::internal("a panic"), &key));
-            ended(catch_unwind(ingest).unwrap_or_else(panicked));
+            let outcome = AssertUnwindSafe(ingest(&sky.0.session, batch, spare_key, call));
+            let outcome = outcome.catch_unwind().await;
+            // Whoever hears of the last outcome may close the store, and expect it to be free.
+            drop(sky);
+            ended(outcome.unwrap_or_else(|_| Err(in_doubt(&Error::internal("a panic"), &key))));
         });
         Ok(())
     }
+}
+
+async fn ingest(
+    session: &Session,
+    batch: Batch,
+    spare_key: String,
+    mut call: Call,
+) -> Result<Receipt> {
+    let (ingest, may_be_resent, input) = batch.into_request(spare_key)?;
+    let ingesting = Ingesting::new(session, ingest, may_be_resent, &input, &call);
+    let sent = tokio::select! {
+        biased;
+        timed_out = call.timed_out() => Err(timed_out),
+        sent = ingesting.send_or_repeat(input) => sent,
+    };
+    ingesting.conclude(sent).await
 }

@@ -40,11 +40,6 @@ impl Runtime {
         }
     }
 
-    /// Starts `work` on a thread of its own. At most 512 run at once, and the others wait their turn.
-    pub(crate) fn start_blocking(&self, work: impl FnOnce() + Send + 'static) {
-        self.handle.spawn_blocking(work);
-    }
-
     /// Waits for `work`, unless the call must stop first.
     pub(crate) fn wait<T>(
         &self,

@@ -6,20 +6,18 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use skyweave_cluster::{StoreLock, Workers};
-use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Version, key_taken_meanwhile};
-use skyweave_protocol::{Access, CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::Version;
+use skyweave_protocol::{Access, CatalogSummary, Health, Metrics, Peer, Receipt, Service};
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
 use skyweave_wire::{RemoteGateway, connect_as_sender};
 use tokio::task::spawn_blocking;
 
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
-use crate::input::locate;
-use crate::patch::Patch;
 use crate::receipt::look_up;
 use crate::runtime::Runtime;
-use crate::{Answer, Batch, Call, Courier, Doubt, Input, Session};
+use crate::{Answer, Call, Courier, Input, Session};
 
 /// An embedded store or a cluster. It is cheap to clone and safe to share between threads.
 #[derive(Clone)]
@@ -92,133 +90,6 @@ impl Sky {
 
     pub(crate) fn new(session: Session, runtime: Runtime, lock: Option<Arc<StoreLock>>) -> Self {
         Self(Arc::new(Connection { session, runtime, _lock: lock }))
-    }
-
-    /// Stores a batch atomically and durably, and matches it with all that was committed before it.
-    ///
-    /// A batch that is known to be stored always gets its receipt. If the pairs are too many to
-    /// hold, or did not arrive in time, the receipt lacks them, and [`Receipt::query`] reads them.
-    pub fn ingest(&self, batch: Batch, call: Call) -> Result<Receipt> {
-        self.ingest_with_spare_key(batch, uuid::Uuid::new_v4().to_string(), call)
-    }
-
-    /// The same, for a caller who must know the key even if it never sees the outcome. The
-    /// `spare_key` is used if the batch has none, and must never have been used before.
-    pub fn ingest_with_spare_key(
-        &self,
-        batch: Batch,
-        spare_key: String,
-        call: Call,
-    ) -> Result<Receipt> {
-        let Batch { catalog, input, key, matches, part, may_evolve, replaces } = batch;
-        if part.is_some() && key.is_none() {
-            return Err(invalid!("a part has no key; give all the parts of a load the same one"));
-        }
-        let may_be_resent = key.is_some();
-        let key = key.unwrap_or(spare_key);
-        let ingest = Ingest { matches, part, may_evolve, replaces, ..Ingest::new(catalog, key) };
-        self.send_and_conclude(ingest, may_be_resent, input, call)
-    }
-
-    pub(crate) fn send_and_conclude(
-        &self,
-        ingest: Ingest,
-        may_be_resent: bool,
-        input: Input,
-        call: Call,
-    ) -> Result<Receipt> {
-        let ingest = Ingest { has_guessed_types: input.table.has_guessed_types(), ..ingest };
-        let (session, doubt) = (&self.0.session, Doubt::default());
-        let sent = self.send_or_repeat(&ingest, may_be_resent, &doubt, input, call);
-        self.0
-            .runtime
-            .wait(&mut Call::default(), session.conclude(ingest, may_be_resent, doubt, sent))
-    }
-
-    /// Earlier releases read an astropy table in another way. So before such a table is refused, it
-    /// is compared in that form too with the batch that has its key. So is a CSV file as it was read
-    /// before a column of its catalog became text.
-    fn send_or_repeat(
-        &self,
-        ingest: &Ingest,
-        may_be_resent: bool,
-        doubt: &Doubt,
-        mut input: Input,
-        mut call: Call,
-    ) -> Result<Receipt> {
-        let as_earlier =
-            |input: &Input| if may_be_resent { input.as_read_earlier() } else { Vec::new() };
-        if matches!(self.0.session.gateways, Gateways::Remote(..)) || !as_earlier(&input).is_empty()
-        {
-            input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
-        }
-        let is_refusal = |of: &Error| matches!(of, Error::Conflict(_) | Error::InvalidInput(_));
-        let as_text = self.with_zeros_kept(&ingest.catalog, &input, &mut call)?;
-        let mut send = || self.send(ingest, doubt, as_text.as_ref().unwrap_or(&input), &mut call);
-        let mut sent = send();
-        // An embedded store is given only one attempt at a time.
-        let is_taken = |error: &Error| *error == key_taken_meanwhile(&ingest.catalog, &ingest.key);
-        if sent.as_ref().is_err_and(is_taken) && input.table.is_repeatable() {
-            sent = send();
-        }
-        if !sent.as_ref().is_err_and(is_refusal) {
-            return sent;
-        }
-        let as_guessed = as_text.filter(|_| may_be_resent).map(|_| input.table.clone());
-        let repeat = Ingest { must_repeat: true, ..ingest.clone() };
-        for table in as_guessed.into_iter().chain(as_earlier(&input)) {
-            match self.send(&repeat, &Doubt::default(), &Input::from(table), &mut call) {
-                Err(error) if is_refusal(&error) => {}
-                repeated => return repeated,
-            }
-        }
-        sent
-    }
-
-    /// `input` with text where CSV has padded numbers, such as `009`, and `catalog` has text.
-    fn with_zeros_kept(
-        &self,
-        catalog: &str,
-        input: &Input,
-        call: &mut Call,
-    ) -> Result<Option<Input>> {
-        let mut padded = input.table.padded_columns();
-        if padded.is_empty() {
-            return Ok(None);
-        }
-        let catalogs = match self.ask(call, |gateway| gateway.far.clone().catalogs()) {
-            // A token may have the right to ingest and not to read.
-            Err(Error::Denied(_)) => return Ok(None),
-            listed => listed?,
-        };
-        let known = catalogs.iter().find(|each| each.name == catalog);
-        padded.retain(|name| {
-            let field = known.and_then(|known| known.layout.schema.fields().find(name));
-            field.is_some_and(|(_, field)| field.data_type().is_string())
-        });
-        let as_text = || Ok(Input { table: input.table.with_text_in(&padded)?, ..input.clone() });
-        (!padded.is_empty()).then(as_text).transpose()
-    }
-
-    fn send(
-        &self,
-        ingest: &Ingest,
-        doubt: &Doubt,
-        input: &Input,
-        call: &mut Call,
-    ) -> Result<Receipt> {
-        let (inputs, progress) = (std::slice::from_ref(input), call.progress.clone());
-        let rows = || {
-            progress.restart(inputs);
-            input.rows(&progress)
-        };
-        let session = &self.0.session;
-        let has_choice = session.gateways.all().len() > 1 && ingest.part.is_none();
-        let patch = has_choice.then(|| Patch::of(input)).flatten();
-        let sent =
-            session.send_from(patch, ingest, doubt, rows, input.table.rows(), call.time_left());
-        locate(self.0.runtime.wait(call, sent), inputs)
-            .or_else(|error| doubt.acknowledged().ok_or(error))
     }
 
     /// Opens the links by which the visits of `catalog` go straight to the nodes. Without this, the

@@ -48,6 +48,10 @@ pub(crate) trait Source: Send + Sync {
         true
     }
 
+    fn is_in_memory(&self) -> bool {
+        false
+    }
+
     /// The same rows with these columns as they are spelt, if their types were only guessed.
     fn with_text_in(&self, _names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
         None
@@ -148,6 +152,10 @@ pub(crate) struct Memory {
 }
 
 impl Source for Memory {
+    fn is_in_memory(&self) -> bool {
+        true
+    }
+
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }

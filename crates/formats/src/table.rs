@@ -132,6 +132,11 @@ impl Table {
         !self.origin.files.is_empty()
     }
 
+    /// Whether its rows are plain batches in memory, so that reading them waits for nothing.
+    pub fn is_in_memory(&self) -> bool {
+        self.source.is_in_memory()
+    }
+
     /// Whether it can be read more than once.
     pub fn is_repeatable(&self) -> bool {
         self.source.is_repeatable()

@@ -23,10 +23,9 @@ pub(crate) struct Outbox {
 #[pymethods]
 impl Outbox {
     #[new]
-    fn new(sky: &Sky) -> PyResult<Self> {
+    fn new(sky: &Sky) -> Self {
         let (ended, outcomes) = channel();
-        let batches = client::Outbox::new(sky.0.clone()).map_err(raise)?;
-        Ok(Self { batches, ended, outcomes: Mutex::new(outcomes) })
+        Self { batches: client::Outbox::new(sky.0.clone()), ended, outcomes: Mutex::new(outcomes) }
     }
 
     fn put(

@@ -1,0 +1,162 @@
+//! One batch, from its caller to its outcome. It needs no thread while it waits for a gateway.
+
+use std::time::Instant;
+
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::key_taken_meanwhile;
+use skyweave_protocol::{Ingest, Receipt};
+use tokio::task::spawn_blocking;
+
+use crate::call::{SharedProgress, time_left};
+use crate::gateways::Gateways;
+use crate::input::locate;
+use crate::patch::Patch;
+use crate::{Batch, Call, Doubt, Input, Session, Sky};
+
+impl Sky {
+    /// Stores a batch atomically and durably, and matches it with all that was committed before it.
+    ///
+    /// A batch that is known to be stored always gets its receipt. If the pairs are too many to
+    /// hold, or did not arrive in time, the receipt lacks them, and [`Receipt::query`] reads them.
+    pub fn ingest(&self, batch: Batch, call: Call) -> Result<Receipt> {
+        self.ingest_with_spare_key(batch, uuid::Uuid::new_v4().to_string(), call)
+    }
+
+    /// The same, for a caller who must know the key even if it never sees the outcome. The
+    /// `spare_key` is used if the batch has none, and must never have been used before.
+    pub fn ingest_with_spare_key(
+        &self,
+        batch: Batch,
+        spare_key: String,
+        call: Call,
+    ) -> Result<Receipt> {
+        let (ingest, may_be_resent, input) = batch.into_request(spare_key)?;
+        self.send_and_conclude(ingest, may_be_resent, input, call)
+    }
+
+    pub(crate) fn send_and_conclude(
+        &self,
+        ingest: Ingest,
+        may_be_resent: bool,
+        input: Input,
+        mut call: Call,
+    ) -> Result<Receipt> {
+        let ingesting = Ingesting::new(&self.0.session, ingest, may_be_resent, &input, &call);
+        let sent = self.0.runtime.wait(&mut call, ingesting.send_or_repeat(input));
+        self.0.runtime.wait(&mut Call::default(), ingesting.conclude(sent))
+    }
+}
+
+impl Batch {
+    /// What a gateway is asked, whether the key may have been used before, and the rows.
+    pub(crate) fn into_request(self, spare_key: String) -> Result<(Ingest, bool, Input)> {
+        let Self { catalog, input, key, matches, part, may_evolve, replaces } = self;
+        if part.is_some() && key.is_none() {
+            return Err(invalid!("a part has no key; give all the parts of a load the same one"));
+        }
+        let may_be_resent = key.is_some();
+        let key = key.unwrap_or(spare_key);
+        let ingest = Ingest { matches, part, may_evolve, replaces, ..Ingest::new(catalog, key) };
+        Ok((ingest, may_be_resent, input))
+    }
+}
+
+/// A batch that is under way. Its sending may be dropped at any time, and it must then be concluded.
+pub(crate) struct Ingesting<'a> {
+    session: &'a Session,
+    ingest: Ingest,
+    may_be_resent: bool,
+    doubt: Doubt,
+    deadline: Option<Instant>,
+    progress: SharedProgress,
+}
+
+impl<'a> Ingesting<'a> {
+    pub(crate) fn new(
+        session: &'a Session,
+        ingest: Ingest,
+        may_be_resent: bool,
+        input: &Input,
+        call: &Call,
+    ) -> Self {
+        let ingest = Ingest { has_guessed_types: input.table.has_guessed_types(), ..ingest };
+        let (deadline, progress) = (call.deadline, call.progress.clone());
+        Self { session, ingest, may_be_resent, doubt: Doubt::default(), deadline, progress }
+    }
+
+    /// What the caller is told, once the sending has ended or has been given up.
+    pub(crate) async fn conclude(self, sent: Result<Receipt>) -> Result<Receipt> {
+        let sent = sent.or_else(|error| self.doubt.acknowledged().ok_or(error));
+        self.session.conclude(self.ingest, self.may_be_resent, self.doubt, sent).await
+    }
+
+    /// Earlier releases read an astropy table in another way. So before such a table is refused, it
+    /// is compared in that form too with the batch that has its key. So is a CSV file as it was read
+    /// before a column of its catalog became text.
+    pub(crate) async fn send_or_repeat(&self, mut input: Input) -> Result<Receipt> {
+        let &Self { ref ingest, ref doubt, may_be_resent, .. } = self;
+        let as_earlier =
+            |input: &Input| if may_be_resent { input.as_read_earlier() } else { Vec::new() };
+        let is_remote = matches!(self.session.gateways, Gateways::Remote(..));
+        if !input.table.is_repeatable() && (is_remote || !as_earlier(&input).is_empty()) {
+            let copy = spawn_blocking(|| input.table.repeatable());
+            input.table = copy.await.map_err(Error::internal)??;
+        }
+        let is_refusal = |of: &Error| matches!(of, Error::Conflict(_) | Error::InvalidInput(_));
+        let as_text = self.with_zeros_kept(&input).await?;
+        let send = || self.send(ingest, doubt, as_text.as_ref().unwrap_or(&input));
+        let mut sent = send().await;
+        // An embedded store is given only one attempt at a time.
+        let is_taken = |error: &Error| *error == key_taken_meanwhile(&ingest.catalog, &ingest.key);
+        if sent.as_ref().is_err_and(is_taken) && input.table.is_repeatable() {
+            sent = send().await;
+        }
+        if !sent.as_ref().is_err_and(is_refusal) {
+            return sent;
+        }
+        let as_guessed = as_text.filter(|_| may_be_resent).map(|_| input.table.clone());
+        let repeat = Ingest { must_repeat: true, ..ingest.clone() };
+        for table in as_guessed.into_iter().chain(as_earlier(&input)) {
+            match self.send(&repeat, &doubt.for_a_repeat(), &Input::from(table)).await {
+                Err(error) if is_refusal(&error) => {}
+                repeated => return repeated,
+            }
+        }
+        sent
+    }
+
+    /// `input` with text where CSV has padded numbers, such as `009`, and the catalog has text.
+    async fn with_zeros_kept(&self, input: &Input) -> Result<Option<Input>> {
+        let mut padded = input.table.padded_columns();
+        if padded.is_empty() {
+            return Ok(None);
+        }
+        let listed =
+            self.session.ask_within(time_left(self.deadline), |of| of.far.clone().catalogs());
+        let catalogs = match listed.await {
+            // A token may have the right to ingest and not to read.
+            Err(Error::Denied(_)) => return Ok(None),
+            listed => listed?,
+        };
+        let known = catalogs.iter().find(|each| each.name == self.ingest.catalog);
+        padded.retain(|name| {
+            let field = known.and_then(|known| known.layout.schema.fields().find(name));
+            field.is_some_and(|(_, field)| field.data_type().is_string())
+        });
+        let as_text = || Ok(Input { table: input.table.with_text_in(&padded)?, ..input.clone() });
+        (!padded.is_empty()).then(as_text).transpose()
+    }
+
+    async fn send(&self, ingest: &Ingest, doubt: &Doubt, input: &Input) -> Result<Receipt> {
+        let (inputs, Self { session, progress, .. }) = (std::slice::from_ref(input), self);
+        let rows = || {
+            progress.restart(inputs);
+            input.rows(progress)
+        };
+        let has_choice = session.gateways.all().len() > 1 && ingest.part.is_none();
+        let patch = has_choice.then(|| Patch::of(input)).flatten();
+        let (row_count, time_left) = (input.table.rows(), time_left(self.deadline));
+        let sent = session.send_from(patch, ingest, doubt, rows, row_count, time_left).await;
+        locate(sent, inputs).or_else(|error| doubt.acknowledged().ok_or(error))
+    }
+}
