@@ -33,7 +33,7 @@ pub use costs::{Costs, Memory};
 pub use crowd::Haul;
 pub use digest::{Claim, Digest};
 pub use load::Loaded;
-pub use pipeline::{Connections, Outcome, Pipeline, Plan, Sender};
+pub use pipeline::{Connections, Outcome, Pipeline, Plan, Played, Sender, Share};
 pub use play::unix_time;
 pub use record::{Checked, QueryRecord, Reading, Record, VisitRecord};
 pub use report::Report;

@@ -14,10 +14,10 @@ use crate::sender::Sender;
 use crate::threads::{CALLS_AT_ONCE, each_on_time, join, several_at_once, sleep_until};
 
 /// The counters are read this long before a set start, so that they leave out the wait for it.
-const LEAD: Duration = Duration::from_secs(2);
+pub(crate) const LEAD: Duration = Duration::from_secs(2);
 
 /// How often, and how many times, a sender that has finished looks whether the others have.
-const PAUSE_FOR_OTHER_SENDERS: Duration = Duration::from_millis(500);
+pub(crate) const PAUSE_FOR_OTHER_SENDERS: Duration = Duration::from_millis(500);
 const MOST_PAUSES: usize = 10;
 
 /// The time on the wall, by which senders agree on a start and faults are placed in a night.

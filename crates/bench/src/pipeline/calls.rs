@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
-use skyweave_client::{Batch, Call, Condition, Find, Match, Radius, Side, Sky};
+use serde::{Deserialize, Serialize};
+use skyweave_client::{Batch, Call, Condition, Find, Match, Radius, Receipt, Side, Sky};
 use skyweave_error::{Error, Result};
 use skyweave_synth::Measurement;
 
@@ -17,7 +18,7 @@ use crate::sender::{MOST_ROWS_DOWNLOADED, since_ms};
 use crate::threads::sleep_until;
 
 /// What became of a batch or a question.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Answered {
     /// How long after it was due it was handed to the client. This is part of its wait.
     pub(super) late_ms: f64,
@@ -51,42 +52,30 @@ impl<'a> Caller<'a> {
         Self { plan, newest: 0.into() }
     }
 
-    /// Makes the batch, waits until it is due, and sends it.
-    pub(super) fn send(&self, sky: &Sky, due: Instant, part: &Part) -> Answered {
-        let mut answered = Answered::default();
-        let sent = self.plan.batch_of(part).and_then(|batch| {
-            sleep_until(due);
-            answered.late_ms = since_ms(due);
-            self.ingest(sky, due, part, batch, &mut answered)
-        });
-        Answered { error: sent.err(), ..answered }
+    /// A part with all its columns, which asks for every table that is wanted.
+    pub(super) fn batch_of(&self, part: &Part) -> Result<Batch> {
+        let wanted = self.plan.wanted.iter().enumerate();
+        let matches = wanted.map(|of| self.match_of(part, of)).collect::<Result<_>>()?;
+        Ok(Batch { matches, ..self.plan.batch_of(part)? })
     }
 
-    fn ingest(
-        &self,
-        sky: &Sky,
-        due: Instant,
-        part: &Part,
-        batch: Batch,
-        answered: &mut Answered,
-    ) -> Result<()> {
-        let wanted = &self.plan.wanted;
-        let matches =
-            wanted.iter().enumerate().map(|of| self.match_of(part, of)).collect::<Result<_>>()?;
-        let receipt = sky.ingest(Batch { matches, ..batch }, self.call(due)?)?;
+    /// Looks at the outcome of a batch, which left `late_ms` and ended `wait_ms` after it was due.
+    pub(super) fn look_at(&self, outcome: Result<Receipt>, late_ms: f64, wait_ms: f64) -> Answered {
+        let mut answered = Answered { late_ms, ..Answered::default() };
+        let error = outcome.and_then(|receipt| self.read(&receipt, &mut answered)).err();
+        Answered { wait_ms: error.is_none().then_some(wait_ms), error, ..answered }
+    }
+
+    fn read(&self, receipt: &Receipt, answered: &mut Answered) -> Result<()> {
         answered.version = Some(receipt.version.0);
         self.newest.fetch_max(receipt.version.0, SeqCst);
-
-        let wait_ms = since_ms(due);
-
-        for (number, wanted) in wanted.iter().enumerate() {
+        for (number, wanted) in self.plan.wanted.iter().enumerate() {
             let table = receipt.matches.get(number).and_then(|matches| matches.batches.as_ref());
             let table = table
                 .ok_or_else(|| Error::OutcomeUnknown("a receipt came without its pairs".into()))?;
             answered.claims.push(Claim::Rows(Digest::of_pairs(table)?));
             answered.note(wrong_column(table, "right_", wanted.table, wanted.measurements)?);
         }
-        answered.wait_ms = Some(wait_ms);
         Ok(())
     }
 
@@ -156,7 +145,7 @@ impl<'a> Caller<'a> {
     }
 
     /// A call that ends when the time of what was `due` is up.
-    fn call(&self, due: Instant) -> Result<Call> {
+    pub(super) fn call(&self, due: Instant) -> Result<Call> {
         let left = self.plan.pipeline.timeout.checked_sub(due.elapsed());
         let left =
             left.ok_or_else(|| Error::Unavailable("its time was up before a call".into()))?;

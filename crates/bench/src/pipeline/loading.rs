@@ -1,15 +1,17 @@
 //! Storing what a load needs before it starts: the sky under its fields, and the earlier visits.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Instant;
 
 use skyweave_client::{Batch, Call, Sky, Table};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 
 use super::plan::{Part, Plan};
 use super::shape::{DETECTIONS, Reference};
+use super::shares::Share;
 use super::tables::{input_of, spots_of, table_of};
-use crate::load::Loaded;
+use crate::load::{Loaded, share};
 use crate::threads::several_at_once;
 
 /// A dense field is stored in pieces of about this many values, which a gateway holds in memory.
@@ -17,14 +19,15 @@ const VALUES_PER_PIECE: u64 = 30_000_000;
 const PIECES_AT_ONCE: usize = 6;
 
 impl Plan {
-    /// Loads the reference catalogs and the earlier visits, and tells of each catalog.
-    pub fn load(&self, sky: &Sky, tell: impl Fn(Loaded)) -> Result<()> {
-        let detections = self.pipeline.catalog(DETECTIONS);
-        // A key that is sent again stores nothing, and so would be timed as a very quick batch.
-        if sky.catalogs(Call::default())?.iter().any(|catalog| catalog.name == detections) {
-            return Err(Error::Conflict(format!(
-                "this store has '{detections}' already; give another seed, or use an empty store"
-            )));
+    /// Loads a share of the reference catalogs and the earlier visits, and tells of each catalog.
+    pub fn load(
+        &self,
+        sky: &Sky,
+        Share { sender, .. }: Share,
+        tell: impl Fn(Loaded),
+    ) -> Result<()> {
+        if self.detections_in(sky)? > Some(self.earlier_rows()) {
+            return self.check_is_unplayed(sky);
         }
         let timed = |table, load: &dyn Fn() -> Result<Vec<u64>>| {
             let (catalog, began) = (self.pipeline.catalog(table), Instant::now());
@@ -33,13 +36,40 @@ impl Plan {
             Ok(())
         };
         for reference in &self.references {
-            timed(reference.table, &|| self.load_reference(sky, reference))?;
+            timed(reference.table, &|| self.load_reference(sky, reference, sender))?;
         }
         let store = |part| Ok(sky.ingest(self.batch_of(part)?, Call::default())?.rows);
-        timed(DETECTIONS, &|| several_at_once(PIECES_AT_ONCE, &self.earlier, store))
+        timed(DETECTIONS, &|| several_at_once(PIECES_AT_ONCE, share(&self.earlier, sender), store))
     }
 
-    fn load_reference(&self, sky: &Sky, reference: &Reference) -> Result<Vec<u64>> {
+    /// A key that is sent again stores nothing, and so would be timed as a very quick batch.
+    pub(super) fn check_is_unplayed(&self, sky: &Sky) -> Result<()> {
+        let detections = self.pipeline.catalog(DETECTIONS);
+        match self.detections_in(sky)?.cmp(&Some(self.earlier_rows())) {
+            Ordering::Equal => Ok(()),
+            Ordering::Less => Err(invalid!("'{detections}' has not been loaded; use --load first")),
+            Ordering::Greater => Err(Error::Conflict(format!(
+                "this store has '{detections}' already; give another seed, or use an empty store"
+            ))),
+        }
+    }
+
+    /// How many detections are stored, if their catalog exists.
+    pub(super) fn detections_in(&self, sky: &Sky) -> Result<Option<u64>> {
+        let (name, all) = (self.pipeline.catalog(DETECTIONS), sky.catalogs(Call::default())?);
+        Ok(all.iter().find(|catalog| catalog.name == name).map(|catalog| catalog.rows))
+    }
+
+    fn earlier_rows(&self) -> u64 {
+        self.earlier.iter().map(|part| part.spots.len() as u64).sum()
+    }
+
+    fn load_reference(
+        &self,
+        sky: &Sky,
+        reference: &Reference,
+        sender: skyweave_client::Part,
+    ) -> Result<Vec<u64>> {
         let Reference { table, measurements, .. } = *reference;
         let pieces = self.fields.iter().enumerate().flat_map(|(number, field)| {
             let rows = Arc::new(reference.rows_in(field.surroundings()));
@@ -48,7 +78,7 @@ impl Plan {
             (0..count)
                 .map(move |index| (format!("field-{number}/{index}"), rows.clone(), index, count))
         });
-        several_at_once(PIECES_AT_ONCE, pieces, |(key, rows, index, count)| {
+        several_at_once(PIECES_AT_ONCE, share(pieces, sender), |(key, rows, index, count)| {
             let widen = |narrow| table_of(&spots_of(&narrow)?, table, measurements);
             let batches = rows.part(index, count)?.map(widen).collect::<Result<_>>()?;
             let rows = Table::from_batches(table_of(&[], table, measurements)?.schema(), batches);

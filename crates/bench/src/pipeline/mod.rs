@@ -11,12 +11,15 @@ mod outcome;
 mod plan;
 mod playing;
 mod questions;
+mod sending;
 mod shape;
+mod shares;
 mod tables;
 #[cfg(test)]
 mod tests;
 
 pub use outcome::Outcome;
 pub use plan::Plan;
-pub use playing::Connections;
+pub use playing::{Connections, Played};
 pub use shape::{Pipeline, Sender};
+pub use shares::Share;

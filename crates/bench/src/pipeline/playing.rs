@@ -3,20 +3,25 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use skyweave_client::{Call, Metrics, Query, Sky, Source};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 
 use super::calls::{Answered, Caller};
 use super::outcome::{Outcome, PERIODS};
 use super::plan::{Part, Plan};
 use super::shape::DETECTIONS;
+use super::shares::Share;
 use super::tables::wrong_column;
+use crate::astronomers::region_of;
 use crate::costs::{Costs, Memory, own_cpu_seconds};
 use crate::digest::Digest;
+use crate::load;
+use crate::play::{LEAD, PAUSE_FOR_OTHER_SENDERS, unix_time};
 use crate::threads::{CALLS_AT_ONCE, each_on_time, join, several_at_once, sleep_until};
 
 /// A batch's columns are made this long before it is due, so that this is no part of its wait.
-const MAKING: Duration = Duration::from_millis(30);
+pub(super) const MAKING: Duration = Duration::from_millis(30);
 
 /// The ways into the store. Calls take turns among them, so there may be just one of each kind.
 pub struct Connections {
@@ -26,9 +31,13 @@ pub struct Connections {
     pub readers: Vec<Sky>,
 }
 
-/// All that was seen while a plan was played.
-pub(super) struct Played {
-    /// One for each of the plan's parts.
+/// All that one sender saw while a plan was played. It has not been checked.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Played {
+    /// The plan's name.
+    pub(super) load: String,
+    pub(super) share: Share,
+    /// One for each of its parts.
     pub(super) parts: Vec<Answered>,
     /// One for each of its questions.
     pub(super) questions: Vec<Answered>,
@@ -43,22 +52,19 @@ pub(super) struct Played {
 }
 
 impl Plan {
-    /// Plays the plan on a store that has been loaded for it, and checks every answer.
+    /// Checks every answer that the senders of one run got. This needs no store.
+    pub fn judge(&self, shares: Vec<Played>) -> Result<Outcome> {
+        let played = self.join(shares)?;
+        Ok(Outcome::new(self, &played, self.check(&played)?))
+    }
+
+    /// Plays a share of the plan on a store that has been loaded for it.
     ///
     /// `meanwhile` runs on a thread from the start. `ledger_cpu_seconds` reads a meter, if there is one.
     pub fn play(
         &self,
-        connections: &Connections,
-        meanwhile: impl FnOnce() + Send,
-        ledger_cpu_seconds: impl Fn() -> Option<f64>,
-    ) -> Result<Outcome> {
-        let played = self.play_unchecked(connections, meanwhile, ledger_cpu_seconds)?;
-        Ok(Outcome::new(self, &played, self.check(&played)?))
-    }
-
-    pub(super) fn play_unchecked(
-        &self,
         Connections { senders, readers }: &Connections,
+        share: Share,
         meanwhile: impl FnOnce() + Send,
         ledger_cpu_seconds: impl Fn() -> Option<f64>,
     ) -> Result<Played> {
@@ -66,26 +72,31 @@ impl Plan {
         let observer = &readers[0];
         // A cluster that does not survive has no costs, but its waits are still wanted.
         let metrics = || observer.metrics(call()).unwrap_or_default();
+        self.check_is_unplayed(observer)?;
+        if let Some(start_at) = share.start_at {
+            let late = || invalid!("the start has passed; give a later one");
+            thread::sleep(start_at.checked_sub(unix_time()).ok_or_else(late)?.saturating_sub(LEAD));
+        }
+        let set_start = share.start_at.map(|at| Instant::now() + at.saturating_sub(unix_time()));
         let before = (metrics(), own_cpu_seconds(), ledger_cpu_seconds());
 
-        let (caller, start) = (Caller::new(self), Instant::now() + 4 * MAKING);
-        let parts = self.parts.iter().map(|part| (start + part.due - MAKING, part));
-        let send = |_, part: &Part| {
-            caller.send(&senders[part.connection % senders.len()], start + part.due, part)
-        };
-        let questions = self.questions.iter().zip(readers.iter().cycle());
+        let (caller, start) = (Caller::new(self), set_start.unwrap_or(Instant::now() + 4 * MAKING));
+        let parts = self.senders_of_parts(share.sender.count);
+        let parts = parts.filter(|(sender, _)| *sender == share.sender.index as usize);
+        let parts = Vec::from_iter(parts.map(|(_, part)| part));
+        let questions = load::share(&self.questions, share.sender).zip(readers.iter().cycle());
         let questions = questions.map(|asked| (start + asked.0.due - MAKING, asked));
         let watch_memory = |period| {
             sleep_until(start + self.pipeline.duration * period / PERIODS);
             Memory::of(&metrics())
         };
-        let (mut parts, questions, memory) = thread::scope(|scope| {
+        let (mut answers, questions, memory) = thread::scope(|scope| {
             scope.spawn(meanwhile);
             let memory = scope.spawn(|| (1..=PERIODS).map(watch_memory).collect());
             let asked = scope.spawn(|| {
                 each_on_time(questions, |_, (asked, sky)| caller.ask(sky, start + asked.due, asked))
             });
-            (each_on_time(parts, send), join(asked), join(memory))
+            (caller.send_all(senders, start, &parts), join(asked), join(memory))
         });
 
         let sender_cpu_seconds = own_cpu_seconds() - before.1;
@@ -97,10 +108,12 @@ impl Plan {
             };
             Costs::between(&alike(&before.0), &alike(&after))
         });
-        self.settle_doubts(observer, &mut parts)?;
-        let stored = self.read_back(observer)?;
+        self.settle_doubts(observer, &parts, &mut answers)?;
+        let stored = self.read_back(observer, share, start)?;
         Ok(Played {
-            parts,
+            load: self.name(),
+            share,
+            parts: answers,
             questions,
             stored,
             costs,
@@ -111,11 +124,12 @@ impl Plan {
     }
 
     /// A batch whose outcome is unknown may have been committed, and later answers must then hold it.
-    fn settle_doubts(&self, sky: &Sky, parts: &mut [Answered]) -> Result<()> {
+    fn settle_doubts(&self, sky: &Sky, parts: &[&Part], answers: &mut [Answered]) -> Result<()> {
         let is_in_doubt = |answered: &Answered| {
             answered.version.is_none() && matches!(answered.error, Some(Error::OutcomeUnknown(_)))
         };
-        let doubts = self.parts.iter().zip(parts).filter(|(_, answered)| is_in_doubt(answered));
+        let doubts =
+            parts.iter().copied().zip(answers).filter(|(_, answered)| is_in_doubt(answered));
         let catalog = self.pipeline.catalog(DETECTIONS);
         let look_up = |(part, answered): (&Part, &mut Answered)| {
             let receipt = sky.receipt(&catalog, &part.key, Call::default())?;
@@ -125,18 +139,37 @@ impl Plan {
         several_at_once(CALLS_AT_ONCE, doubts, look_up).map(drop)
     }
 
-    /// Reads every column of every detection.
-    fn read_back(&self, sky: &Sky) -> Result<Result<Digest, String>> {
+    /// Reads every column of every detection. Several senders each read some of the fields.
+    fn read_back(&self, sky: &Sky, share: Share, start: Instant) -> Result<Result<Digest, String>> {
         let all = Query::search(Source::Catalog(self.pipeline.catalog(DETECTIONS)));
-        let mut digest = Digest::default();
-        for batch in sky.query(all, Vec::new(), Call::default())?.rows(Call::default()) {
-            let batch = [batch?];
-            if let Some(name) = wrong_column(&batch, "", DETECTIONS, self.pipeline.measurements())?
-            {
-                return Ok(Err(format!("the column {name} is wrong or missing")));
+        let mut queries = vec![all.clone()];
+        if share.sender.count > 1 {
+            self.await_other_senders(sky, start)?;
+            let regions = load::share(&self.fields, share.sender);
+            let regions = regions.map(|field| region_of(field.surroundings()));
+            let within = |region: Result<_>| Ok(Query { region: Some(region?), ..all.clone() });
+            queries = regions.map(within).collect::<Result<_>>()?;
+        }
+        let (mut digest, count) = (Digest::default(), self.pipeline.measurements());
+        for query in queries {
+            for batch in sky.query(query, Vec::new(), Call::default())?.rows(Call::default()) {
+                let batch = [batch?];
+                if let Some(name) = wrong_column(&batch, "", DETECTIONS, count)? {
+                    return Ok(Err(format!("the column {name} is wrong or missing")));
+                }
+                digest += Digest::of_rows(&batch)?;
             }
-            digest += Digest::of_rows(&batch)?;
         }
         Ok(Ok(digest))
+    }
+
+    /// Waits until every batch is stored, or else the last one's time is up.
+    fn await_other_senders(&self, sky: &Sky, start: Instant) -> Result<()> {
+        let end = start + self.pipeline.duration + self.pipeline.timeout + LEAD;
+        let rows = self.earlier.iter().chain(&self.parts).map(|part| part.spots.len() as u64).sum();
+        while Instant::now() < end && self.detections_in(sky)? < Some(rows) {
+            thread::sleep(PAUSE_FOR_OTHER_SENDERS);
+        }
+        Ok(())
     }
 }

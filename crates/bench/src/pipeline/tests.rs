@@ -29,10 +29,11 @@ fn small(sender: Sender) -> Pipeline {
 fn play(pipeline: Pipeline) -> (Plan, Played) {
     let folder = tempfile::tempdir().unwrap();
     let (sky, plan) = (Sky::open(folder.path()).unwrap(), pipeline.plan().unwrap());
-    plan.load(&sky, drop).unwrap();
-    assert!(plan.load(&sky, drop).unwrap_err().to_string().contains("another seed"));
-    let connections = Connections { senders: vec![sky.clone()], readers: vec![sky] };
-    let played = plan.play_unchecked(&connections, || {}, || None).unwrap();
+    plan.load(&sky, Share::default(), drop).unwrap();
+    let connections = Connections { senders: vec![sky.clone()], readers: vec![sky.clone()] };
+    let played = plan.play(&connections, Share::default(), || {}, || None).unwrap();
+    let again = plan.load(&sky, Share::default(), drop);
+    assert!(again.unwrap_err().to_string().contains("another seed"));
     assert_eq!(played.parts.iter().chain(&played.questions).find_map(|it| it.error.clone()), None);
     assert_eq!(plan.check(&played).unwrap(), Vec::<String>::new());
     (plan, played)
@@ -105,4 +106,24 @@ fn a_column_with_one_wrong_value_or_of_another_table_is_named() {
     columns[6] = Arc::new(Float32Array::from(vec![None, None]));
     let blanked = RecordBatch::try_new(whole.schema(), columns).unwrap();
     assert_eq!(wrong(&blanked, 3, 4).as_deref(), Some("flux_3"));
+}
+
+#[test]
+fn the_records_of_several_senders_are_checked_together_and_only_if_all_are_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let (sky, plan) = (Sky::open(folder.path()).unwrap(), small(Sender::Camera).plan().unwrap());
+    let share =
+        |index| Share { sender: skyweave_client::Part { index, count: 3 }, ..Share::default() };
+    (0..3).for_each(|index| plan.load(&sky, share(index), drop).unwrap());
+    let connections = &Connections { senders: vec![sky.clone()], readers: vec![sky] };
+    // The meter is read once a sender has seen that the store is unplayed, and again at the end.
+    let (plan, all_there) = (&plan, &std::sync::Barrier::new(3));
+    let meet = || Some(f64::from(all_there.wait().is_leader()));
+    let shares = std::thread::scope(|scope| {
+        let play = |index| scope.spawn(move || plan.play(connections, share(index), || {}, meet));
+        Vec::from([2, 0, 1].map(play).map(|sender| sender.join().unwrap().unwrap()))
+    });
+    assert!(plan.judge(shares[1..].to_vec()).is_err());
+    let outcome = plan.judge(shares).unwrap();
+    assert!(outcome.is_success(), "{outcome}");
 }

@@ -1,12 +1,15 @@
 //! `skyweave bench camera`, `broker` and `deep-field`: what real pipelines send.
 
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use skyweave_bench::{Connections, Pipeline, Plan, Sender};
-use skyweave_error::Result;
+use skyweave_bench::{Connections, Pipeline, Plan, Played, Sender, Share};
+use skyweave_client::Part;
+use skyweave_error::{Result, invalid};
 
 use super::local::{Local, LocalOptions};
+use super::users::Users;
 use super::{USUAL_TIMEOUT, report};
 use crate::arguments::{StoreOptions, values};
 use crate::terminal;
@@ -18,7 +21,12 @@ last column is held. --timeout is for each batch and query, and is 60 seconds un
 Examples:
   skyweave bench camera --local-nodes 10 --seconds 240
   skyweave bench camera --local-nodes 10 --ids-only --columns 3 --batches-per-second 5000
-  skyweave bench broker --store sky --scale 0.1";
+  skyweave bench broker --store sky --scale 0.1
+
+From several machines, each loads its share, and then plays it. Any machine can check the records:
+  skyweave bench camera --url $URL --sender 0/4 --load
+  skyweave bench camera --url $URL --sender 0/4 --start-at $SOON --json camera-0.json
+  skyweave bench camera --check camera-*.json";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -50,6 +58,25 @@ pub(crate) struct Options {
     /// The size of a visit, where 1 is the real one's
     #[arg(long, value_name = "SCALE", default_value_t = 1.0)]
     detection_scale: f64,
+    /// Only store the sky under the fields and the earlier visits
+    #[arg(long, group = "step", conflicts_with = "local_nodes")]
+    load: bool,
+    /// Only play, beginning at this time, and leave the answers in the --json file
+    #[arg(long, value_name = "UNIX_SECONDS", value_parser = values::seconds)]
+    #[arg(group = "step", requires = "json", conflicts_with = "local_nodes")]
+    start_at: Option<Duration>,
+    /// Only check and report these --json files, one from each sender. Give the run's other options too
+    #[arg(long, value_name = "FILE", num_args = 1.., group = "step")]
+    check: Vec<PathBuf>,
+    /// Be sender I, from 0, of N, and load or play only that share
+    #[arg(long, value_name = "I/N", value_parser = values::part, requires = "step")]
+    sender: Option<Part>,
+    /// Write what was answered to this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// The secrets of the cluster at --url, to make each user a token [default: all use --token]
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
     #[command(flatten)]
     store: StoreOptions,
     #[command(flatten)]
@@ -60,16 +87,26 @@ impl Options {
     pub(super) fn run(self, sender: Sender) -> Result<ExitCode> {
         self.local.check_fault_is_within(self.seconds)?;
         let plan = self.pipeline(sender).plan()?;
-        let local = self.local.start()?;
+        if !self.check.is_empty() {
+            return judge(&plan, self.check.iter().map(|path| read(path)).collect::<Result<_>>()?);
+        }
+        let sender = self.sender.unwrap_or(Share::default().sender);
+        let (share, local) = (Share { sender, start_at: self.start_at }, self.local.start()?);
         let connections = self.connect(&plan, local.as_ref())?;
-        plan.load(&connections.readers[0], terminal::note)?;
-        terminal::note("playing, and then checking every answer");
+        if self.start_at.is_none() {
+            plan.load(&connections.readers[0], share, terminal::note)?;
+        }
+        if self.load {
+            return Ok(ExitCode::SUCCESS);
+        }
+        terminal::note("playing");
         let (meter, mut fault) = (local.as_ref().map(Local::meter_ledger), Ok(None));
         let inflict = || fault = local.as_ref().map_or(Ok(None), Local::inflict_fault);
-        let outcome = plan.play(&connections, inflict, || meter.as_ref().map(|read| read()))?;
+        let played =
+            plan.play(&connections, share, inflict, || meter.as_ref().map(|read| read()))?;
         fault?;
-        terminal::print(&outcome)?;
-        Ok(report::exit_code(outcome.is_success()))
+        self.json.iter().try_for_each(|path| report::write(path, &played))?;
+        if self.start_at.is_some() { Ok(ExitCode::SUCCESS) } else { judge(&plan, vec![played]) }
     }
 
     fn pipeline(&self, sender: Sender) -> Pipeline {
@@ -94,8 +131,9 @@ impl Options {
     /// On a cluster each detector has a connection of its own, as it would in a process of its own.
     fn connect(&self, plan: &Plan, local: Option<&Local>) -> Result<Connections> {
         let each_sender = 0..plan.connections();
-        if let Some(local) = local {
-            let users = local.users()?;
+        let remote = self.store.cluster().zip(self.secrets.as_ref());
+        let remote = remote.map(|((url, authority), secrets)| Users::new(url, authority, secrets));
+        if let Some(users) = local.map(Local::users).or(remote).transpose()? {
             let senders = each_sender.map(|_| users.connect("telescope")).collect::<Result<_>>()?;
             return Ok(Connections { senders, readers: users.astronomers()? });
         }
@@ -106,4 +144,18 @@ impl Options {
         };
         Ok(Connections { senders, readers })
     }
+}
+
+fn judge(plan: &Plan, shares: Vec<Played>) -> Result<ExitCode> {
+    terminal::note("checking every answer");
+    let outcome = plan.judge(shares)?;
+    terminal::print(&outcome)?;
+    Ok(report::exit_code(outcome.is_success()))
+}
+
+fn read(path: &Path) -> Result<Played> {
+    let played = std::fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    played.map_err(|cause| {
+        invalid!("cannot read {} ({cause}); give a --json file of this load", path.display())
+    })
 }
