@@ -485,6 +485,7 @@ These are the [known issues](../docs/known-issues.md).
 - [An embedded store deletes replaced files while it stays open](0146-collecting-while-open.md)
 - [A receipt can have any table that a match can](0160-the-tables-of-a-receipt.md)
 - [A wide match moves the visit's rows, and not the catalog's](0161-spreading-wide-matches.md)
+- [Lasting objects are settled before the commit, and numbered by it](0165-lasting-objects.md)
 - [A match with no store, and a DataFrame's index](0180-a-match-with-no-store.md)
 - [Reading the files that archives and tools hand out](0181-ordinary-files.md)
 - [Rows with no position](0182-rows-with-no-position.md)

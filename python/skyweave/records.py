@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import pyarrow as pa
 
 from skyweave import _html
+from skyweave._objects import Objects
 
 
 def _counted(number: int, noun: str) -> str:
@@ -49,6 +50,15 @@ class Receipt:
     retracted: bool = field(default=False, compare=False)
     retracted_at: int | None = field(default=None, compare=False)
     skipped: int = field(default=0, compare=False)
+    _objects: Objects | None = field(default=None, compare=False)
+
+    @property
+    def objects(self) -> pa.Table | None:
+        """Each row's `id` and `object_id`, in order of id, or None without `associate`.
+
+        For a large batch, or one that was stored before, they are read when you first ask.
+        """
+        return None if self._objects is None else self._objects.table
 
     def __repr__(self) -> str:
         matches = "".join(

@@ -9,10 +9,13 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
+import pyarrow as pa
+
 from skyweave import _arguments, _batch, _html, _motion, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
+from skyweave._objects import Objects
 from skyweave._outbox import Outbox
 from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
@@ -84,6 +87,7 @@ class Sky:
         part: tuple[int, int] | None = None,
         evolve: bool = False,
         replaces: str | Sequence[str] | None = None,
+        associate: Any = None,
         timeout: float | None = None,
         progress: bool | None = None,
     ) -> Receipt:
@@ -113,6 +117,9 @@ class Sky:
                 without loss. Rows that lack a column have nulls in it.
             replaces: The key of a batch, or a list of keys, to retract in the version that
                 stores this one. No version has both the old rows and the new, or neither.
+            associate: A radius. Each row then joins the nearest free object within it, or founds
+                a new one, and is stored with that `object_id`. See `Receipt.objects`. Give it
+                with every batch of the catalog, or with none.
 
         Raises:
             InvalidInput: Nothing was applied.
@@ -148,6 +155,7 @@ class Sky:
             part=part,
             evolve=evolve,
             replaces=replaces,
+            associate=associate,
             timeout=timeout,
             progress=progress,
         ) as (native, batch, call, skipped):
@@ -209,6 +217,7 @@ class Sky:
         part: object = None,
         evolve: object = False,
         replaces: object = None,
+        associate: object = None,
         timeout: object = None,
         progress: object = None,
     ) -> Iterator[tuple[_native.Sky, _native.Outgoing, Call, int]]:
@@ -221,6 +230,7 @@ class Sky:
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces)
+        reach = None if associate is None else radius_arcsec("associate", associate)
         native = self._open()
         with (
             _batch.spare_key(key) as spare_key,
@@ -234,7 +244,7 @@ class Sky:
                         "table", table, names, call, known_names, key=key, skip_invalid=skip_invalid
                     )
                 )
-            batch = _native.Outgoing(rows, catalog, (key, spare_key), matches, part, changes)
+            batch = _native.Outgoing(rows, catalog, (key, spare_key), matches, part, changes, reach)
             yield native, batch, call, skipped
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
@@ -267,6 +277,21 @@ class Sky:
                 )
             return pairs.to_arrow()
 
+        def read_objects(id_column: str, stream: bytes | None) -> pa.Table:
+            if stream is not None:
+                return pa.ipc.open_stream(stream).read_all()
+            columns, key = [id_column, "object_id"], fields["key"]
+            rows = sky.search(catalog, columns=columns, batch=key, timeout=timeout)
+            if rows.version != fields["version"]:
+                latest = sky.receipt(catalog, key, timeout=timeout)
+                if latest is None or latest.version != fields["version"]:
+                    raise NotFound(
+                        f"batch '{key}' went when '{catalog}' was dropped; send it again"
+                    )
+            return rows.to_arrow()
+
+        if objects := fields.pop("objects"):
+            fields["_objects"] = Objects(partial(read_objects, *objects))
         if fields["unread"]:
             fields["matches"] = UnreadMatches(fields["matches"], read)
         return Receipt(**fields, skipped=skipped)

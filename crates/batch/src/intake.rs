@@ -151,6 +151,21 @@ impl Intake {
         })
     }
 
+    /// The same for a table whose last column was added for its objects, and so is never its id.
+    pub fn with_objects(given: &Schema, names: &ColumnNames, purpose: Purpose<'_>) -> Result<Self> {
+        let (Purpose::Create(_), Some((added, sent))) = (purpose, given.fields().split_last())
+        else {
+            return Self::new(given, names, purpose);
+        };
+        let as_sent = Schema::new_with_metadata(sent.to_vec(), given.metadata().clone());
+        let mut intake = Self::new(&as_sent, names, purpose)?;
+        let schema = &mut Arc::make_mut(&mut intake.layout).schema;
+        let fields = Vec::from_iter(schema.fields().iter().chain([added]).cloned());
+        *schema = Schema::new_with_metadata(fields, schema.metadata().clone()).into();
+        intake.sources.push(Some(sent.len()));
+        Ok(Self { given: given.clone(), ..intake })
+    }
+
     /// Whether some column is of a type that does not fit, and so may have only nulls.
     pub fn may_refuse_a_type(&self) -> bool {
         self.refusals.iter().any(Option::is_some)

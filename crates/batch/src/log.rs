@@ -54,7 +54,12 @@ pub fn run_of_logs(logs: &[(Segment, Vec<ArrayRef>)], layout: &Layout) -> Result
         let is_sound = columns.len() == layout.version() + 1
             && columns.iter().all(|column| column.len() == segment.rows() as usize);
         let log = segment.log.as_ref().filter(|_| is_sound).ok_or_else(misshapen)?;
-        committed_rows(columns, &log.numbering, |_| true)
+        let mut columns = committed_rows(columns, &log.numbering, |_| true)?;
+        if let Some(numbers) = log.numbering.objects {
+            let objects = columns.get_mut(numbers.column).ok_or_else(misshapen)?;
+            *objects = numbers.ids(objects)?;
+        }
+        Ok(columns)
     };
     let mut columns = sorted_together(&logs.iter().map(committed).collect::<Result<Vec<_>>>()?)?;
     columns[layout.key()..].rotate_right(1);

@@ -35,7 +35,7 @@ impl Run {
     }
 
     /// Its keys, which are sure to be in order whatever has happened to the disk.
-    pub(crate) fn checked_keys(&self) -> Result<ScalarBuffer<Key>> {
+    pub fn checked_keys(&self) -> Result<ScalarBuffer<Key>> {
         Ok(as_keys(&self.rows.load_column(key_column(self.rows.num_columns()))?))
     }
 
@@ -67,6 +67,11 @@ impl Run {
     /// Its size and its keys, unless it is on disk.
     pub fn in_memory(&self) -> Option<(usize, &[Key])> {
         (!self.rows.is_spilled()).then(|| (self.rows.bytes(), &self.keys[..]))
+    }
+
+    /// Its size, wherever it is.
+    pub fn bytes(&self) -> usize {
+        self.rows.bytes()
     }
 
     /// How much of it is on disk.

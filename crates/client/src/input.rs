@@ -157,6 +157,8 @@ pub struct Batch {
     pub may_evolve: bool,
     /// The keys of the batches to retract, in the version that first shows this one.
     pub replaces: Vec<String>,
+    /// If set, each row joins an object within this radius, or else founds one.
+    pub associate: Option<skyweave_sky::Radius>,
 }
 
 impl Batch {
@@ -169,6 +171,7 @@ impl Batch {
             matches: MatchList::default(),
             part: None,
             may_evolve: false,
+            associate: None,
             replaces: Vec::new(),
         }
     }

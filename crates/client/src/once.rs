@@ -27,11 +27,12 @@ impl Sky {
         let Some(key) = self.key_of_rows(&batch.input, &mut call)? else {
             return self.ingest(batch, call);
         };
-        let Batch { catalog, input, matches, may_evolve, replaces, .. } = batch;
+        let Batch { catalog, input, matches, may_evolve, replaces, associate, .. } = batch;
         let ingest = Ingest {
             matches,
             may_evolve,
             replaces,
+            associate,
             must_be_new: true,
             ..Ingest::new(catalog, key)
         };

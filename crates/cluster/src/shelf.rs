@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
-use skyweave_query::{Piece, Segments, Task, Unit};
+use skyweave_query::{Piece, Segments, Task, Unit, WithObjectIds};
 use skyweave_store::{
     IdSet, Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget,
     pick_blocks,
@@ -130,7 +130,9 @@ impl Shelf {
     /// The piece for `units`, if all that it was made from is still sound when it is done.
     fn confirmed(self, task: &Task, units: &[Unit]) -> Result<Piece> {
         // Damaged numbers may cause a panic. The damage must then be noticed, and be the error.
-        let piece = catch_unwind(AssertUnwindSafe(|| task.answer(units, &self)));
+        let piece = catch_unwind(AssertUnwindSafe(|| {
+            task.answer(units, &WithObjectIds::new(&self, units))
+        }));
         self.readings.take().iter().try_for_each(Reading::confirm)?;
         self.fetched.values().try_for_each(|(_, kept)| kept.scratch.confirm())?;
         piece.unwrap_or_else(|panic| resume_unwind(panic))

@@ -390,8 +390,11 @@ impl Catalogs {
             }
             Ok(Catalog { dropped: Some(earlier), .. }) => *earlier,
             Ok(&Catalog { created, .. }) => {
+                let objects = self.companion(name, self.version).map(|objects| objects.created);
                 let version = self.next_version();
-                self.by_creation[&created].dropped = Some(version);
+                for created in [created].into_iter().chain(objects) {
+                    self.by_creation[&created].dropped = Some(version);
+                }
                 version
             }
             // An earlier attempt may have dropped what has been forgotten since.

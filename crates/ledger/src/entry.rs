@@ -14,8 +14,8 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
-    Amendment, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member, NodeId,
-    Nodes, Position, Segment, SegmentKey, Term, Version,
+    Amendment, Association, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member,
+    NodeId, Nodes, Position, Segment, SegmentKey, Term, Turn, Version,
 };
 
 /// Something that is proposed.
@@ -60,6 +60,12 @@ pub enum Entry {
     File(Epoch, Filing),
     /// An entry that depends on records which are in files, with what was found there.
     LookedUp(Lookup, Box<Entry>),
+    /// Makes some batches visible, together with the objects that they found.
+    Associate(Box<Association>),
+    /// Puts a group in the queue of those that found objects in the same places.
+    AskTurn(Turn),
+    /// Takes the turn with this id out of that queue.
+    EndTurn(u128),
 }
 
 impl Entry {

@@ -8,7 +8,9 @@ use skyweave_error::Result;
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
-use crate::{Commit, Logged, Numbering, Position, Segment, State, Version, Versions};
+use crate::{
+    Commit, Logged, Numbering, ObjectNumbers, Position, Segment, State, Version, Versions,
+};
 
 /// A proposer asks for its verdicts at once, unless it was paused, and then it is left in doubt.
 const MOST_GROUPS_REMEMBERED: usize = 4096;
@@ -83,6 +85,7 @@ impl State {
         &mut self,
         Group { log, commits }: Group,
         since: Position,
+        objects: Option<ObjectNumbers>,
     ) -> Result<()> {
         self.check_safe([&log], since)?;
         let first = Version(self.version().0 + 1);
@@ -90,7 +93,7 @@ impl State {
         for (number, (commit, footprint)) in (0..).zip(commits) {
             let (before, rows) = (self.version(), commit.fingerprint.rows as u32);
             let name = a_batch.is_none().then(|| (commit.catalog.clone(), commit.key.clone()));
-            each.push(self.commit(commit, Some(footprint), Some(since)));
+            each.push(self.commit(commit, Some(footprint), Some(since), objects.is_some()));
             if self.version() == before {
                 void.push(number);
                 void_rows += rows;
@@ -98,7 +101,7 @@ impl State {
                 a_batch = a_batch.or(name);
             }
         }
-        let (id, numbering) = (log.id, Numbering { first, void });
+        let (id, numbering) = (log.id, Numbering { first, void, objects });
         if let Some((catalog, key)) = a_batch {
             let footprint = log.log.as_ref().map(|of| of.footprint.clone()).unwrap_or_default();
             let logged = Logged { footprint, numbering: numbering.clone(), void_rows };

@@ -196,6 +196,8 @@ struct State {
 impl From<State> for today::State {
     fn from(old: State) -> Self {
         Self {
+            foundings: Default::default(),
+            turns: Default::default(),
             position: old.position,
             cluster: old.cluster,
             tiling: old.tiling,

@@ -9,11 +9,12 @@ use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::groups::LatestVerdicts;
+use crate::objects::{Foundings, check_not_companion};
 use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
     Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status,
-    Target, Tonight, Version, conflict, key_taken_meanwhile,
+    Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -46,6 +47,10 @@ pub struct State {
     /// These are only for the proposers in this process, so checkpoints leave them out.
     #[serde(skip)]
     pub(crate) verdicts: LatestVerdicts,
+    /// Where objects have lately been founded.
+    pub(crate) foundings: Foundings,
+    /// Who is waiting to found more.
+    pub turns: Turns,
 }
 
 /// One process's time as steward.
@@ -167,8 +172,13 @@ impl State {
                     Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
                 }
             }
-            Entry::Commit(commit) => return self.commit(commit, None, since),
-            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position))?,
+            Entry::Commit(commit) => return self.commit(commit, None, since, false),
+            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position), None)?,
+            Entry::Associate(association) => {
+                return self.associate(*association, since.unwrap_or(position));
+            }
+            Entry::AskTurn(turn) => self.turns.ask(turn, self.calendar.now),
+            Entry::EndTurn(id) => self.turns.end(id),
             Entry::Flush(epoch, flushed) => {
                 self.flush(epoch, flushed, since.unwrap_or(position))?
             }
@@ -221,9 +231,11 @@ impl State {
         mut commit: Commit,
         footprint: Option<Vec<Cell>>,
         since: Option<Position>,
+        has_objects: bool,
     ) -> Result<Version> {
         if let Some(lookup) = commit.fit.as_mut().and_then(|fit| fit.lookup.take()) {
-            return self.knowing(lookup, |state| state.commit(commit, footprint, since));
+            return self
+                .knowing(lookup, |state| state.commit(commit, footprint, since, has_objects));
         }
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         // Entries of older formats have no fit, and must still do just what they did.
@@ -249,6 +261,9 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
+        if !has_objects && (commit.fingerprint.rows > 0 || part.is_some()) {
+            self.catalogs.check_association(catalog, false)?;
+        }
         // An entry of format 9 must still do just what it did when it was written.
         if part.is_some() && since.is_some() {
             self.check_part_follows_restore(*as_of)?;
@@ -256,7 +271,8 @@ impl State {
         self.check_safe(segments, since.unwrap_or(self.position))?;
         let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
-        let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
+        let name = (part.is_none() && !is_saved && check_not_companion(catalog).is_ok())
+            .then(|| (catalog.clone(), key.clone()));
         let (rows, at) = (commit.fingerprint.rows, self.calendar.now);
         let version = self.catalogs.commit(commit, footprint, since.is_some())?;
         if let Some((catalog, key)) = name {
@@ -295,6 +311,9 @@ impl State {
     }
 
     fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {
+        if let Change::Retract { catalog, .. } | Change::Drop(catalog) = &change {
+            check_not_companion(catalog)?;
+        }
         let (version, freed) = match change {
             Change::Retract { catalog, key } => {
                 self.catalogs.retract(&catalog, &key, as_of, self.calendar.horizon)?
@@ -330,6 +349,7 @@ impl State {
                 let unneeded = self.retired.iter().take_while(|(since, ..)| *since < fence).count();
                 self.retired = self.retired.skip(unneeded);
                 self.tonight.age(self.calendar.now);
+                self.turns.age(fence);
                 self.expire(horizon);
             }
             Decision::Move(epoch, moves) => {

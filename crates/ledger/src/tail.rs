@@ -10,7 +10,7 @@ use skyweave_sky::{Cell, Key};
 use skyweave_store::Epoch;
 
 use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
-use crate::{Position, Replacement, Segment, State, Version};
+use crate::{ObjectNumbers, Position, Replacement, Segment, State, Version};
 
 /// A cell of this order is about half a degree wide, which is a few of a camera's detectors.
 const ORDER_OF_A_FOOTPRINT: u8 = 7;
@@ -37,6 +37,8 @@ pub struct Numbering {
     pub first: Version,
     /// The numbers of the batches that were refused, or were stored already, in order.
     pub void: Vec<u64>,
+    /// Set if the rows have objects.
+    pub objects: Option<ObjectNumbers>,
 }
 
 impl Numbering {
@@ -106,7 +108,7 @@ mod tests {
 
     #[test]
     fn the_batches_that_are_committed_have_consecutive_versions() {
-        let numbering = Numbering { first: Version(7), void: vec![0, 2, 3] };
+        let numbering = Numbering { first: Version(7), void: vec![0, 2, 3], objects: None };
         let versions = [0, 1, 2, 3, 4, 5].map(|number| Some(numbering.version(number)?.0));
         assert_eq!(versions, [None, Some(7), None, None, Some(8), Some(9)]);
     }

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Amendment, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit, Footprint, Group,
-    Holder, Holders, Layout, Match, Member, Move, NodeId, Part, Position, Replacement, Seen,
-    Segment, State, Status, Target, Version, Versions, columns_changed,
+    Amendment, Association, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit,
+    Footprint, Group, Holder, Holders, Layout, Match, Member, Move, NodeId, Part, Position,
+    Replacement, Seen, Segment, Spots, State, Status, Target, Version, Versions, columns_changed,
+    group_is_divided, objects_changed,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -652,4 +653,60 @@ fn a_commit_whose_sender_knew_of_a_version_that_is_yet_to_come_is_void() {
     let fit = Some(Fit { judged_at: Version(0), load: None, catalog: None, lookup: None });
     let early = Commit { as_of: Version(1), fit, ..cluster.staged("a") };
     assert!(cluster.apply(Entry::Commit(early)).unwrap_err().is_overtaken());
+}
+
+/// Batches at key `at` that were matched with the objects as they are now, and found one more.
+fn association(cluster: &Cluster, keys: &[&str], at: u64) -> Entry {
+    let group = group(keys.iter().map(|key| cluster.staged(key)).collect());
+    let log = Some(Footprint::of([at].into_iter()).for_log().into());
+    let founded = Some(Segment { cell: Cell::point(at), log, ..segment(&[0, 1, 2]) });
+    let spots = Spots::of(&[at], Radius::USUAL_MARGIN);
+    let (column, founded_at, matched_at, turn) = (3, spots.clone(), cluster.0.version(), 0);
+    let both = Association { group, column, founded, founded_at, matched_at, spots, turn };
+    Entry::Associate(both.into())
+}
+
+#[test]
+fn an_association_is_void_only_if_an_object_was_founded_nearby_since_its_match() {
+    let mut cluster = Cluster::new();
+    // The last keys of the first two faces meet at the north pole.
+    let [here, beside] = [0, 1].map(|face| Cell::new(0, face).unwrap().keys().end - 1);
+    let [first, near, far] =
+        [("a", here), ("b", beside), ("c", 0)].map(|(key, at)| association(&cluster, &[key], at));
+    assert_eq!(cluster.apply(first), Ok(Version(2)));
+    assert_eq!(cluster.apply(near), Err(objects_changed()));
+    assert_eq!(cluster.apply(far), Ok(Version(4)));
+    assert_eq!(cluster.apply(association(&cluster, &["b"], beside)), Ok(Version(6)));
+}
+
+#[test]
+fn a_neighbour_arcminutes_away_voids_an_association_only_once_its_places_are_forgotten() {
+    let mut cluster = Cluster::new();
+    cluster.apply(association(&cluster, &["a"], 0)).unwrap();
+    let [beside, also_beside] = [15, 60].map(|index| Cell::new(10, index).unwrap().keys().start);
+    let [far, elsewhere] = [5, 7].map(|face| Cell::new(0, face).unwrap().keys().start);
+    let [rival, near, apart, late, late_and_far] =
+        [("b", 0), ("c", 1), ("d", beside), ("e", also_beside), ("f", far)]
+            .map(|(key, at)| association(&cluster, &[key], at));
+    cluster.apply(rival).unwrap();
+    assert_eq!(cluster.apply(near.clone()), Err(objects_changed()));
+    cluster.apply(apart).unwrap();
+    for number in 0..1024 {
+        cluster.apply(association(&cluster, &[&format!("v{number}")], elsewhere)).unwrap();
+    }
+    assert_eq!(
+        [near, late].map(|entry| cluster.apply(entry)),
+        [(); 2].map(|()| Err(objects_changed()))
+    );
+    cluster.apply(late_and_far).unwrap();
+}
+
+#[test]
+fn an_association_founds_nothing_unless_all_its_batches_are_new() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(2)));
+    assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(2)));
+    assert_eq!(cluster.apply(association(&cluster, &["b", "a"], 0)), Err(group_is_divided()));
+    assert!(cluster.apply(Entry::Commit(cluster.staged("without objects"))).is_err());
+    assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(2), 2));
 }

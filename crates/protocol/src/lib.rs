@@ -11,6 +11,7 @@ mod hedge;
 mod history;
 mod moment;
 mod node;
+mod objects;
 mod peer;
 mod priority;
 mod receipt;
@@ -34,6 +35,7 @@ pub use moment::{Era, Moment};
 pub use node::{
     Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Stage, Wanted, Work,
 };
+pub use objects::Objects;
 pub use peer::{Patience, Peer, Ping, race};
 pub use priority::Priority;
 pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};

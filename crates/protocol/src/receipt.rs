@@ -41,6 +41,8 @@ pub struct Receipt {
     pub era: Option<Era>,
     /// That of its version, if it has matches. Pairs that are read later must come from the same.
     pub digest: Option<Digest>,
+    /// The object of each of its rows, if its catalog has objects.
+    pub objects: Option<crate::Objects>,
 }
 
 /// One table of a receipt.

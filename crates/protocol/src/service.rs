@@ -161,6 +161,8 @@ pub struct Ingest {
     pub has_guessed_types: bool,
     /// The keys of the batches to retract, in the version that first shows this one.
     pub replaces: Vec<String>,
+    /// If set, each row joins an object within this radius, or else founds one.
+    pub associate: Option<skyweave_sky::Radius>,
 }
 
 impl Ingest {
@@ -180,6 +182,7 @@ impl Ingest {
             must_repeat,
             must_be_new,
             may_evolve,
+            associate: None,
             has_guessed_types,
             replaces,
         }

@@ -29,10 +29,13 @@ impl Stopwatch {
         Self { phase_began: Instant::now(), timings: Timings::default() }
     }
 
-    /// Ends the phase that was under way, and begins the next.
+    /// Ends the phase that was under way, and begins the next. One that is repeated adds up.
     pub fn lap(&mut self, phase: &str) {
         let began = std::mem::replace(&mut self.phase_began, Instant::now());
-        self.timings.0.push((phase.to_owned(), self.phase_began - began));
+        match self.timings.0.iter_mut().find(|(earlier, _)| earlier == phase) {
+            Some((_, took)) => *took += self.phase_began - began,
+            None => self.timings.0.push((phase.to_owned(), self.phase_began - began)),
+        }
     }
 
     /// The phases that have ended.

@@ -38,6 +38,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         }
         Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
         Entry::Flush(..) if *is_void => trace.note("flushes void", position),
+        Entry::Associate(_) => trace.note("associations", position),
         Entry::Group(_) if *is_void => trace.note("groups void", position),
         Entry::File(..) if *is_void => trace.note("filings void", position),
         _ if *is_void => {}
@@ -58,6 +59,8 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
             trace.count("groups of several", (committed > 1).into());
             trace.count("logs with void rows", (committed > 0 && void > 0).into());
         }
+        Entry::AskTurn(_) => trace.note("turns asked for", position),
+        Entry::EndTurn(_) => trace.note("turns ended with no commit", position),
         Entry::Claim(name, _) => trace.note("terms", name),
         Entry::Change(change, _) => trace.note("changes", format_args!("{change:?}, {version}")),
         Entry::Drain(node, _) => trace.note("changes", format_args!("Drain({node:?}), {version}")),

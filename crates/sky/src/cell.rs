@@ -120,7 +120,7 @@ impl Cell {
     }
 
     /// This cell, and then the cells of its order that touch it, each once.
-    pub(crate) fn with_neighbours(self) -> impl Iterator<Item = Self> {
+    pub fn with_neighbours(self) -> impl Iterator<Item = Self> {
         let order = self.order;
         let mut around = cdshealpix::nested::neighbours(order, self.index(), false).values_vec();
         around.sort_unstable();

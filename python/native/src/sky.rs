@@ -35,6 +35,7 @@ impl Outgoing {
         matches: Vec<(String, Question<'_>)>,
         part: Option<(u32, u32)>,
         changes: (bool, Vec<String>),
+        associate: Option<f64>,
     ) -> PyResult<Self> {
         let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
         let matches = matches.into_iter().map(|(name, question)| question.into_match(name));
@@ -46,6 +47,7 @@ impl Outgoing {
             part: part.map(|(index, count)| Part { index, count }),
             may_evolve,
             replaces,
+            associate: associate.map(radius).transpose()?,
         };
         Ok(Self { batch, spare_key })
     }
@@ -346,6 +348,8 @@ pub(crate) fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<B
     fields.set_item("parts_awaited", receipt.parts_awaited)?;
     fields.set_item("matches", matches)?;
     fields.set_item("unread", unread)?;
+    fields
+        .set_item("objects", receipt.objects.map(|objects| (objects.id_column, objects.stream)))?;
     fields.set_item("queries", queries)?;
     fields.set_item("digest", receipt.digest.map(|digest| digest.0))?;
     fields.set_item("expired", receipt.has_expired)?;

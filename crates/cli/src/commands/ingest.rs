@@ -52,6 +52,12 @@ pub(crate) struct Ingest {
     /// Retract the batch with this key in the same version; may be repeated
     #[arg(long, value_name = "KEY")]
     replaces: Vec<String>,
+    /// Give each row a lasting object_id: that of an object within RADIUS, or else a new one
+    #[arg(long, value_name = "RADIUS", value_parser = values::radius)]
+    associate: Option<Radius>,
+    /// Write each row's id and object_id to FILE
+    #[arg(long, value_name = "FILE", requires = "associate")]
+    objects: Option<PathBuf>,
     #[command(flatten)]
     columns: ColumnOptions,
     #[command(flatten)]
@@ -71,6 +77,7 @@ impl Ingest {
             let mut outputs = matches.iter().map(|wanted| pairs_file(folder, &wanted.name));
             outputs.try_for_each(|output| table.check_not_overwritten_by(&output))?;
         }
+        self.objects.iter().try_for_each(|output| table.check_not_overwritten_by(output))?;
         let sky = self.store.open_or_create().map_err(unsent)?;
         let catalogs = match sky.catalogs(watch.call()) {
             // A token may have the right to ingest and not to read.
@@ -96,7 +103,8 @@ impl Ingest {
 
         // An interrupted ingest must live to say which key would settle it.
         signals::defer();
-        let whole = Batch::new(&self.catalog, file.input.clone());
+        let whole =
+            Batch { associate: self.associate, ..Batch::new(&self.catalog, file.input.clone()) };
         let (may_evolve, replaces) = (self.evolve, self.replaces);
         let batch =
             Batch { key: self.key, matches, part: self.part, may_evolve, replaces, ..whole };
@@ -123,6 +131,10 @@ impl Ingest {
         });
         let counts =
             made.and_then(|()| receipt.matches.iter().map(deliver).collect::<Result<Vec<_>>>());
+        let written = self.objects.iter().zip(&receipt.objects).try_for_each(|(path, objects)| {
+            let query = objects.query(&self.catalog, &receipt.key);
+            sky.query(query, Vec::new(), watch.call())?.write(path, watch.call()).map(drop)
+        });
         let printed = terminal::print(to_json(
             &self.catalog,
             &receipt,
@@ -131,7 +143,7 @@ impl Ingest {
         ));
         let (rows, catalog, version) =
             (terminal::rows(receipt.rows), self.catalog, receipt.version);
-        let delivered = counts.and(printed);
+        let delivered = counts.and(written).and(printed);
         if let Some(retraction) = receipt.retracted {
             return Err(Error::Conflict(format!(
                 "these rows are not in '{catalog}', for batch '{}' was retracted at version \

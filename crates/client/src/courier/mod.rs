@@ -84,8 +84,10 @@ impl Courier {
         row_count: u64,
     ) -> Option<Staged> {
         let has_fitting_size = (self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count);
-        let is_plain =
-            ingest.part.is_none() && ingest.replaces.is_empty() && !ingest.has_guessed_types;
+        let is_plain = ingest.associate.is_none()
+            && ingest.part.is_none()
+            && ingest.replaces.is_empty()
+            && !ingest.has_guessed_types;
         if !is_plain || ingest.must_repeat || ingest.must_be_new || !has_fitting_size {
             return None;
         }

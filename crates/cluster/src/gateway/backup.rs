@@ -18,6 +18,18 @@ use crate::workers::start;
 /// No more segments than this wait in memory, however slow the caller is.
 pub(super) const READS_AT_ONCE: usize = 8;
 
+/// The `rows` of `segment` with the lasting ids of their objects, for other tools read back-ups too.
+fn with_object_ids(segment: &Segment, rows: RecordBatch) -> Result<RecordBatch> {
+    let Some(numbers) = segment.log.as_ref().and_then(|log| log.numbering.objects) else {
+        return Ok(rows);
+    };
+    let (schema, mut columns, _) = rows.into_parts();
+    let objects = columns.get_mut(numbers.column);
+    let objects = objects.ok_or_else(|| Error::internal("a log segment lacks its objects"))?;
+    *objects = numbers.ids(objects)?;
+    RecordBatch::try_new(schema, columns).map_err(Error::internal)
+}
+
 impl Gateway {
     pub(super) async fn ship(
         self: Arc<Self>,
@@ -50,7 +62,7 @@ impl Gateway {
                 let rows = gateway.read_whole(&members, &layout, &segment).await;
                 let unread =
                     |error: Error| error.within(format_args!("cannot back up segment {id}"));
-                Ok((id, rows.map_err(unread)?))
+                Ok((id, with_object_ids(&segment, rows.map_err(unread)?)?))
             })
         };
         Ok(Shipment {

@@ -217,7 +217,7 @@ impl Gateway {
     }
 
     /// Checks a query and compiles it. If that could take long, it is done in its user's turn.
-    async fn bind(
+    pub(super) async fn bind(
         &self,
         query: Query,
         uploads: &[Heading],

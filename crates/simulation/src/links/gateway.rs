@@ -128,6 +128,7 @@ async fn acknowledge_early(
         matches,
         has_expired,
         retracted: None,
+        objects: None,
         timings,
         era,
         digest: None,

@@ -8,7 +8,7 @@ use skyweave_ledger::{
     Commit, Entry, Fingerprint, Fit, Group, Replacement, Seen, Segment, State, Target, Version,
     WriteError, columns_changed, not_looked_up,
 };
-use skyweave_protocol::Ingest;
+use skyweave_protocol::{Ingest, Objects};
 use skyweave_store::Epoch;
 
 use super::group_matches::SharedPairs;
@@ -30,11 +30,13 @@ pub(super) struct Stored {
     pub(super) rows: u64,
     /// For each of its matches, the pairs that its group is finding. It is empty if it had no group.
     pub(super) shared: Vec<SharedPairs>,
+    /// The objects of its rows, if they have just been worked out.
+    pub(super) objects: Option<Objects>,
 }
 
 impl Stored {
     pub(super) fn new(state: State, version: Version, rows: u64) -> Self {
-        Self { state, version, rows, shared: Vec::new() }
+        Self { state, version, rows, shared: Vec::new(), objects: None }
     }
 }
 
@@ -145,7 +147,7 @@ impl Gateway {
                 self.check_room_for_record()?;
                 self.room_for_heading(commit)?
             }
-            Entry::Group(_) => self.check_room_for_record().map(|()| None)?,
+            Entry::Group(_) | Entry::Associate(_) => self.check_room_for_record().map(|()| None)?,
             _ => None,
         };
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
@@ -188,6 +190,9 @@ fn staged_by(entry: &Entry) -> Vec<Segment> {
         Entry::Commit(commit) => commit.segments.clone(),
         Entry::Restore(contents, _) => contents.segments().map(|(_, of)| of.clone()).collect(),
         Entry::Group(group) => vec![group.log.clone()],
+        Entry::Associate(both) => {
+            [&both.group.log].into_iter().chain(&both.founded).cloned().collect()
+        }
         Entry::Flush(_, flushed) => flushed.new.clone(),
         Entry::File(_, filing) => filing.new.iter().map(|file| file.segment.clone()).collect(),
         _ => Vec::new(),
@@ -202,6 +207,10 @@ fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
             Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch)
         }
         Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
+        Entry::Associate(mut both) => {
+            (both.group.log, both.founded) = (segments[0].clone(), segments.get(1).cloned());
+            Entry::Associate(both)
+        }
         Entry::Flush(epoch, flushed) => {
             Entry::Flush(epoch, Replacement { new: segments, ..flushed })
         }

@@ -16,7 +16,7 @@ use skyweave_ledger::{
     Version, columns_changed,
 };
 use skyweave_protocol::{Ingest, Priority, Stopwatch};
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, Radius};
 use skyweave_store::{Epoch, SegmentId, fresh_id};
 use tokio::sync::oneshot;
 
@@ -30,16 +30,17 @@ use crate::gateway::sorting::Sorted;
 /// A larger batch is worth segments of its own, and its rows are then written only once.
 const MOST_BYTES: usize = 1 << 20;
 
-/// The batches that wait for a group, by their catalog, their columns and whether they are urgent.
-pub(super) type Groups = Gathering<(Version, Shape, bool), Member>;
+/// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
+/// the bits of the radius with which they ask for objects.
+pub(super) type Groups = Gathering<(Version, Shape, bool, Option<u64>), Member>;
 
 /// A batch in a group.
 pub(super) struct Member {
-    commit: Commit,
-    footprint: Vec<Cell>,
-    runs: Vec<Run>,
-    stopwatch: Stopwatch,
-    verdict: oneshot::Sender<(Result<Stored>, Stopwatch)>,
+    pub(super) commit: Commit,
+    pub(super) footprint: Vec<Cell>,
+    pub(super) runs: Vec<Run>,
+    pub(super) stopwatch: Stopwatch,
+    pub(super) verdict: oneshot::Sender<(Result<Stored>, Stopwatch)>,
 }
 
 /// The size and the footprint of a batch, if it is small enough for a group.
@@ -56,30 +57,32 @@ fn size_if_small(sorted: &Sorted, most_rows: u64) -> Option<(usize, Vec<Cell>)> 
 impl Gateway {
     /// Commits a batch in a group. None if it must be stored by itself, because it is large or a
     /// part, or creates its catalog or changes the columns. They have `seen` such values.
+    ///
+    /// A batch that asks for objects is always taken, if need be as a group of its own.
     pub(super) async fn commit_in_group(
         self: &Arc<Self>,
         (ingest, target): (&Ingest, &Target),
         (sorted, seen): (&Sorted, &[Seen]),
+        layout: &Arc<Layout>,
         stopwatch: &mut Stopwatch,
     ) -> Result<Option<Stored>> {
-        let (&Target::Existing(created, judged_at), None) = (target, ingest.part) else {
-            return Ok(None);
-        };
-        let Some((bytes, footprint)) =
-            size_if_small(sorted, self.settings.limits.most_grouped_rows)
-        else {
-            return Ok(None);
+        let radius = ingest.associate.filter(|_| sorted.fingerprint.rows > 0);
+        let may_join = matches!(target, Target::Existing(..)) && ingest.part.is_none();
+        let most_rows = if may_join { self.settings.limits.most_grouped_rows } else { 0 };
+        let (bytes, footprint) = match (size_if_small(sorted, most_rows), radius) {
+            (Some(small), _) => small,
+            (None, Some(_)) => self.prepare_association(sorted, target).await?,
+            (None, None) => return Ok(None),
         };
         let _credit = self.grant_credit(ingest, [(footprint[0], 0)].into_iter()).await?;
         let mut commit =
             commit_of(ingest, target.clone(), sorted.fingerprint, Epoch::default(), Vec::new());
         for _ in 0..MOST_FITTINGS {
-            let fit = self.fit(&commit, seen, ingest.may_evolve).await?;
-            let changes_columns = fit.load.iter().chain(&fit.catalog).any(|of| of.layout.is_some());
-            let catalogs = self.roster.ledger.known().catalogs;
-            let catalog = catalogs.get(&ingest.catalog).filter(|of| of.created == created);
-            let Some(catalog) = catalog.filter(|_| !changes_columns) else { return Ok(None) };
-            commit.fit = Some(fit);
+            commit.fit = Some(self.fit(&commit, seen, ingest.may_evolve).await?);
+            let kept = self.columns_kept_by(&commit);
+            if kept.is_none() && radius.is_none() {
+                return Ok(None);
+            }
 
             let (verdict, told) = oneshot::channel();
             let member = Member {
@@ -89,11 +92,15 @@ impl Gateway {
                 stopwatch: std::mem::replace(stopwatch, Stopwatch::start()),
                 verdict,
             };
-            let kind =
-                (created, catalog.shapes.at(judged_at), Priority::current() == Priority::High);
-            let (gateway, layout) = (self.clone(), catalog.layout_at(judged_at).clone());
-            let run = move |members| gateway.clone().run_group(layout.clone(), members);
-            self.writing.groups.join(kind, (member, bytes), run);
+            let (gateway, layout) = (self.clone(), layout.clone());
+            let run = move |members| gateway.clone().run_group(layout.clone(), radius, members);
+            if let Some((created, shape)) = kept {
+                let is_urgent = Priority::current() == Priority::High;
+                let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
+                self.writing.groups.join((created, shape, is_urgent, bits), (member, bytes), run);
+            } else {
+                Priority::current().runtime().spawn(run(vec![member]));
+            }
             let stored;
             (stored, *stopwatch) = told.await.map_err(|_| in_doubt())?;
             match stored {
@@ -104,8 +111,29 @@ impl Gateway {
         Err(columns_changed(&ingest.catalog))
     }
 
+    /// The catalog and the shape of a commit, unless it creates the one or changes the other.
+    fn columns_kept_by(&self, commit: &Commit) -> Option<(Version, Shape)> {
+        let (&Target::Existing(created, judged_at), Some(fit)) = (&commit.target, &commit.fit)
+        else {
+            return None;
+        };
+        let changes_columns = fit.load.iter().chain(&fit.catalog).any(|of| of.layout.is_some());
+        let catalogs = self.roster.ledger.known().catalogs;
+        let catalog = catalogs.get(&commit.catalog).filter(|catalog| catalog.created == created)?;
+        (!changes_columns).then(|| (created, catalog.shapes.at(judged_at)))
+    }
+
     /// Stores and commits a group, tells each of its batches what became of it, and matches them.
-    async fn run_group(self: Arc<Self>, layout: Arc<Layout>, mut members: Vec<Member>) {
+    /// With a `radius`, their rows get objects.
+    async fn run_group(
+        self: Arc<Self>,
+        layout: Arc<Layout>,
+        radius: Option<Radius>,
+        mut members: Vec<Member>,
+    ) {
+        if let Some(radius) = radius {
+            return Box::pin(self.run_association(&layout, radius, members)).await;
+        }
         members.retain(|member| !member.verdict.is_closed());
         if members.is_empty() {
             return;
@@ -115,12 +143,7 @@ impl Gateway {
         let (rows, state, Verdicts { each, numbering }) =
             match self.commit_group(&layout, &mut members).await {
                 Ok(committed) => committed,
-                Err(error) => {
-                    for Member { verdict, stopwatch, .. } in members {
-                        let _ = verdict.send((Err(error.clone()), stopwatch));
-                    }
-                    return;
-                }
+                Err(error) => return tell_all(members, &error),
             };
         let mut matches = GroupMatches::new(&members[0].commit.catalog, rows, numbering);
         for ((number, member), verdict) in (0..).zip(members).zip(each) {
@@ -157,12 +180,17 @@ impl Gateway {
         let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
         let group = Group { log, commits: members.iter().map(commit).collect() };
         let (_, state) = self.publish(&staging, Entry::Group(group)).await?;
-        // Reading rows back matters only to a busy gateway. An embedded store may not flush for days.
-        let kept = (members.len() > 1 && self.opening.get().is_none()).then(|| rows.clone());
-        self.writing.flushing.note_own(id, kept);
+        self.note_own_log(id, &rows, members.len());
         members.iter_mut().for_each(|member| member.stopwatch.lap("commit"));
         let verdicts = state.verdicts_of(id).ok_or_else(in_doubt)?.clone();
         Ok((rows, state, verdicts))
+    }
+
+    /// Notes that this gateway is to flush `log`, which has the `rows` of so many `batches`.
+    pub(super) fn note_own_log(&self, log: SegmentId, rows: &RecordBatch, batches: usize) {
+        // Reading rows back matters only to a busy gateway. An embedded store may not flush for days.
+        let kept = (batches > 1 && self.opening.get().is_none()).then(|| rows.clone());
+        self.writing.flushing.note_own(log, kept);
     }
 }
 
@@ -170,11 +198,17 @@ impl Gateway {
 ///
 /// It is filed under one of its own rows, so that its holders are nodes that will need it. That row
 /// is drawn at random, so that the groups of one field are shared among that field's nodes.
-fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
+pub(super) fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
     let keys = rows.column(layout.key()).as_primitive::<UInt64Type>().values();
     let drawn = keys[(fresh_id().as_u128() % keys.len() as u128) as usize];
     let logged = Footprint::of(keys.iter().copied()).for_log();
     Segment { log: Some(logged.into()), ..Segment::saved(id, Cell::point(drawn), rows) }
+}
+
+pub(super) fn tell_all(members: Vec<Member>, error: &Error) {
+    for Member { verdict, stopwatch, .. } in members {
+        let _ = verdict.send((Err(error.clone()), stopwatch));
+    }
 }
 
 fn in_doubt() -> Error {

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Fingerprint, Match, Seen, State, Target, Version, conflict};
+use skyweave_ledger::{
+    Entry, Fingerprint, Match, Seen, State, Target, Version, companion_name, conflict,
+};
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 
 use super::commit::{Stored, commit_of, replaced_by};
+use super::objects::with_object_column;
 use super::receipt::catalog_for_batch;
 use super::reruns;
 use super::staging::{Staging, as_cut};
@@ -44,6 +47,9 @@ impl Gateway {
     ) -> Result<Acknowledgement> {
         self.file_if_embedded().await;
         self.tidy_if_embedded(ingest).await;
+        if ingest.associate.is_some() {
+            self.tidy_if_embedded(&Ingest::new(companion_name(&ingest.catalog), "")).await;
+        }
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
         self.acknowledge(ingest, stored, &[], arrival).await
@@ -57,6 +63,7 @@ impl Gateway {
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
         check(ingest)?;
+        let rows = with_object_column(ingest, rows)?;
         self.enrol().await?;
         self.check_era(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
@@ -111,7 +118,7 @@ impl Gateway {
         stopwatch.lap("sort");
         let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
         let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
-        let grouped = self.commit_in_group((ingest, &target), (&sorted, &seen), stopwatch);
+        let grouped = self.commit_in_group((ingest, &target), (&sorted, &seen), &layout, stopwatch);
         if let Some(stored) = grouped.await? {
             return Ok(stored);
         }
@@ -149,6 +156,9 @@ impl Gateway {
             state.check_attempt(catalog, key, *part, *as_of)?;
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
+            if earlier.is_none() {
+                state.catalogs.check_association(catalog, ingest.associate.is_some())?;
+            }
             for name in matches.iter().map(|of| &of.catalog).filter(|&name| name != catalog) {
                 match earlier {
                     None => state.catalogs.check_matchable(name, *as_of)?,
@@ -168,7 +178,8 @@ impl Gateway {
                 Some(layout) => Purpose::Repeat(layout),
                 None => owner.map(Columns::from).map_or_else(create, join),
             };
-            let intake = match Intake::new(&heading.schema, &heading.names, purpose) {
+            let take = if ingest.associate.is_some() { Intake::with_objects } else { Intake::new };
+            let intake = match take(&heading.schema, &heading.names, purpose) {
                 Err(_) if earlier.is_some() => return Err(conflict(catalog, key)),
                 Err(error) => {
                     let is_new = state.catalogs.get(catalog).is_none();

@@ -4,7 +4,9 @@
 //! and committed with others in a [`group`], which is also [matched together](group_matches), and a
 //! [`flush`] later moves its rows to their cells. A visit that goes straight to the nodes begins in
 //! [`orders`] and comes back in [`handover`]. All end in [`commit`] and [`receipt`].
+//! A batch that asks for lasting objects goes through [`association`], whatever its size.
 
+mod association;
 mod commit;
 mod copies;
 mod eras;
@@ -15,6 +17,7 @@ mod group_matches;
 mod handover;
 mod headings;
 pub(super) mod ingest;
+mod objects;
 pub(super) mod orders;
 mod pacing;
 pub(super) mod receipt;
@@ -26,6 +29,7 @@ mod stand_ins;
 mod tables;
 mod tasks;
 mod together;
+mod turns;
 mod waits;
 
 use std::sync::Arc;
@@ -35,6 +39,7 @@ use self::flush::Flushing;
 use self::group::Groups;
 use self::pacing::Pacing;
 use self::tasks::Tasks;
+use self::turns::LocalTurns;
 use self::waits::Waits;
 use crate::Workers;
 use crate::roster::Roster;
@@ -46,6 +51,7 @@ pub(super) struct Writing {
     flushing: Flushing,
     pacing: Pacing,
     tasks: Tasks,
+    turns: LocalTurns,
     waits: Waits,
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,

@@ -7,7 +7,9 @@ use arrow::datatypes::Schema;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Batch, Catalog, Load, MatchList, State, Version};
-use skyweave_protocol::{Acknowledgement, Ingest, Matches, Receipt, Sequel, Stopwatch, Timings};
+use skyweave_protocol::{
+    Acknowledgement, Ingest, Matches, Objects, Receipt, Sequel, Stopwatch, Timings,
+};
 use skyweave_sky::Cell;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -48,7 +50,11 @@ impl Gateway {
         stored.state = recalled.map_err(although_stored)?;
         let (receipt, tables) = self.receipt_of(ingest, &stored).await.map_err(although_stored)?;
         let receipt = with_digest(receipt, &stored.state).map_err(although_stored)?;
-        let receipt = Receipt { era: self.era(&stored.state), ..receipt };
+        // A batch with no rows may come before its catalog has any objects.
+        let asked = ingest.associate.and_then(|_| stored.state.catalogs.get(&ingest.catalog));
+        let asked = asked.map(|catalog| Objects::unread(&catalog.layout));
+        let objects = stored.objects.take().or(receipt.objects).or(asked);
+        let receipt = Receipt { era: self.era(&stored.state), objects, ..receipt };
         let (ticket, Stored { state, shared, .. }) = (self.desk.issue_for_receipt(), stored);
         let find = |tables| {
             let (gateway, ticket) = (self.clone(), ticket.clone());
@@ -123,6 +129,8 @@ impl Gateway {
         let mut receipt = bare(key, version, batch.fingerprint.rows);
         receipt.has_expired = version < state.calendar.horizon;
         receipt.retracted = catalog.retracted.get(&version).copied();
+        let companion = state.catalogs.companion(&catalog.name, version);
+        receipt.objects = companion.map(|_| Objects::unread(&catalog.layout));
         if receipt.has_expired || matches.is_empty() {
             return Ok((receipt, None));
         }
@@ -184,5 +192,6 @@ fn bare(key: &str, version: Version, rows: u64) -> Receipt {
         timings,
         era,
         digest,
+        objects: None,
     }
 }

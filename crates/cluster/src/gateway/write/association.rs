@@ -1,0 +1,265 @@
+//! Committing batches together with their lasting objects.
+//!
+//! Such batches form [groups](super::group) of their own, whatever their size, because only a log
+//! segment can leave the ids of new objects to its entry. A group is matched with the stored
+//! objects, settled, stored and proposed. If another gateway has founded an object nearby
+//! meanwhile, the ledger refuses it, and all that is done again. Groups that keep meeting take
+//! [turns](super::turns).
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{DataType, UInt64Type};
+use skyweave_batch::{Run, Settlement, log_of, settle};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{
+    Association, Commit, Entry, Footprint, Group, Layout, OBJECT_ID, Spots, State, Target, Turn,
+    Version, group_is_divided, objects_changed,
+};
+use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
+use skyweave_sky::{Cell, Key, Radius};
+use skyweave_store::{SegmentId, nameless};
+
+use super::commit::Stored;
+use super::group::{Member, describe, tell_all};
+use super::group_matches::GroupMatches;
+use super::objects::tables_of;
+use super::staging::Staging;
+use super::turns::Contender;
+use crate::gateway::Gateway;
+use crate::gateway::sorting::Sorted;
+
+/// A batch must fit in one segment, together with the rest of its group.
+const MOST_BYTES: usize = 64 << 20;
+
+/// What the batches of a group have in common.
+#[derive(Clone)]
+struct Terms {
+    layout: Arc<Layout>,
+    column: usize,
+    radius: Radius,
+}
+
+/// A group that the ledger has taken.
+struct Committed {
+    log: SegmentId,
+    rows: RecordBatch,
+    /// That of its last batch.
+    version: Version,
+    state: State,
+}
+
+fn keys_in<'a>(log: &'a RecordBatch, layout: &Layout) -> &'a [Key] {
+    log.column(layout.key()).as_primitive::<UInt64Type>().values()
+}
+
+fn too_large() -> Error {
+    invalid!(
+        "associate takes batches of up to {MOST_ROWS_OF_A_VISIT} rows and {} MiB; send smaller ones",
+        MOST_BYTES >> 20
+    )
+}
+
+/// So many `rows`, unless they are more than a batch with objects may have.
+pub(super) fn check_rows(rows: usize) -> Result<usize> {
+    if rows as u64 > MOST_ROWS_OF_A_VISIT { Err(too_large()) } else { Ok(rows) }
+}
+
+impl Terms {
+    fn new(layout: &Arc<Layout>, radius: Radius) -> Result<Self> {
+        match layout.schema.fields().find(OBJECT_ID) {
+            Some((column, field))
+                if column != layout.id && *field.data_type() == DataType::Int64 =>
+            {
+                Ok(Self { layout: layout.clone(), column, radius })
+            }
+            _ => Err(invalid!(
+                "the column '{OBJECT_ID}' is in use for something else; use associate with a new catalog"
+            )),
+        }
+    }
+}
+
+impl Gateway {
+    /// The size and the footprint of a batch that has some rows, and asks for their objects.
+    pub(super) async fn prepare_association(
+        &self,
+        sorted: &Sorted,
+        target: &Target,
+    ) -> Result<(usize, Vec<Cell>)> {
+        let bytes = sorted.runs.iter().map(Run::bytes).sum();
+        check_rows(sorted.fingerprint.rows as usize)?;
+        if bytes > MOST_BYTES {
+            return Err(too_large());
+        }
+        if matches!(target, Target::Like(_)) {
+            // This may be the first batch of all, and then no cell has nodes yet.
+            let state = self.roster.ledger.known();
+            self.place_cuts(sorted, self.cut(sorted, &state, &state.tiling).await?, state).await?;
+        }
+        let runs = sorted.runs.clone();
+        let footprint = move || {
+            let keys = runs.iter().map(Run::checked_keys).collect::<Result<Vec<_>>>()?;
+            Ok(Footprint::of(keys.iter().flatten().copied()).for_batch())
+        };
+        Ok((bytes, sorted.lane.compute(footprint).await?))
+    }
+
+    /// Commits a group, and tells each of its batches what became of it. Later batches may use the
+    /// objects of earlier ones, so if one is at fault, the two halves of the group are tried apart.
+    pub(super) async fn run_association(
+        self: &Arc<Self>,
+        layout: &Arc<Layout>,
+        radius: Radius,
+        members: Vec<Member>,
+    ) {
+        let terms = match Terms::new(layout, radius) {
+            Ok(terms) => terms,
+            Err(error) => return tell_all(members, &error),
+        };
+        let mut groups = vec![members];
+        while let Some(mut members) = groups.pop() {
+            let may_be_of_one = |error: &Error| {
+                matches!(error, Error::InvalidInput(_)) || *error == group_is_divided()
+            };
+            match self.associate(&terms, &mut members).await {
+                Ok(Some(committed)) => self.announce(&terms, members, committed).await,
+                Ok(None) => {}
+                Err(error) if members.len() > 1 && may_be_of_one(&error) => {
+                    groups.extend([members.split_off(members.len() / 2), members]);
+                }
+                Err(error) => tell_all(members, &error),
+            }
+        }
+    }
+
+    /// Commits the `members` that it leaves in place, if it leaves any. The others have been told
+    /// their verdicts, or their senders have gone.
+    async fn associate(
+        self: &Arc<Self>,
+        terms: &Terms,
+        members: &mut Vec<Member>,
+    ) -> Result<Option<Committed>> {
+        let (mut rows, mut count) = (self.rows_of(members).await?, members.len());
+        let spots = Spots::of(keys_in(&rows, &terms.layout), terms.radius);
+        let mut contender = Contender::enter(self, &members[0].commit.catalog, spots).await;
+        loop {
+            contender.await_turn().await?;
+            members.retain(|member| !member.verdict.is_closed());
+            if members.is_empty() {
+                return Ok(None);
+            } else if members.len() < count {
+                (rows, count) = (self.rows_of(members).await?, members.len());
+            }
+            let refusal = match self.try_associating(terms, members, &rows, &contender.turn).await {
+                Err(error) if error == objects_changed() || error == group_is_divided() => error,
+                outcome => return outcome.map(Some),
+            };
+            metrics::counter!("skyweave_associations_redone_total").increment(1);
+            self.dismiss_foregone(members);
+            match members.len() {
+                0 => return Ok(None),
+                left if left < count => {}
+                _ if refusal == group_is_divided() => return Err(refusal),
+                _ => contender.note_defeat(),
+            }
+        }
+    }
+
+    async fn rows_of(&self, members: &[Member]) -> Result<RecordBatch> {
+        let runs = Vec::from_iter(members.iter().map(|member| member.runs.clone()));
+        self.workers.lane(true).compute(move || log_of(&runs)).await
+    }
+
+    /// Gives their verdicts to the `members` that are void, or that another gateway has stored.
+    /// The ledger has just judged their group, so what is known of it is newer than their calls.
+    fn dismiss_foregone(&self, members: &mut Vec<Member>) {
+        let state = self.roster.ledger.known();
+        for member in std::mem::take(members) {
+            let Some(verdict) = state.foregone_verdict(&member.commit) else {
+                members.push(member);
+                continue;
+            };
+            let rows = member.commit.fingerprint.rows;
+            let stored = verdict.map(|version| Stored::new(state.clone(), version, rows));
+            let _ = member.verdict.send((stored, member.stopwatch));
+        }
+    }
+
+    async fn try_associating(
+        self: &Arc<Self>,
+        terms: &Terms,
+        members: &mut [Member],
+        rows: &RecordBatch,
+        turn: &Turn,
+    ) -> Result<Committed> {
+        let (state, Terms { layout, column, radius }) = (self.roster.ledger.known(), terms.clone());
+        let staging = Staging::new(self.roster.lease(&state), state.position);
+        let candidates = self.candidates((rows, &layout), (&turn.catalog, radius), &state).await?;
+        let log = rows.clone();
+        let settled = move || settle(&log, &layout, radius, candidates);
+        let Settlement { objects, founded } = self.workers.lane(true).compute(settled).await?;
+        members.iter_mut().for_each(|member| member.stopwatch.lap("associate"));
+
+        let mut columns = rows.columns().to_vec();
+        columns[column] = objects;
+        let (rows, ids) = (nameless(columns)?, [0, 1].map(|number| staging.id.segment(number)));
+        let mut logs = vec![(describe(ids[0], &rows, &terms.layout), rows.clone())];
+        let of_objects = Layout::of_objects(Radius::ZERO);
+        let founded_at = Spots::of(keys_in(&founded, &of_objects), radius);
+        if founded.num_rows() > 0 {
+            let mut log = describe(ids[1], &founded, &of_objects);
+            // Under the same point, both go to the same nodes and into one file.
+            log.cell = logs[0].0.cell;
+            logs.push((log, founded));
+        }
+        let staged = self.stager.stage_group(&staging, logs.clone(), &state, true).await?;
+        let [log, founded] = ids.map(|id| staged.iter().find(|log| log.id == id).cloned());
+        let log = log.ok_or_else(|| Error::internal("nothing was staged"))?;
+        members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
+
+        let epoch = staging.lease.epoch;
+        let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
+        let group = Group { log, commits: members.iter().map(commit).collect() };
+        let (matched_at, spots, turn) = (state.version(), turn.spots.clone(), turn.id);
+        let entry = Association { group, column, founded, founded_at, matched_at, spots, turn };
+        let (version, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
+        for (log, rows) in logs {
+            self.note_own_log(log.id, &rows, members.len());
+        }
+        Ok(Committed { log: ids[0], rows, version, state })
+    }
+
+    /// Tells the batches of a group that they are stored, and matches them.
+    async fn announce(self: &Arc<Self>, terms: &Terms, members: Vec<Member>, group: Committed) {
+        let (Committed { log, rows, version, state }, count) = (group, members.len());
+        metrics::counter!("skyweave_groups_total").increment(1);
+        metrics::counter!("skyweave_grouped_batches_total").increment(count as u64);
+        // These are short cuts. Without them, each batch's objects and pairs are read from the nodes.
+        let catalog = &members[0].commit.catalog;
+        let at_hand = state.verdicts_of(log).and_then(|verdicts| {
+            let objects = verdicts.numbering.objects?.ids(rows.column(terms.column)).ok()?;
+            let tables = tables_of(&rows, &terms.layout, &objects, count).ok()?;
+            let mut columns = rows.columns().to_vec();
+            columns[terms.column] = objects;
+            let (rows, numbering) = (nameless(columns).ok()?, verdicts.numbering.clone());
+            // A batch that was cut for no catalog in particular may have its columns in another order.
+            let is_in_order = matches!(members[0].commit.target, Target::Existing(..));
+            Some((tables, is_in_order.then(|| GroupMatches::new(catalog, rows, numbering))))
+        });
+        let (tables, mut matches) = at_hand.unwrap_or_default();
+        let (mut tables, first) = (tables.into_iter(), version.0 + 1 - count as u64);
+        for (number, Member { commit, verdict, mut stopwatch, .. }) in (0..).zip(members) {
+            let stored = Stored {
+                shared: matches.as_mut().map(|all| all.add(number, &commit)).unwrap_or_default(),
+                objects: tables.next(),
+                ..Stored::new(state.clone(), Version(first + number), commit.fingerprint.rows)
+            };
+            stopwatch.lap("commit");
+            let _ = verdict.send((Ok(stored), stopwatch));
+        }
+        if let Some(matches) = matches {
+            self.match_group(matches, &state).await;
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Lasting objects, and the entry that commits them with the batches that found them.
+//!
+//! A catalog's objects are the rows of a *companion* catalog, which only this entry adds to. A
+//! gateway matches a group of batches with the companion and works out their objects before the
+//! commit. Objects never move or go, so that work stands unless another has been founded nearby.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::Radius;
+
+use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
+use crate::{
+    Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, Position, Segment, Spots, State,
+    Target, Version,
+};
+
+/// The column that has each row's object.
+pub const OBJECT_ID: &str = "object_id";
+
+/// No name that a user gives a catalog can end with this.
+const COMPANION_SUFFIX: &str = "@objects";
+
+/// The name of the catalog that has the objects of `catalog`.
+pub fn companion_name(catalog: &str) -> String {
+    format!("{catalog}{COMPANION_SUFFIX}")
+}
+
+/// Batches whose rows have objects, and the objects that they found. All are committed, or none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Association {
+    /// The batches.
+    pub group: Group,
+    /// Which column of their log segment has the objects.
+    pub column: usize,
+    /// A log segment of the new objects, if there are any.
+    pub founded: Option<Segment>,
+    /// Where those are.
+    pub founded_at: Spots,
+    /// The version whose objects the batches were matched with.
+    pub matched_at: Version,
+    /// Where their rows are, for the radius of that match.
+    pub spots: Spots,
+    /// The id of the group's [turn](crate::Turn), which ends if it is committed.
+    pub turn: u128,
+}
+
+/// Where the latest objects of all catalogs were founded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Foundings {
+    /// Oldest first, and with none left out.
+    latest: Vector<Founding>,
+    cell_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Founding {
+    /// When its companion catalog was created.
+    companion: Version,
+    version: Version,
+    spots: Spots,
+}
+
+impl Foundings {
+    /// A camera that only founds objects fills either in a few seconds, and a match takes far less.
+    const MOST: usize = 1024;
+    const MOST_CELLS: usize = 1 << 17;
+
+    fn note(&mut self, founding: Founding) {
+        self.cell_count += founding.spots.cell_count();
+        self.latest.push_back(founding);
+        while (self.latest.len() > Self::MOST || self.cell_count > Self::MOST_CELLS)
+            && let Some(oldest) = self.latest.pop_front()
+        {
+            self.cell_count -= oldest.spots.cell_count();
+        }
+    }
+
+    /// False only if `objects` has gained none near `spots` after the version `since`.
+    fn may_be_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
+        if self.latest.front().is_some_and(|oldest| oldest.version <= since) {
+            let mut later = self.latest.iter().rev().take_while(|new| new.version > since);
+            return later.any(|new| new.companion == objects.created && spots.are_near(&new.spots));
+        }
+        // Some may have been forgotten. The segments still tell roughly where they are.
+        let around = spots.rough_surroundings();
+        let mut near = around.into_iter().flat_map(|cell| objects.segments.overlapping(cell));
+        near.any(|segment| segment.versions.newest > since)
+    }
+}
+
+/// The ids of the objects that a group founded. Its log segments were stored before those were
+/// known, so they have -1 for the first of them, -2 for the second, and so on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectNumbers {
+    /// Which column of the log segment has the objects.
+    pub column: usize,
+    /// How many objects there were before. Ids count from 1.
+    pub earlier: i64,
+}
+
+impl ObjectNumbers {
+    /// The lasting ids for some `stored` values of that column.
+    pub fn ids(self, stored: &ArrayRef) -> Result<ArrayRef> {
+        let stored = stored.as_primitive_opt::<Int64Type>();
+        let stored = stored.ok_or_else(|| Error::internal("objects are not integers"))?;
+        let id = |value: i64| if value < 0 { self.earlier.wrapping_sub(value) } else { value };
+        Ok(Arc::new(stored.unary::<_, Int64Type>(id)))
+    }
+}
+
+impl Layout {
+    /// The columns of a companion catalog.
+    pub fn of_objects(margin: Radius) -> Self {
+        let degrees = |name| {
+            Field::new(name, DataType::Float64, false)
+                .with_metadata([("unit".to_owned(), "deg".to_owned())].into())
+        };
+        let id = Field::new(OBJECT_ID, DataType::Int64, false);
+        let schema = Arc::new(Schema::new(vec![id, degrees("ra"), degrees("dec")]));
+        Self { schema, id: 0, ra: 1, dec: 2, margin, motion: Default::default() }
+    }
+}
+
+impl Catalogs {
+    /// The objects of the catalog that was called `name` at `version`, if it had any.
+    pub fn companion(&self, name: &str, version: Version) -> Option<&Catalog> {
+        let is_named = |other: &Catalog| other.name.strip_suffix(COMPANION_SUFFIX) == Some(name);
+        self.kept().find(|other| is_named(other) && other.is_in(version))
+    }
+
+    /// Succeeds if `name` can take new rows that do or do not have objects. It never has both kinds.
+    pub fn check_association(&self, name: &str, have_objects: bool) -> Result<()> {
+        let has_rows = || self.get(name).is_some_and(|catalog| catalog.totals().rows > 0);
+        match (self.companion(name, self.version), have_objects) {
+            (Some(_), false) => Err(invalid!(
+                "every row of catalog '{name}' has an object; set associate to a radius"
+            )),
+            (None, true) if has_rows() => Err(invalid!(
+                "catalog '{name}' has rows without objects; use associate from the first batch of a new catalog"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Refuses to retract from or drop a companion, which would give its ids to other objects.
+pub(crate) fn check_not_companion(name: &str) -> Result<()> {
+    name.strip_suffix(COMPANION_SUFFIX).map_or(Ok(()), |owner| {
+        Err(invalid!("'{name}' has the objects of '{owner}', which last until that is dropped"))
+    })
+}
+
+/// The verdict on an association whose match is out of date.
+pub fn objects_changed() -> Error {
+    Error::Unavailable("other batches founded objects nearby meanwhile; send it again".into())
+}
+
+/// The verdict on an association of several batches, one of which is void or stored already.
+pub fn group_is_divided() -> Error {
+    Error::Unavailable("another batch of its group was refused; send it again".into())
+}
+
+impl State {
+    /// The verdict that a batch with objects would get now, if that would change nothing: because
+    /// it is void, or is stored already.
+    pub fn foregone_verdict(&self, commit: &Commit) -> Option<Result<Version>> {
+        let (mut next, commit) =
+            (self.clone(), Commit { epoch: self.calendar.now, ..commit.clone() });
+        let verdict = next.commit(commit, Some(Vec::new()), Some(self.position), true);
+        (next.version() == self.version()).then_some(verdict)
+    }
+
+    /// Gives the version of the last batch. The new objects take the version before the first.
+    pub(crate) fn associate(
+        &mut self,
+        association: Association,
+        since: Position,
+    ) -> Result<Version> {
+        let Association { group, column, founded, founded_at, matched_at, spots, turn } =
+            association;
+        let (first, _) = group.commits.first().ok_or_else(|| Error::internal("an empty group"))?;
+        let (name, log, is_alone) = (&first.catalog, group.log.id, group.commits.len() == 1);
+        let alone = |refusal| if is_alone { refusal } else { group_is_divided() };
+        for (commit, _) in &group.commits {
+            self.check_has_reached(commit.as_of).map_err(alone)?;
+        }
+        self.catalogs.check_association(name, true).map_err(alone)?;
+
+        let companion = self.catalogs.companion(name, self.version());
+        let is_disturbed = companion
+            .is_some_and(|objects| self.foundings.may_be_near(objects, &spots, matched_at));
+        if is_disturbed || self.catalogs.check_not_dropped(name, matched_at).is_err() {
+            return Err(objects_changed());
+        }
+
+        let earlier = companion.map_or(0, |objects| objects.totals().rows as i64);
+        let mut next = self.clone();
+        if let Some(founded) = founded {
+            let layout = match companion {
+                Some(objects) => objects.layout.clone(),
+                None => Layout::of_objects(self.catalogs.layout_of(first)?.margin).into(),
+            };
+            let (id, founding) = (founded.id, self.founding(first, layout, founded, earlier));
+            next.commit_group(founding, since, Some(ObjectNumbers { column: 0, earlier }))?;
+            next.first_void(id).transpose()?;
+            let version = next.version();
+            let companion = companion.map_or(version, |objects| objects.created);
+            next.foundings.note(Founding { companion, version, spots: founded_at });
+        }
+        next.commit_group(group, since, Some(ObjectNumbers { column, earlier }))?;
+        match next.first_void(log) {
+            Some(verdict) if is_alone => verdict,
+            Some(_) => Err(group_is_divided()),
+            None => {
+                *self = next;
+                self.turns.end(turn);
+                Ok(self.version())
+            }
+        }
+    }
+
+    /// The verdict on the first batch that the group of `log` did not commit.
+    fn first_void(&self, log: skyweave_store::SegmentId) -> Option<Result<Version>> {
+        let verdicts = self.verdicts_of(log)?;
+        verdicts.each.get(*verdicts.numbering.void.first()? as usize).cloned()
+    }
+
+    /// The companion's batch for the objects in `log`, which the group of `commit` founds.
+    fn founding(&self, commit: &Commit, layout: Arc<Layout>, log: Segment, earlier: i64) -> Group {
+        let (first, last) = (earlier + 1, earlier + i64::from(log.home_rows));
+        let ids = Ids::only(first).spanning(Ids::only(last));
+        let (part, segments, matches, fit, replaces) = Default::default();
+        let commit = Commit {
+            catalog: companion_name(&commit.catalog),
+            // These keys rise, so they are known to be new without a look at the key files.
+            key: format!("from-{first}"),
+            part,
+            as_of: self.version(),
+            target: Target::Like(layout),
+            fingerprint: Fingerprint {
+                rows: log.home_rows.into(),
+                hash: commit.fingerprint.hash,
+                ids,
+            },
+            epoch: commit.epoch,
+            segments,
+            matches,
+            fit,
+            replaces,
+        };
+        let footprint = coarsened(log.homes().to_vec(), MOST_CELLS_OF_A_FOOTPRINT);
+        Group { log, commits: vec![(commit, footprint)] }
+    }
+}

@@ -1,0 +1,61 @@
+//! The queue of groups that want to found objects in the same spots.
+//!
+//! The ledger only keeps the order. No verdict depends on it, so it can cost nothing but time.
+
+use std::time::Duration;
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use skyweave_store::Epoch;
+
+use crate::Spots;
+
+const MOST_TURNS: usize = 256;
+
+/// One group's place in the queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    /// No other turn has this.
+    pub id: u128,
+    /// The catalog that its batches are for.
+    pub catalog: String,
+    /// Where their rows are.
+    pub spots: Spots,
+    /// Whoever has waited this long for it may end it, because its gateway may have died.
+    pub patience: Duration,
+}
+
+/// The turns that have been asked for and have not ended, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Turns(Vector<(Epoch, Turn)>);
+
+impl Turns {
+    /// Whether `turn` is in the queue.
+    pub fn has(&self, turn: &Turn) -> bool {
+        self.0.iter().any(|(_, other)| other.id == turn.id)
+    }
+
+    /// The first that `turn` must wait for. One that is not in the queue comes after all that are.
+    pub fn ahead_of(&self, turn: &Turn) -> Option<&Turn> {
+        let mut earlier = self.0.iter().map(|(_, other)| other).take_while(|of| of.id != turn.id);
+        earlier.find(|other| other.catalog == turn.catalog && other.spots.are_near(&turn.spots))
+    }
+
+    pub(crate) fn ask(&mut self, turn: Turn, now: Epoch) {
+        if !self.has(&turn) {
+            self.0.push_back((now, turn));
+        }
+        if self.0.len() > MOST_TURNS {
+            self.0.pop_front();
+        }
+    }
+
+    pub(crate) fn end(&mut self, id: u128) {
+        self.0.retain(|(_, turn)| turn.id != id);
+    }
+
+    /// Forgets those that were asked for before the `fence`.
+    pub(crate) fn age(&mut self, fence: Epoch) {
+        self.0.retain(|(asked, _)| *asked >= fence);
+    }
+}
