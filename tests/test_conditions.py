@@ -167,3 +167,29 @@ def test_a_long_id_is_not_rounded_to_divide_it(sky, stored):
         sky.search(stars, where=f"floor(id / 1000) = {first // 1000}").count()
     assert sky.search(stars, where=f"id - id % 1000 = {first}").count() == 2
     assert sky.search(stars, where="id * 1.0 / 1000 > 1e15").count() == 3
+
+
+@pytest.mark.parametrize("kind", ["float32", "float64", "int64", "uint8"])
+def test_a_computed_nan_exceeds_nothing(sky, stored, kind):
+    numbers = {"flux": [0, 60, 6], "err": [0, 2, 3]}
+    numbers = {column: pa.array(values).cast(kind) for column, values in numbers.items()}
+    stars = stored({"id": [1, 2, 3], "ra": [1.0] * 3, "dec": [1.0] * 3} | numbers)
+    for condition, ids in {
+        "flux / err > 5": [2],
+        "5 <= abs(flux / err)": [2],
+        "flux / err < 5": [3],
+        "flux / err NOT BETWEEN 1 AND 5": [2],
+        "5 BETWEEN 1 AND flux / err": [2],
+        "sqrt(flux - 10.0) > 5": [2],
+        "isnan(flux / err)": [1],
+    }.items():
+        found = sky.search(stars, where=condition).to_arrow()["id"].to_pylist()
+        assert sorted(found) == ids, condition
+
+
+@pytest.mark.parametrize("kind", ["int64", "uint64"])
+def test_rounding_keeps_every_digit_of_a_long_id(sky, stored, kind):
+    first = 5 * 10**18
+    stars = stored({"id": pa.array([first, first + 1], kind), "ra": [1.0] * 2, "dec": [1.0] * 2})
+    for function in ["abs", "round", "floor", "ceil", "trunc"]:
+        assert sky.search(stars, where=f"{function}(id) = {first + 1}").count() == 1, function

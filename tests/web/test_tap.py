@@ -280,6 +280,32 @@ def test_the_mathematical_functions_of_adql_give_doubles(anonymous):
     assert "CAST" not in ask("ABS(n)")
 
 
+def test_the_functions_of_adql_keep_every_digit_of_a_long_id(anonymous):
+    long_id = 5853498713190525697
+
+    def ask(adql):
+        given = BOTH | {"UPLOAD": "mine,param:t", "QUERY": adql.replace("$", "TAP_UPLOAD.mine")}
+        files = {"t": ("t.csv", f"n,id\n7,{long_id}\n8,{long_id + 1}\n")}
+        answer = anonymous.session().post(f"{anonymous.http}/tap/sync", given, files=files)
+        return answer.text.split()[1:]
+
+    same = ["ABS(-id)", "ROUND(id)", "ROUND(id, 2)", "TRUNCATE(id)", "FLOOR(id)", "CEILING(id)"]
+    for value in [*same, "ABS(ROUND(-id)) + 1 - 1", "MOD(id, 6000000000000000000)"]:
+        assert ask(f"SELECT {value} AS x FROM $ WHERE {value} = {long_id}") == [str(long_id)], value
+        assert ask(f"SELECT COUNT(*) AS x FROM $ GROUP BY {value}") == ["1", "1"], value
+    for value, number in {
+        "ROUND(id, -1)": long_id + 3,
+        "ROUND(-id, -2)": -long_id - 3,
+        "TRUNCATE(id, -2)": long_id - 97,
+        "CAST(MOD(id, POWER(2, 35)) AS BIGINT)": long_id % 2**35,
+        "CAST(ABS(n) AS BIGINT) / 2": 3,
+        "(SELECT MIN(ABS(n)) FROM $) / 2": 3.5,
+    }.items():
+        assert ask(f"SELECT {value} AS x FROM $ WHERE n = 7") == [str(number)], value
+    inner = "SELECT n, MAX(FLOOR(n)) AS a FROM $ GROUP BY n"
+    assert ask(f"SELECT a / 2 AS x, n / 2 AS y FROM ({inner}) AS q WHERE n = 7") == ["3.5,3"]
+
+
 @pytest.mark.parametrize("star", ["mine.*", "MINE.*", "TAP_UPLOAD.mine.*"])
 def test_all_of_an_uploads_columns_are_selected_by_its_short_name_too(anonymous, star):
     given = BOTH | {"UPLOAD": "mine,param:t", "QUERY": f"SELECT {star} FROM TAP_UPLOAD.mine"}

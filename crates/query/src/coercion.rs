@@ -25,7 +25,17 @@ use crate::numbers::TIME_BESIDE_DATE;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
 pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
-    expression.transform_up(|operation| settle(operation, schema).map(Transformed::yes)).data()
+    coerce_with(expression, schema, &Ok)
+}
+
+/// The same, but each operation is first given to `prepare`, once its operands are settled.
+pub fn coerce_with(
+    expression: Expr,
+    schema: &DFSchema,
+    prepare: &dyn Fn(Expr) -> Result<Expr>,
+) -> Result<Expr> {
+    let step = |operation| settle(prepare(operation)?, schema).map(Transformed::yes);
+    expression.transform_up(step).data()
 }
 
 /// The operands of `operation` are settled already.

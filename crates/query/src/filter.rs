@@ -21,7 +21,7 @@ use skyweave_store::Lazy;
 use tokio_util::sync::CancellationToken;
 
 use crate::coercion::settle;
-use crate::fractions::keep_fraction;
+use crate::fractions::as_in_conditions;
 use crate::pace::Cost;
 use crate::sieve::Sieve;
 use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
@@ -299,7 +299,7 @@ fn executable(
         };
         whole.transform_up(step).data()
     };
-    let settled = pass(test, |term, schema| settle(keep_fraction(term, schema)?, schema))?;
+    let settled = pass(test, |term, schema| settle(as_in_conditions(term, schema)?, schema))?;
     let exact = pass(settled, exactly)?;
     let typed = pass(exact, |term, schema| TypeCoercionRewriter::new(schema).f_up(term).data())?;
     create_physical_expr(&typed, schema, SESSION.execution_props(), &Default::default())

@@ -36,18 +36,19 @@ mod spread;
 mod task;
 mod task_cache;
 mod unit;
+mod whole;
 mod xor;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
 pub use carried::{Carried, MOST_SPREAD_BYTES};
 pub use coercion::{
-    coerce, give_comparable_types, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
-    unpacked,
+    coerce, coerce_with, give_comparable_types, take_constants_for_dates, types_to_compare_in,
+    types_to_mix_in, unpacked,
 };
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};
-pub use fractions::keep_fraction;
+pub use fractions::as_in_conditions;
 pub use functions::{Positions, SkyFunction};
 pub use grammar::check_comment_ends;
 pub use moments::aggregates;
@@ -65,3 +66,4 @@ pub use sort_keys::needs_sort_key;
 pub use task::{Binding, Output, Task};
 pub use task_cache::TaskCache;
 pub use unit::{Piece, Segments, Shown, Slice, Unit, slices_of, units_in_a_turn};
+pub use whole::{is_long, round_exactly};

@@ -35,7 +35,9 @@ use skyweave_store::Lazy;
 use crate::carry;
 use crate::coercion::unpacked;
 use crate::fields::FIELD;
+use crate::fractions::nans_as_nulls;
 use crate::sort_keys::{from_keys, needs_sort_key, to_keys};
+use crate::whole::{remainders, rounded};
 
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -75,6 +77,14 @@ pub enum NumberFunction {
     FromSortKey,
     /// A whole number that a condition divides, as a double. It is an error if it has too many digits.
     ExactDouble,
+    /// A long integer, rounded to the places in the second argument.
+    Round,
+    /// A long integer, cut off at the places in the second argument.
+    Truncate,
+    /// The remainder of a long integer by a double. A statement's `mod` is this until it has types.
+    Modulo,
+    /// A float, or a null in place of a NaN.
+    NanAsNull,
 }
 
 /// The type in which a date and a column of text are compared.
@@ -85,7 +95,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 15]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 19]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -103,6 +113,10 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 15]> = Lazy::new(|| {
         (F::SortKey, "sort_key"),
         (F::FromSortKey, "from_sort_key"),
         (F::ExactDouble, "exact_double"),
+        (F::Round, "round_whole"),
+        (F::Truncate, "truncate_whole"),
+        (F::Modulo, "mod"),
+        (F::NanAsNull, "nan_as_null"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -494,7 +508,7 @@ impl ScalarUDFImpl for Callable {
         let data_type = match self.function {
             NumberFunction::Ordinal => DataType::Int64,
             NumberFunction::FromOrdinal | NumberFunction::Nearest => DataType::Float64,
-            NumberFunction::ExactDouble => DataType::Float64,
+            NumberFunction::ExactDouble | NumberFunction::Modulo => DataType::Float64,
             NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
             NumberFunction::TimeOrDate => TIME_BESIDE_DATE,
             NumberFunction::Widen => DataType::Decimal128(38, 0),
@@ -503,7 +517,8 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
             _ => given[0].data_type().clone(),
         };
-        let is_nullable = given.iter().any(|field| field.is_nullable());
+        let is_nullable = self.function == NumberFunction::NanAsNull
+            || given.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name, data_type, is_nullable)))
     }
 
@@ -512,7 +527,12 @@ impl ScalarUDFImpl for Callable {
         let each = |map: &dyn Fn(&ArrayRef) -> Result<ArrayRef, ArrowError>| {
             Ok(ColumnarValue::Array(map(&arguments[0].to_array(call.number_rows)?)?))
         };
+        let second = || arguments[1].to_array(call.number_rows);
         let result: Result<_> = match self.function {
+            NumberFunction::Round => each(&|numbers| rounded(numbers, &second()?, true)),
+            NumberFunction::Truncate => each(&|numbers| rounded(numbers, &second()?, false)),
+            NumberFunction::Modulo => each(&|numbers| remainders(numbers, &second()?)),
+            NumberFunction::NanAsNull => each(&nans_as_nulls),
             NumberFunction::Canonical => each(&canonical),
             NumberFunction::Ordinal => each(&|floats| {
                 let doubles = canonical(&cast(floats, &DataType::Float64)?)?;

@@ -68,7 +68,7 @@ impl Planned {
         want: Want,
         checkpoint: Checkpoint,
     ) -> SqlResult<Self> {
-        let session = session(&context)?;
+        let session = session(&context, *language)?;
         context.progress.send_replace(Vec::new());
         let hold = |bytes| context.cluster.hold_for_planning(bytes).map_err(carry);
         guard::check_length(text).map_err(carry)?;

@@ -8,7 +8,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::optimizer::Optimizer;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
-use skyweave_query::{aggregates, session_config};
+use skyweave_query::{Language, aggregates, session_config};
 
 use crate::null_keys::PlainKeys;
 use crate::uniqueness::ForgetUniqueness;
@@ -36,7 +36,10 @@ const UNTRUSTED_JOIN_RULES: [&str; 9] = [
 // planning onto cells (journal/0022-sql.md). For `join_reordering`, `enable_topk_aggregation` and
 // `enable_leaf_expression_pushdown` no reason was recorded, and they are untested here. Turn one on
 // only when its reason has gone and the tests' random statements still agree with DuckDB.
-pub(crate) fn session(Context { memory, stop, .. }: &Context) -> Result<SessionState> {
+pub(crate) fn session(
+    Context { memory, stop, .. }: &Context,
+    language: Language,
+) -> Result<SessionState> {
     let mut config = session_config().with_extension(Arc::new(stop.clone()));
     let options = config.options_mut();
     options.sql_parser.enable_ident_normalization = false;
@@ -78,7 +81,7 @@ pub(crate) fn session(Context { memory, stop, .. }: &Context) -> Result<SessionS
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(Arc::new(runtime.build()?))
-        .with_analyzer_rules(vec![Arc::new(exact::SettleTypes)])
+        .with_analyzer_rules(vec![Arc::new(exact::SettleTypes(language))])
         .with_optimizer_rules(logical)
         .with_physical_optimizer_rules(physical)
         .with_aggregate_functions(aggregates())

@@ -48,6 +48,7 @@ static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
     scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
     scalars
         .extend(SkyFunction::all().chain([Named::function(), NumberFunction::RangeKey.function()]));
+    scalars.push(NumberFunction::Modulo.function());
     aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
     let (windows, mut planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());

@@ -100,7 +100,7 @@ fn functions_have_their_meanings_in_adql() {
     for (adql, value) in [
         ("LOG(EXP(2))", "2.0"),
         ("LOG10(1000)", "3.0"),
-        ("2 * MOD(3 + 4, 1 + 3)", "6.0"),
+        ("2 * MOD(3 + 4, 1 + 3)", "6"),
         ("MOD(-7.5, 2)", "-1.5"),
         ("CEILING(1.2) + FLOOR(1.8)", "3.0"),
         ("TRUNCATE(-1.278, 2)", "-1.27"),

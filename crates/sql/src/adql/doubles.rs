@@ -1,5 +1,6 @@
 //! In ADQL every mathematical function gives a double, so `ABS(7) / 2` is 3.5. DataFusion's keep the
-//! type of an integer or a 32-bit float, so their arguments are cast.
+//! type of an integer or a 32-bit float, so their arguments are cast. Those that give a whole number
+//! for a whole number are left to [`whole`](super::whole).
 
 use std::convert::Infallible;
 use std::mem::replace;
@@ -12,11 +13,8 @@ use datafusion::sql::sqlparser::ast::{
 
 use crate::tables::find_function;
 
-const OF_NUMBERS: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot \
-    degrees exp floor ln log10 log2 power radians signum sin sinh sqrt tan tanh";
-
-/// Their second argument is a number of places, and stays an integer.
-const ROUNDING: [&str; 2] = ["round", "trunc"];
+const OF_NUMBERS: &str = "acos acosh asin asinh atan atan2 atanh cbrt cos cosh cot \
+    degrees exp ln log10 log2 power radians signum sin sinh sqrt tan tanh";
 
 /// This must follow [`name_apart`](crate::exact::name_apart), or the casts would show in the
 /// columns' names.
@@ -24,12 +22,9 @@ pub(crate) fn compute_in_doubles(statement: &mut Statement) {
     let Continue(()) = visit_expressions_mut(statement, |value| {
         if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = value
             && let Ok((name, _)) = find_function(&name.to_string(), false)
+            && OF_NUMBERS.split(' ').any(|listed| listed == name)
         {
-            let numbers = match OF_NUMBERS.split(' ').any(|listed| listed == name) {
-                true => list.args.len(),
-                false => usize::from(ROUNDING.contains(&name)),
-            };
-            for argument in list.args.iter_mut().take(numbers) {
+            for argument in &mut list.args {
                 if let FunctionArg::Unnamed(FunctionArgExpr::Expr(number)) = argument {
                     *number = as_double(replace(number, Expr::value(Value::Null)));
                 }

@@ -6,6 +6,7 @@
 mod doubles;
 mod geometry;
 mod patterns;
+mod whole;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -19,6 +20,7 @@ use crate::exact::{call, plain_query};
 use doubles::as_double;
 pub(crate) use doubles::compute_in_doubles;
 pub(crate) use patterns::double_backslashes;
+pub(crate) use whole::Arithmetic;
 
 /// In ADQL `LOG` is the natural logarithm.
 const RENAMED: [(&str, &str); 4] =
@@ -49,32 +51,11 @@ impl Rewriting {
         }
         geometry::rewrite(value)?;
         let Some(name) = called(value) else { return Ok(()) };
-        if name == "mod" {
-            let Ok([left, right]) = <[Expr; 2]>::try_from(take_arguments(value)?) else {
-                return Err(invalid!("write MOD(dividend, divisor)"));
-            };
-            *value = remainder(left, right)?;
-        } else if let Some((_, ours)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
+        if let Some((_, ours)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
             *value = call(ours, take_arguments(value)?);
         }
         Ok(())
     }
-}
-
-/// Only the remainder is cast, so that the remainder of a long id is exact. It has the sign of the
-/// `dividend`, so an `ABS` of that, which would round such an id, can be taken afterwards instead.
-fn remainder(mut dividend: Expr, divisor: Expr) -> Result<Expr> {
-    while let Expr::Nested(inner) = dividend {
-        dividend = *inner;
-    }
-    if called(&dividend).is_some_and(|name| name == "abs") {
-        let Ok([signed]) = <[Expr; 1]>::try_from(take_arguments(&mut dividend)?) else {
-            return Err(invalid!("write ABS(number)"));
-        };
-        return Ok(call("abs", [remainder(signed, divisor)?]));
-    }
-    let [left, right] = [dividend, divisor].map(|operand| Box::new(bracket(operand)));
-    Ok(as_double(Expr::BinaryOp { left, op: BinaryOperator::Modulo, right }))
 }
 
 impl VisitorMut for Rewriting {
@@ -151,10 +132,6 @@ fn take_arguments(value: &mut Expr) -> Result<Vec<Expr>> {
     // What is left shows any other clause.
     let bare = call(&function.name.to_string(), []);
     if value.to_string() == bare.to_string() { arguments } else { Err(refusal()) }
-}
-
-fn bracket(value: Expr) -> Expr {
-    Expr::Nested(Box::new(value))
 }
 
 fn number(value: impl std::fmt::Debug) -> Expr {

@@ -16,16 +16,17 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
-    coerce, give_comparable_types, needs_sort_key, take_constants_for_dates, types_to_compare_in,
-    types_to_mix_in,
+    Language, coerce, coerce_with, give_comparable_types, needs_sort_key, take_constants_for_dates,
+    types_to_compare_in, types_to_mix_in,
 };
 
 use super::defaults::make_room_for_default;
 use super::fence::fenced;
+use crate::adql::Arithmetic;
 
 /// Takes the place of DataFusion's own rule, so that expressions go through [`coerce`].
 #[derive(Debug)]
-pub(crate) struct SettleTypes;
+pub(crate) struct SettleTypes(pub(crate) Language);
 
 impl AnalyzerRule for SettleTypes {
     fn name(&self) -> &str {
@@ -33,16 +34,21 @@ impl AnalyzerRule for SettleTypes {
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        settle_all(plan, &DFSchema::empty()).data()
+        settle_all(plan, &DFSchema::empty(), &Arithmetic::of(self.0)).data()
     }
 }
 
 /// If `plan` is a subquery, the columns `around` it have been settled.
-fn settle_all(plan: LogicalPlan, around: &DFSchema) -> Result<Transformed<LogicalPlan>> {
+fn settle_all(
+    plan: LogicalPlan,
+    around: &DFSchema,
+    outer: &Arithmetic<'_>,
+) -> Result<Transformed<LogicalPlan>> {
     plan.transform_up(|operator| {
         let schema = merge_schema(&operator.inputs());
-        let operator = operator.map_subqueries(|subquery| settle_all(subquery, &schema))?;
-        settle(operator.data, &schema, around).map(Transformed::yes)
+        let arithmetic = outer.within(&operator);
+        let operator = operator.map_subqueries(|inner| settle_all(inner, &schema, &arithmetic))?;
+        settle(operator.data, &schema, around, &arithmetic).map(Transformed::yes)
     })
 }
 
@@ -56,7 +62,12 @@ fn update_outer_column(mut part: Expr, around: &DFSchema) -> Transformed<Expr> {
     Transformed::yes(part)
 }
 
-fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Result<LogicalPlan> {
+fn settle(
+    mut operator: LogicalPlan,
+    schema: &DFSchema,
+    around: &DFSchema,
+    arithmetic: &Arithmetic<'_>,
+) -> Result<LogicalPlan> {
     let names = NamePreserver::new(&operator);
     if !around.fields().is_empty() {
         let update = |whole: Expr| whole.transform_up(|part| Ok(update_outer_column(part, around)));
@@ -77,7 +88,7 @@ fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Re
     let operator = operator.map_expressions(|mut whole| {
         let name = names.save(&whole);
         frame_structs_by_groups(&mut whole, schema);
-        let mut whole = coerce(whole, schema)?;
+        let mut whole = coerce_with(whole, schema, &|part| arithmetic.rewrite(part, schema))?;
         make_room_for_default(&mut whole, schema)?;
         Ok(Transformed::yes(name.restore(whole)))
     })?;
