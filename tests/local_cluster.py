@@ -109,10 +109,10 @@ class Cluster:
     def health(self):
         return json.loads(self.operate("health", "--json").stdout)
 
-    def token(self, user, rights="read"):
+    def token(self, user, rights="read", *options):
         """A token with which `user` may read, or has other `rights`."""
         line = [self.binary, "token", "--secrets", Path(self.folder, "secrets"), "--user", user]
-        return subprocess.check_output([*line, "--rights", rights], text=True).strip()
+        return subprocess.check_output([*line, "--rights", rights, *options], text=True).strip()
 
     def connect(self, user=None):
         """Connects as the operator, or as a `user` who may only read."""

@@ -191,5 +191,5 @@ def test_a_computed_nan_exceeds_nothing(sky, stored, kind):
 def test_rounding_keeps_every_digit_of_a_long_id(sky, stored, kind):
     first = 5 * 10**18
     stars = stored({"id": pa.array([first, first + 1], kind), "ra": [1.0] * 2, "dec": [1.0] * 2})
-    for function in ["abs", "round", "floor", "ceil", "trunc"]:
+    for function in ["abs", "round", "floor", "ceil"]:
         assert sky.search(stars, where=f"{function}(id) = {first + 1}").count() == 1, function

@@ -28,10 +28,12 @@ from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, 
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
 from skyweave.result import Result
 from skyweave.sky import Sky
+from skyweave.spaces import EVERYONE, Space
 
 __version__: str = VERSION
 
 __all__ = [
+    "EVERYONE",
     "MOC",
     "Batch",
     "Box",
@@ -54,6 +56,7 @@ __all__ = [
     "Result",
     "RunningQuery",
     "Sky",
+    "Space",
     "Unavailable",
     "connect",
     "match",

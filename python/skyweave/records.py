@@ -144,6 +144,9 @@ class Catalog:
         id, ra, dec: The columns that have these roles, as none of a saved result does.
         saved: Whether it is a saved result.
         schema: All its columns.
+        bytes: What it counts for in a quota.
+        owner: The user whose it is, if it has one.
+        shared_with: "read" or "write", by user. Only its owner and an operator see them all.
     """
 
     name: str
@@ -157,6 +160,9 @@ class Catalog:
     dec: str | None
     saved: bool
     schema: pa.Schema = field(repr=False)
+    bytes: int = field(default=0, repr=False, compare=False)
+    owner: str | None = field(default=None, repr=False, compare=False)
+    shared_with: dict[str, str] = field(default_factory=dict, repr=False, compare=False)
 
     def _repr_html_(self) -> str:
         roles = f"ids in '{self.id}', positions in '{self.ra}' and '{self.dec}'"

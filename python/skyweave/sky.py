@@ -25,6 +25,7 @@ from skyweave.errors import Denied, Error, InvalidInput, NotFound, OutcomeUnknow
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
+from skyweave.spaces import Space
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -649,6 +650,77 @@ class Sky:
         """
         with Call("drop", self._seconds(timeout), self._progress) as call:
             return self._open().drop(text("catalog", catalog), call)
+
+    def rename(self, name: str, new: str, *, timeout: float | None = None) -> int:
+        """Gives a saved result another name, atomically, and returns the first version with it.
+
+        >>> _ = sky.search("optical").save("vera~try3")
+        >>> _ = sky.rename("vera~try3", "vera~candidates")
+        >>> sky.search("vera~candidates").count()
+        3
+        """
+        with Call("rename", self._seconds(timeout), self._progress) as call:
+            return self._open().rename(text("name", name), text("new", new), call)
+
+    def share(
+        self, table: str, user: str, *, write: bool = False, timeout: float | None = None
+    ) -> int:
+        """Lets `user`, or `skyweave.EVERYONE`, read a table of yours. It returns the new version.
+
+        With `write=True` they may also append, change its columns, replace and retract.
+
+        >>> _ = sky.search("optical").save("vera~candidates")
+        >>> _ = sky.share("vera~candidates", "ada")
+        >>> sky.catalogs()[-1].shared_with
+        {'ada': 'read'}
+        """
+        table, user, write = text("table", table), text("user", user), flag("write", write)
+        with Call("share", self._seconds(timeout), self._progress) as call:
+            return self._open().share(table, user, write, call)
+
+    def unshare(self, table: str, user: str, *, timeout: float | None = None) -> int:
+        """Takes back what `share` gave `user`, for all versions. It returns the new version.
+
+        >>> _ = sky.search("optical").save("vera~candidates")
+        >>> _ = sky.share("vera~candidates", skyweave.EVERYONE)
+        >>> _ = sky.unshare("vera~candidates", skyweave.EVERYONE)
+        >>> sky.catalogs()[-1].shared_with
+        {}
+        """
+        with Call("unshare", self._seconds(timeout), self._progress) as call:
+            return self._open().share(text("table", table), text("user", user), None, call)
+
+    def transfer(self, table: str, user: str, *, timeout: float | None = None) -> int:
+        """Makes `user` the owner of a table that is not private. It returns the new version.
+
+        >>> _ = sky.transfer("optical", "archive")
+        >>> sky.catalogs()[-1].owner
+        'archive'
+        """
+        with Call("transfer", self._seconds(timeout), self._progress) as call:
+            return self._open().transfer(text("table", table), text("user", user), call)
+
+    def space(self, user: str | None = None, *, timeout: float | None = None) -> Space:
+        """How full your private space is or, with the admin right, that of any `user`.
+
+        >>> sky.space("vera")
+        Space(user='vera', used_bytes=0, quota_bytes=1073741824)
+        """
+        with Call("space", self._seconds(timeout), self._progress) as call:
+            return Space(*self._open().space(None if user is None else text("user", user), call))
+
+    def set_quota(self, user: str, bytes: int, *, timeout: float | None = None) -> int:
+        """Sets how much the space of `user` may hold, or that of `skyweave.EVERYONE` else.
+
+        It takes the admin right, and returns the new version.
+
+        >>> _ = sky.set_quota("vera", 20 * 10**9)
+        >>> sky.space("vera").quota_bytes
+        20000000000
+        """
+        user, bytes = text("user", user), integer("bytes", bytes, 0, 2**63)
+        with Call("set_quota", self._seconds(timeout), self._progress) as call:
+            return self._open().set_quota(user, bytes, call)
 
     def expire(self, before: int, *, timeout: float | None = None) -> int:
         """Forgets the versions before one for good, and returns the oldest that is now kept.

@@ -39,6 +39,7 @@ def test_a_visit_that_goes_straight_to_the_nodes_gets_the_same_tables(roomy):
         return is_direct(receipt) and receipt
 
     receipt_tables.assert_all_right("night", [(rows, eventually(send))], {"stars": STARS}, wanted)
+    sky.share("night", "camera", write=True)
     url, token = cluster.description["url"], cluster.token("camera", "ingest")
     with skyweave.connect(url, token=token) as camera:
         eventually(lambda: is_direct(camera.ingest("night", rows)))

@@ -186,7 +186,7 @@ fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {
 }
 
 fn changes(of: &Catalog) -> impl Iterator<Item = (Version, Change<'_>)> {
-    let Catalog { name: catalog, unfiled, retracted, .. } = of;
+    let (Catalog { unfiled, retracted, .. }, catalog) = (of, of.name_at(of.created));
     let batches = unfiled.iter();
     let batches =
         batches.map(|(key, of)| (of.version, Change::Batch { catalog, key, rows: of.fingerprint }));

@@ -1,7 +1,7 @@
-//! Changes that bring no rows: retracting, dropping and expiring, and a cluster's nodes.
+//! Changes that bring no rows: retracting, dropping, expiring and sharing, and a cluster's nodes.
 
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{Change, Grant, Space, Version};
 
 use crate::{Call, Doubt, Sky};
 
@@ -21,6 +21,37 @@ impl Sky {
     /// Forgets the versions before `oldest` for good, and gives the oldest that is now kept.
     pub fn expire(&self, oldest: Version, call: Call) -> Result<Version> {
         self.change(&Change::Expire(oldest), call)
+    }
+
+    /// Gives `user`, who may be [`EVERYONE`](crate::EVERYONE), a `grant` on a table, or takes theirs away.
+    pub fn share(
+        &self,
+        table: &str,
+        user: &str,
+        grant: Option<Grant>,
+        call: Call,
+    ) -> Result<Version> {
+        self.change(&Change::Share { catalog: table.into(), user: user.into(), grant }, call)
+    }
+
+    /// Makes `user` the owner of a catalog that is in no private space.
+    pub fn transfer(&self, catalog: &str, user: &str, call: Call) -> Result<Version> {
+        self.change(&Change::Transfer(catalog.into(), user.into()), call)
+    }
+
+    /// Gives a saved result a `new` name, atomically, and gives the first version that has that.
+    pub fn rename(&self, name: &str, new: &str, call: Call) -> Result<Version> {
+        self.change(&Change::Rename(name.into(), new.into()), call)
+    }
+
+    /// Sets how much the private space of `user` may hold, or that of [`EVERYONE`](crate::EVERYONE) else.
+    pub fn set_quota(&self, user: &str, bytes: u64, call: Call) -> Result<Version> {
+        self.change(&Change::Quota(user.into(), bytes), call)
+    }
+
+    /// How full the private space of `user` is, or else the caller's own.
+    pub fn space(&self, user: Option<&str>, mut call: Call) -> Result<Space> {
+        self.ask(&mut call, |gateway| gateway.far.clone().space(user.map(String::from)))
     }
 
     /// Begins to empty a node. [`Sky::health`] shows when it has left.

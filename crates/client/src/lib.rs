@@ -65,7 +65,9 @@ pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::{ColumnNames, Declared, DeclaredMotion, Icrs, PositionUnit, Stated};
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::{NullValue, Opening, Table};
-pub use skyweave_ledger::{Event, Layout, Match, MatchList, Part, Status, Version};
+pub use skyweave_ledger::{
+    EVERYONE, Event, Grant, Layout, Match, MatchList, Part, Space, Status, Version,
+};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,
 };

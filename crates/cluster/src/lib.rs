@@ -23,7 +23,7 @@ mod turns;
 mod workers;
 
 pub use embedded::{examine_embedded, open_embedded, open_embedded_with, require_embedded};
-pub use gateway::{DirectRoute, Gateway, Limits, Settings};
+pub use gateway::{DirectRoute, Gateway, Guarded, Limits, Settings};
 pub use node::StorageNode;
 pub use overview::{CatalogOverview, Density, NodeOverview, Overview};
 pub use peers::Peers;

@@ -14,7 +14,7 @@ use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
-use crate::{FileKind, Filed, KeyFile, Record, SegmentKey};
+use crate::{FileKind, Filed, KeyFile, Ownership, Record, SegmentKey};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
@@ -24,6 +24,12 @@ pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
 pub struct Catalog {
     /// Its name, which another may take once it is dropped.
     pub name: String,
+    /// The names that it had before, each with the first version that had another.
+    #[serde(default)]
+    pub(crate) former_names: Vec<(String, Version)>,
+    /// Whose it is. [`Catalogs::ownership`](crate::Catalogs::ownership) also knows that of its objects.
+    #[serde(default)]
+    pub(crate) ownership: Arc<Ownership>,
     /// The version of its first batch.
     pub created: Version,
     /// The first version that no longer has it.
@@ -113,9 +119,11 @@ impl Snapshot {
 impl Catalog {
     pub(crate) fn new(name: &str, created: Version, layout: Arc<Layout>) -> Self {
         let (dropped, shapes, unfiled, filed, retracted, withdrawn) = Default::default();
-        let (segments, sums, history, recalled) = Default::default();
+        let (segments, sums, history, recalled, former_names, ownership) = Default::default();
         let new = Self {
             name: name.to_owned(),
+            former_names,
+            ownership,
             created,
             dropped,
             layout,
@@ -189,7 +197,8 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn as_owner(&self) -> Owner<'_> {
+    /// The catalog as something that has segments.
+    pub fn as_owner(&self) -> Owner<'_> {
         let Self { name, created, layout, shapes, segments, .. } = self;
         let name = self.dropped.is_none().then_some(name.as_str());
         Owner { name, created: *created, layout, shapes, segments, catalog: Some(self) }
@@ -213,7 +222,7 @@ impl Catalog {
     /// Whether it has the columns of `earlier`, and just the same batches up to `version`, and has
     /// retracted or dropped just what that had.
     pub(crate) fn began_as(&self, earlier: &Self, version: Version) -> Result<bool> {
-        Ok((&self.name, self.dropped, self.layout_at(version))
+        Ok((self.name_at(version), self.dropped, self.layout_at(version))
             == (&earlier.name, earlier.dropped, &earlier.layout)
             && self.totals_at(version)? == earlier.clone().with_sums().totals()
             && self.retracted.range(..=version).eq(&earlier.retracted))

@@ -9,8 +9,8 @@ use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
 use crate::{
-    Batch, Catalog, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex, SegmentKey,
-    Shape, Shapes, Version,
+    Batch, Catalog, Contents, Fingerprint, Layout, Origin, Ownership, Part, Principal, Segment,
+    SegmentIndex, SegmentKey, Shape, Shapes, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -24,6 +24,12 @@ pub struct Catalogs {
     pub(crate) last_dropped: OrdMap<String, Version>,
     /// When an unfinished load of each catalog and key was last retracted.
     pub(crate) last_given_up: OrdMap<(String, String), Version>,
+    /// The quotas of private spaces in bytes, by user, and the last version that set one.
+    pub(crate) quotas: OrdMap<String, u64>,
+    pub(crate) quotas_changed: Version,
+    /// Set only in a copy that answers one user's query.
+    #[serde(skip)]
+    pub(crate) viewer: Option<Arc<Principal>>,
 }
 
 /// A bulk load of which only some parts are in.
@@ -37,6 +43,7 @@ pub struct Load {
     pub shapes: Shapes,
     /// The keys of the batches that it is to replace, in order.
     pub replaces: Arc<[String]>,
+    pub(crate) ownership: Arc<Ownership>,
     pub(crate) count: u32,
     pub(crate) parts: OrdMap<u32, (Version, Fingerprint, Shape)>,
     pub(crate) segments: SegmentIndex,
@@ -44,8 +51,8 @@ pub struct Load {
 
 impl Load {
     pub(crate) fn new(created: Version, layout: Arc<Layout>, count: u32) -> Self {
-        let (shapes, replaces, parts, segments) = Default::default();
-        Self { created, layout, shapes, replaces, count, parts, segments }
+        let (shapes, replaces, parts, segments, ownership) = Default::default();
+        Self { created, layout, shapes, replaces, ownership, count, parts, segments }
     }
 
     pub(crate) fn as_owner<'a>(&'a self, name: &'a str) -> Owner<'a> {
@@ -100,22 +107,7 @@ impl Catalogs {
 
     /// The catalog that was called `name` at `version`.
     pub fn at(&self, name: &str, version: Version) -> Result<&Catalog> {
-        let mut called = self.by_creation.values().filter(|catalog| catalog.name == name);
-        called.find(|catalog| catalog.is_in(version)).ok_or_else(|| {
-            let names: Vec<_> = self.iter().take(20).map(|other| other.name.as_str()).collect();
-            Error::NotFound(match self.get(name) {
-                Some(Catalog { created, .. }) => format!(
-                    "there was no catalog '{name}' at version {version}; ask for version {created} or later"
-                ),
-                None if names.is_empty() => {
-                    format!("there is no catalog '{name}', or any other; ingest it first")
-                }
-                None => format!(
-                    "there is no catalog '{name}'; ingest it, or use one of: {}",
-                    names.join(", ")
-                ),
-            })
-        })
+        self.find(self.viewer.as_deref(), name, version)
     }
 
     /// The unfinished bulk load of `catalog` that has `key`.
@@ -259,14 +251,16 @@ impl Catalogs {
     }
 
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
-        let Self { version, by_creation, last_dropped, .. } = self.clone();
+        let Self { version, by_creation, last_dropped, quotas, .. } = self.clone();
         let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();
-        Contents { origin: Origin { cluster, version }, horizon, catalogs, last_dropped }
+        Contents { origin: Origin { cluster, version }, horizon, catalogs, last_dropped, quotas }
     }
 
-    pub(crate) fn restored(Contents { origin, catalogs, last_dropped, .. }: Contents) -> Self {
+    pub(crate) fn restored(
+        Contents { origin, catalogs, last_dropped, quotas, .. }: Contents,
+    ) -> Self {
         let by_creation = by_creation(catalogs);
-        Self { version: origin.version, by_creation, last_dropped, ..Self::default() }
+        Self { version: origin.version, by_creation, last_dropped, quotas, ..Self::default() }
     }
 
     pub(crate) fn created_at(&self, version: Version) -> Option<&Catalog> {
@@ -324,6 +318,7 @@ impl Catalogs {
             return Ok((version, freed));
         }
         let catalog = self.at(name, as_of);
+        catalog.iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
         let record = catalog.as_ref().map_or(Ok(None), |catalog| catalog.record(key))?;
         let Some(record) = record.filter(|record| record.batch.version <= as_of).cloned() else {
             let since = |version: Option<&Version>| version.copied().filter(|at| *at > as_of);
@@ -382,6 +377,7 @@ impl Catalogs {
 
     /// Drops what was called `name` at `as_of`. Gives the first version without it, and freed segments.
     pub(crate) fn drop(&mut self, name: &str, as_of: Version) -> Result<(Version, Vec<Segment>)> {
+        self.at(name, as_of).iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
         let loads = self.loads.len();
         let freed = self.give_up_loads(name, as_of, |_| true);
         let version = match self.at(name, as_of) {

@@ -8,6 +8,7 @@ use skyweave_sky::Cell;
 
 use crate::catalog::footprint;
 use crate::catalogs::taken;
+use crate::quota::least_bytes_of_table;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Layout, Load, Owner, Part, Record, Segment, Shape, Target,
     Version, Versions,
@@ -142,6 +143,14 @@ impl Catalogs {
         let cut = self.layout_of(&commit)?.clone();
         self.check_columns(&commit, &cut, heeds_loads)?;
         let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
+        self.check_author(commit.author.as_ref(), &name)?;
+        // The batches of a group are small, and their gateway has looked for room.
+        let is_new = matches!(commit.target, Target::Like(_)) && self.ownership(&name).is_none();
+        if logged_in.is_none() || is_new {
+            let bytes: u64 = segments.iter().map(|segment| segment.bytes).sum();
+            let least = if is_new { least_bytes_of_table(&cut) } else { 0 };
+            self.check_room(commit.author.as_ref(), &name, bytes.max(least))?;
+        }
         for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
             self.check_matchable(matched, commit.as_of)?;
         }
@@ -166,12 +175,14 @@ impl Catalogs {
         let segments = segments.into_iter().map(|segment| Segment { shape, ..segment });
         if load.parts_awaited() > 0 {
             segments.for_each(|segment| load.segments.insert(segment));
+            load.ownership = self.ownership_for(&name, commit.author.as_ref());
             self.loads.insert((name, key), load);
             return Ok(self.next_version());
         }
 
         let mut catalog = self.get(&name).cloned().unwrap_or_else(|| {
             let mut new = Catalog::new(&name, version, load.layout.clone());
+            new.ownership = self.ownership_for(&name, commit.author.as_ref());
             new.shapes.seen = load.shapes.seen.clone();
             new
         });
@@ -245,7 +256,10 @@ impl Catalogs {
         })
     }
 
-    fn loads_of(&self, name: &str) -> impl Iterator<Item = (&(String, String), &Load)> + use<'_> {
+    pub(crate) fn loads_of(
+        &self,
+        name: &str,
+    ) -> impl Iterator<Item = (&(String, String), &Load)> + use<'_> {
         let name = name.to_owned();
         let from = self.loads.range((name.clone(), String::new())..);
         from.take_while(move |((loaded, _), _)| *loaded == name)

@@ -29,6 +29,9 @@ pub struct Contents {
     pub catalogs: Vec<Catalog>,
     /// When a catalog of each name was last dropped.
     pub last_dropped: OrdMap<String, Version>,
+    /// The quotas of private spaces in bytes, by user.
+    #[serde(default)]
+    pub quotas: OrdMap<String, u64>,
 }
 
 impl Contents {
@@ -174,8 +177,11 @@ mod tests {
             holders: (0..copies).map(|node| state.members.holder(NodeId(node))).collect(),
         });
         let origin = Origin { cluster: CLUSTER, version: Version(version) };
-        let (catalogs, last_dropped) = (vec![catalog], OrdMap::new());
-        Entry::Restore(Contents { origin, horizon: Version(1), catalogs, last_dropped }, Epoch(0))
+        let (catalogs, (last_dropped, quotas)) = (vec![catalog], Default::default());
+        Entry::Restore(
+            Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas },
+            Epoch(0),
+        )
     }
 
     #[test]

@@ -28,7 +28,8 @@ impl Sums {
         let retractions =
             catalog.retracted.iter().map(|(&batch, &at)| (at, hash_retraction(batch, at)));
         let mut steps = Vec::from_iter(retractions);
-        let heading = |version| (version, hash_heading(&catalog.name, catalog.layout_at(version)));
+        let name = catalog.name_at(Version(0));
+        let heading = |version| (version, hash_heading(name, catalog.layout_at(version)));
         steps.extend(catalog.shapes.changes().chain([Version(0)]).map(heading));
         steps.sort_unstable();
         let mut sums = Self::default();

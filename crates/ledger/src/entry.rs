@@ -14,8 +14,7 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
-    Amendment, Association, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member,
-    NodeId, Nodes, Position, Segment, SegmentKey, Term, Turn, Version,
+    Amendment, Association, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member, NodeId, Nodes, Position, Segment, SegmentKey, Term, Turn, Version, Author, Grant,
 };
 
 /// Something that is proposed.
@@ -106,6 +105,8 @@ pub struct Commit {
     pub fit: Option<Fit>,
     /// The keys of the batches to retract in the version that first shows this one, in order.
     pub replaces: Vec<String>,
+    /// Who sent it, unless that was the store itself or its only user.
+    pub author: Option<Author>,
 }
 
 /// A gateway's word that a batch fits the columns of its catalog, once these have been amended.
@@ -185,6 +186,21 @@ pub enum Change {
     Drain(String),
     /// Puts the node with this name back in service, if it is draining or has left.
     Serve(String),
+    /// Lets another user read or write a table, or no longer.
+    Share {
+        /// The table's name.
+        catalog: String,
+        /// The user, or [`EVERYONE`](crate::EVERYONE).
+        user: String,
+        /// What they may do from now on.
+        grant: Option<Grant>,
+    },
+    /// Gives the catalog with the first name to the user with the second.
+    Transfer(String, String),
+    /// Gives the saved result with the first name the second instead.
+    Rename(String, String),
+    /// Sets the bytes that this user's private space may hold, or that of [`EVERYONE`](crate::EVERYONE) else.
+    Quota(String, u64),
 }
 
 /// What the steward decides. Each item of a list stands or falls alone.

@@ -28,10 +28,14 @@ mod members;
 mod motion;
 mod objects;
 mod old_formats;
+mod ownership;
 mod placement;
 mod pods;
 mod position;
+mod principal;
 mod proofs;
+mod quota;
+mod renaming;
 mod replicated;
 pub mod schema_bytes;
 mod segments;
@@ -73,10 +77,13 @@ pub use objects::{
     Association, OBJECT_ID, ObjectNumbers, companion_name, group_is_divided, objects_changed,
 };
 pub use old_formats::OldContents;
+pub use ownership::{EVERYONE, Grant, Ownership, Use, check_user_name, without_suggestions};
 pub use placement::Placement;
 pub use pods::Pods;
 pub use position::Position;
+pub use principal::{Author, Principal, Right, split_name};
 pub use proofs::Doubt;
+pub use quota::Space;
 pub use replicated::ReplicatedLog;
 pub use segments::{Segment, SegmentIndex, SegmentKey};
 pub use shapes::{Amendment, Places, Seen, Shape, Shapes};

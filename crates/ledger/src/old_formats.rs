@@ -136,6 +136,7 @@ impl From<Commit> for today::Commit {
             segments: each(old.segments),
             matches: all_pairs(old.matches),
             fit: None,
+            author: None,
             replaces: Vec::new(),
         }
     }
@@ -233,6 +234,7 @@ impl From<Catalogs> for today::Catalogs {
             loads: old.loads.into_iter().map(|(of, load)| (of, today::Load::from(load))).collect(),
             last_dropped: old.last_dropped,
             last_given_up: old.last_given_up,
+            ..Self::default()
         }
     }
 }
@@ -270,7 +272,7 @@ pub struct OldContents {
 
 impl From<OldContents> for today::Contents {
     fn from(OldContents { origin, horizon, catalogs, last_dropped }: OldContents) -> Self {
-        Self { origin, horizon, catalogs: each(catalogs), last_dropped }
+        Self { origin, horizon, catalogs: each(catalogs), last_dropped, quotas: OrdMap::new() }
     }
 }
 

@@ -335,6 +335,14 @@ impl State {
                 Arc::make_mut(&mut self.members).serve(&node)?;
                 return Ok(self.version());
             }
+            Change::Share { catalog, user, grant } => {
+                return self.catalogs.share((&catalog, as_of), user, grant);
+            }
+            Change::Transfer(catalog, user) => {
+                return self.catalogs.transfer(&catalog, user, as_of);
+            }
+            Change::Rename(name, new) => return self.catalogs.rename(&name, new, as_of),
+            Change::Quota(user, bytes) => return self.catalogs.set_quota(user, bytes, as_of),
         };
         self.retire(freed);
         Ok(version)

@@ -53,6 +53,13 @@ impl Tonight {
         self.revision
     }
 
+    /// Keeps only the batches that are `wanted`.
+    pub fn retain(&mut self, wanted: impl Fn(&Arrival) -> bool) {
+        for arrival in self.clone().iter().filter(|arrival| !wanted(arrival)) {
+            self.arrivals.remove(&arrival.version);
+        }
+    }
+
     pub(crate) fn arrive(&mut self, arrival: Arrival) {
         self.arrivals.insert(arrival.version, Arc::new(arrival));
         self.revision += 1;

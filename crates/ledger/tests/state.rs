@@ -59,6 +59,7 @@ impl Cluster {
             target: Target::Like(Arc::new(layout)),
             fit: None,
             replaces: Vec::new(),
+            author: None,
             fingerprint: Fingerprint { rows: 1, hash: 7, ..Fingerprint::default() },
             epoch: self.0.calendar.now,
             segments: vec![segment(&[0, 1, 2])],

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
-    Change, Digest, Layout, Mark, MatchList, Origin, Part, Version, schema_bytes,
+    Author, Change, Digest, Layout, Mark, MatchList, Origin, Ownership, Part, Principal, Space,
+    Version, schema_bytes,
 };
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key};
@@ -28,6 +29,12 @@ pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
 
 /// How many batches of each priority a gateway works on at once.
 pub const MOST_BATCHES: usize = 256;
+
+/// A gateway as its ports have it. They can ask it nothing except in somebody's name.
+pub trait Entrance: Send + Sync {
+    /// The gateway, which does and shows only what the holder of this token may ask for.
+    fn enter(self: Arc<Self>, who: Principal) -> Arc<dyn Service>;
+}
 
 /// A gateway, near or far.
 #[async_trait]
@@ -54,6 +61,11 @@ pub trait Service: Ping {
 
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;
+
+    /// How full the private space of `user` is, or else the caller's own.
+    async fn space(self: Arc<Self>, user: Option<String>) -> Result<Space> {
+        Err(invalid!("there is no private space for {user:?} here; ask a gateway"))
+    }
 
     /// The latest version, as an attempt must name it.
     async fn now(self: Arc<Self>) -> Result<Moment>;
@@ -163,6 +175,9 @@ pub struct Ingest {
     pub replaces: Vec<String>,
     /// If set, each row joins an object within this radius, or else founds one.
     pub associate: Option<skyweave_sky::Radius>,
+    /// Who sends it. A gateway takes this from the token.
+    #[serde(skip)]
+    pub author: Option<Author>,
 }
 
 impl Ingest {
@@ -185,6 +200,7 @@ impl Ingest {
             associate: None,
             has_guessed_types,
             replaces,
+            author: None,
         }
     }
 }
@@ -208,6 +224,10 @@ pub struct CatalogSummary {
     pub margin_rows: u64,
     /// How many cells it has segments for.
     pub cells: u64,
+    /// How many bytes it counts for in a quota.
+    pub bytes: u64,
+    /// Whose it is, and who else may use it.
+    pub ownership: Arc<Ownership>,
 }
 
 /// A query that is known to make sense.
@@ -251,6 +271,9 @@ pub struct Run {
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
+    /// Whose token says which catalogs it may see. Without one, it sees them all.
+    #[serde(skip)]
+    pub principal: Option<Arc<Principal>>,
 }
 
 /// What to save an answer as.
@@ -269,8 +292,19 @@ pub struct Save {
 impl Run {
     /// A run over the whole sky.
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
-        let (missing, id, time_left, save, origin, digest, user) = Default::default();
-        Self { question: question.into(), want, missing, id, time_left, save, origin, digest, user }
+        let (missing, id, time_left, save, origin, digest, user, principal) = Default::default();
+        Self {
+            question: question.into(),
+            want,
+            missing,
+            id,
+            time_left,
+            save,
+            origin,
+            digest,
+            user,
+            principal,
+        }
     }
 
     /// Refuses `missing` ranges that no survey would have found, and saving less than everything.

@@ -38,6 +38,7 @@ fn doubt_nan(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
 fn is_computed(value: &Expr) -> bool {
     match value {
         Expr::Column(_) | Expr::Literal(..) => false,
+        Expr::Negative(number) => is_computed(number),
         Expr::ScalarFunction(call) => {
             call.name() != "get_field" && SkyFunction::of(&call.func).is_none()
         }

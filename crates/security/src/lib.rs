@@ -21,4 +21,5 @@ pub use role::{Role, is_ledger_member};
 pub use secrets::{
     Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls, sender_tls,
 };
-pub use tokens::{Caller, Right, Tokens, token_in};
+pub use skyweave_protocol::{Principal, Right};
+pub use tokens::{Tokens, token_in};

@@ -1,69 +1,27 @@
 //! Signed tokens, which any gateway can check without asking anyone.
 //!
-//! A token is `sw1.CLAIMS.SIGNATURE`. The claims are `RIGHT,RIGHT USER`, and the signature is the
-//! HMAC-SHA256 of all that precedes it. Both are in URL-safe base64, whose decoder takes one
-//! spelling only, so a token cannot be altered and stay good.
+//! A token is `sw2.CLAIMS.SIGNATURE`. The claims are `RIGHT,RIGHT USER EXPIRY CATALOG CATALOG`, where
+//! the expiry is in seconds since 1970 or is `never`. The signature is the HMAC-SHA256 of all that
+//! precedes it. Both are in URL-safe base64, whose decoder takes one spelling only, so a token cannot
+//! be altered and stay good. Earlier releases issued `sw1` tokens, whose claims end with the user.
 
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
-use std::str::FromStr;
-use std::{fmt, fs};
+use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD as BASE64};
 use ring::hmac;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_protocol::{Principal, Right, check_user_name};
 
 use crate::passes::{PassKey, PassRules};
 
-const VERSION: &str = "sw1.";
-const LONGEST_USER_BYTES: usize = 128;
+const VERSION: &str = "sw2";
+const EARLIER_VERSION: &str = "sw1";
+const NEVER: &str = "never";
 const REMEDY: &str = "ask the cluster's operator for one from `skyweave token`";
-
-/// Something that a token lets its holder do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Right {
-    /// Query catalogs.
-    Read,
-    /// Add batches, and retract them. This does not imply [`Right::Read`].
-    Ingest,
-    /// Anything.
-    Admin,
-}
-
-impl Right {
-    fn name(self) -> &'static str {
-        match self {
-            Self::Read => "read",
-            Self::Ingest => "ingest",
-            Self::Admin => "admin",
-        }
-    }
-}
-
-impl fmt::Display for Right {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.name())
-    }
-}
-
-impl FromStr for Right {
-    type Err = Error;
-
-    fn from_str(name: &str) -> Result<Self> {
-        [Self::Read, Self::Ingest, Self::Admin]
-            .into_iter()
-            .find(|right| right.name() == name)
-            .ok_or_else(|| invalid!("{name:?} is not a right; choose read, ingest or admin"))
-    }
-}
-
-/// The holder of a good token.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Caller {
-    /// The name that the token was issued to.
-    pub user: String,
-}
 
 /// The token in an `Authorization` header: a bearer's, or the password of any user name.
 pub fn token_in(authorization: &str) -> Option<String> {
@@ -96,14 +54,27 @@ impl Tokens {
         }
     }
 
-    /// A token that gives `user` these rights until that name is revoked.
+    /// A token that gives `user` these rights to every catalog, until that name is revoked.
     pub fn issue(&self, user: &str, rights: &[Right]) -> Result<String> {
-        // Names go into logs and into the list of the revoked, where they must be unmistakable.
-        let is_plain = user.bytes().all(|byte| byte.is_ascii_graphic());
-        if !is_plain || !(1..=LONGEST_USER_BYTES).contains(&user.len()) {
+        self.issue_to(&Principal::new(user, rights), None)
+    }
+
+    /// A token for this `holder`, which is good for so long a `life` or else for ever.
+    pub fn issue_to(&self, holder: &Principal, life: Option<Duration>) -> Result<String> {
+        let Principal { user, rights, catalogs, .. } = holder;
+        check_user_name(user)?;
+        let is_odd = |name: &&String| {
+            let stem = name.strip_suffix('*').unwrap_or(name);
+            name.is_empty() || stem.contains(|letter: char| letter == '*' || letter.is_whitespace())
+        };
+        if let Some(odd) = catalogs.iter().find(is_odd) {
             return Err(invalid!(
-                "{user:?} is not a user name; use 1 to {LONGEST_USER_BYTES} printable ASCII \
-                 characters and no spaces"
+                "{odd:?} names no catalog; give a name, or the beginning of one and then *"
+            ));
+        }
+        if holder.has(Right::Admin) && !catalogs.is_empty() {
+            return Err(invalid!(
+                "the admin right is to all catalogs; give read or ingest instead"
             ));
         }
         if rights.is_empty() {
@@ -113,25 +84,19 @@ impl Tokens {
             let list = self.revoked.display();
             return Err(invalid!("{user} is revoked in {list}; choose a new user name"));
         }
-        let rights = rights.iter().map(|right| right.name()).collect::<Vec<_>>().join(",");
-        let signed = format!("{VERSION}{}", BASE64.encode(format!("{rights} {user}")));
+        let rights = Vec::from_iter(rights.iter().map(Right::to_string)).join(",");
+        let expiry = life.map(|life| since_1970().saturating_add(life).as_secs().to_string());
+        let mut claims = vec![&rights[..], user, expiry.as_deref().unwrap_or(NEVER)];
+        claims.extend(catalogs.iter().map(String::as_str));
+        let signed = format!("{VERSION}.{}", BASE64.encode(claims.join(" ")));
         let signature = BASE64.encode(hmac::sign(&self.key, signed.as_bytes()));
         Ok(format!("{signed}.{signature}"))
     }
 
     /// The holder of `token`, if it gives the right that a call `needs`.
-    pub fn check(&self, token: Option<&str>, needs: Right) -> Result<Caller> {
-        let (caller, rights) = self.admit(token)?;
-        if rights.contains(&needs) || rights.contains(&Right::Admin) {
-            return Ok(caller);
-        }
-        let user = caller.user;
-        Err(Error::Denied(format!("the token of {user} lacks the {needs} right; {REMEDY}")))
-    }
-
-    /// The holder of `token`, for calls that any good token may make.
-    pub fn identify(&self, token: Option<&str>) -> Result<Caller> {
-        self.admit(token).map(|(caller, _)| caller)
+    pub fn check(&self, token: Option<&str>, needs: Right) -> Result<Principal> {
+        let holder = self.identify(token)?;
+        holder.require(needs).map(|()| holder)
     }
 
     /// What `user` shows to nodes.
@@ -148,28 +113,41 @@ impl Tokens {
         PassRules { gateway: gateway.into(), is_direct, revoked }
     }
 
-    fn admit(&self, token: Option<&str>) -> Result<(Caller, Vec<Right>)> {
+    /// The holder of `token`, if it is good.
+    pub fn identify(&self, token: Option<&str>) -> Result<Principal> {
         let token = token.filter(|token| !token.is_empty()).ok_or_else(|| {
             Error::Denied(format!("the token is missing; set SKYWEAVE_TOKEN, or {REMEDY}"))
         })?;
-        let (caller, rights) = self.verify(token).ok_or_else(|| {
+        let (caller, expiry) = self.verify(token).ok_or_else(|| {
             Error::Denied(format!("the token is bad: damaged, or another cluster's; {REMEDY}"))
         })?;
         if self.is_revoked(&caller.user)? {
             let user = caller.user;
             return Err(Error::Denied(format!("the token of {user} is revoked; {REMEDY}")));
         }
-        Ok((caller, rights))
+        if since_1970() >= expiry {
+            let user = caller.user;
+            return Err(Error::Denied(format!("the token of {user} has expired; {REMEDY}")));
+        }
+        Ok(caller)
     }
 
     /// Parses no claim until the signature has passed, which `ring` compares in constant time.
-    fn verify(&self, token: &str) -> Option<(Caller, Vec<Right>)> {
+    fn verify(&self, token: &str) -> Option<(Principal, Duration)> {
         let (signed, signature) = token.rsplit_once('.')?;
         hmac::verify(&self.key, signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
-        let claims = String::from_utf8(BASE64.decode(signed.strip_prefix(VERSION)?).ok()?).ok()?;
-        let (rights, user) = claims.split_once(' ')?;
-        let rights = rights.split(',').map(str::parse).collect::<Result<_>>().ok()?;
-        Some((Caller { user: user.into() }, rights))
+        let (version, claims) = signed.split_once('.')?;
+        let claims = String::from_utf8(BASE64.decode(claims).ok()?).ok()?;
+        let mut claims = claims.split(' ');
+        let rights = claims.next()?.split(',').map(str::parse).collect::<Result<_>>().ok()?;
+        let user = claims.next()?.into();
+        let expiry = match claims.next() {
+            None | Some(NEVER) => Duration::MAX,
+            Some(seconds) => Duration::from_secs(seconds.parse().ok()?),
+        };
+        let (catalogs, takes_ownership) = (claims.map(String::from).collect(), version == VERSION);
+        let is_known = takes_ownership || version == EARLIER_VERSION;
+        is_known.then_some((Principal { user, rights, catalogs, takes_ownership }, expiry))
     }
 
     fn is_revoked(&self, user: &str) -> Result<bool> {
@@ -193,6 +171,10 @@ impl Tokens {
             ))),
         }
     }
+}
+
+fn since_1970() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// A name is all printable ASCII, so anything else parts two names, even an editor's byte-order mark.

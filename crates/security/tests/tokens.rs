@@ -16,7 +16,7 @@ fn cluster() -> (TempDir, Tokens) {
 }
 
 fn is_denied(outcome: Result<Caller>, reason: &str) -> bool {
-    matches!(outcome, Err(Error::Denied(text)) if text.contains(reason) && !text.contains("sw1."))
+    matches!(outcome, Err(Error::Denied(text)) if text.contains(reason) && !text.contains("sw2."))
 }
 
 #[test]

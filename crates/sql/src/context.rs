@@ -65,7 +65,7 @@ impl Context {
     }
 
     pub(crate) fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
-        self.state.catalogs.kept().filter(|catalog| catalog.is_in(self.version))
+        self.state.catalogs.visible_at(self.version)
     }
 
     pub(crate) fn catalog(&self, name: &str) -> Result<&Catalog> {

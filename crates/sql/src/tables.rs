@@ -66,7 +66,10 @@ impl Tables<'_> {
     pub(crate) fn all(&self) -> Vec<(&str, &SchemaRef)> {
         let uploads = self.context.uploads.iter().map(|upload| (&*upload.name, &upload.schema));
         let version = self.context.version;
-        let catalogs = self.context.catalogs().map(|of| (&*of.name, &of.layout_at(version).schema));
+        let catalogs = self
+            .context
+            .catalogs()
+            .map(|of| (&**of.name_at(version), &of.layout_at(version).schema));
         let mut all: Vec<_> = uploads.chain(catalogs).collect();
         all.sort_by_key(|(name, _)| *name);
         all.dedup_by_key(|(name, _)| *name);

@@ -9,11 +9,12 @@ use axum::http::{Extensions, HeaderMap, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_cluster::{Gateway, Guarded};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
 use skyweave_protocol::{Prepared, Rows, Run, Service, User, Want};
 use skyweave_query::Question;
-use skyweave_security::{Place, Right, token_in};
+use skyweave_security::{Place, Principal, Right, token_in};
 use tracing::Instrument;
 
 use crate::origin::{has_fixed_host, header, refuse_other_sites};
@@ -33,12 +34,13 @@ pub(crate) struct Caller {
     /// What came before the path of the page.
     pub(crate) root: String,
     pub(crate) site: Arc<Site>,
+    /// The gateway, as this caller may use it.
+    pub(crate) guarded: Arc<Guarded>,
 }
 
 impl Caller {
-    /// The gateway itself, which checks no rights.
     pub(crate) fn gateway(&self) -> Arc<dyn Service> {
-        self.site.gateway.clone()
+        self.guarded.clone()
     }
 
     /// A run in this user's name: it takes their share, and they can list it and cancel it.
@@ -95,7 +97,7 @@ impl<State: Sync> FromRequestParts<State> for Caller {
 
 /// Lets a request through with its [`Caller`], before a byte of its body is read.
 pub(crate) async fn admit(
-    State(site): State<Arc<Site>>,
+    State((site, gateway)): State<(Arc<Site>, Arc<Gateway>)>,
     mut request: Request,
     page: Next,
 ) -> Result<Response, Refusal> {
@@ -104,19 +106,20 @@ pub(crate) async fn admit(
     let root = in_path.as_ref().map(|token| format!("{TOKEN_PATH}{token}")).unwrap_or_default();
     let token = in_path.or_else(|| header(request.headers(), "authorization").and_then(token_in));
     let (token, tokens) = (token.as_deref(), &site.readers.tokens);
-    let user = match token {
+    let holder = match token {
         None if site.readers.may_be_anonymous => anonymous(&site, request.headers())?,
         None => return Ok(challenge("the token is missing; give it as the password of any user")),
         Some(_) => match tokens.identify(token) {
             Err(Error::Denied(reason)) => return Ok(challenge(&reason)),
-            _ => tokens.check(token, Right::Read)?.user.as_str().into(),
+            _ => tokens.check(token, Right::Read)?,
         },
     };
     if let Some(place) = request.extensions().get::<Place>().filter(|_| token.is_some()) {
-        place.admit_user(&user)?;
+        place.admit_user(&holder.user.as_str().into())?;
     }
+    let (user, guarded) = (User::from(&*holder.account()), Guarded::new(gateway, holder));
     let span = tracing::info_span!("request", %user);
-    request.extensions_mut().insert(Caller { user, root, site });
+    request.extensions_mut().insert(Caller { user, root, site, guarded });
     let response = page.run(request).instrument(span).await;
     Ok(([(X_CONTENT_TYPE_OPTIONS, "nosniff"), (SERVER, "Skyweave")], response).into_response())
 }
@@ -130,9 +133,9 @@ fn take_token(address: &mut Uri) -> Option<String> {
 }
 
 /// With TLS, the browser has checked the name against the certificate.
-fn anonymous(site: &Site, headers: &HeaderMap) -> Result<User> {
+fn anonymous(site: &Site, headers: &HeaderMap) -> Result<Principal> {
     if site.is_encrypted || has_fixed_host(headers) {
-        return Ok(ANONYMOUS.into());
+        return Ok(Principal::new(ANONYMOUS, &[Right::Read]));
     }
     Err(Error::Denied("without a token or TLS, call this server localhost or 127.0.0.1".into()))
 }

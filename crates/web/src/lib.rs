@@ -47,7 +47,6 @@ pub struct Readers {
 
 /// What all requests share.
 struct Site {
-    gateway: Arc<Gateway>,
     readers: Readers,
     is_encrypted: bool,
     bodies: Arc<parameters::Bodies>,
@@ -65,7 +64,7 @@ pub async fn serve_web(
     let is_encrypted = tls.is_some();
     check_exposure(listener.local_addr().map_err(Error::internal)?, is_encrypted)?;
     let (bodies, uploads, jobs) = (parameters::bodies(), upload::places(), tap::Jobs::start());
-    let site = Arc::new(Site { gateway, readers, is_encrypted, bodies, uploads, jobs });
+    let site = Arc::new(Site { readers, is_encrypted, bodies, uploads, jobs });
     let pages = Router::new()
         .route("/metrics", get(metrics::page))
         .route("/scs/{catalog}", get(cone_search::page).post(cone_search::page))
@@ -73,8 +72,9 @@ pub async fn serve_web(
         .merge(tap::routes())
         .merge(xmatch::routes());
     // Admitting comes before routing, for it may take a token out of the path.
-    let pages =
-        Router::new().fallback_service(pages).layer(from_fn_with_state(site, caller::admit));
+    let pages = Router::new()
+        .fallback_service(pages)
+        .layer(from_fn_with_state((site, gateway), caller::admit));
     let pages = console::files().fallback_service(pages).layer(from_fn(port::announce_parting));
     let listener = listener.into_std().map_err(Error::internal)?;
     let port = Priority::Low.runtime().spawn(port::serve(listener, pages, tls));

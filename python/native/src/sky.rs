@@ -177,6 +177,53 @@ impl Sky {
         Ok(waiter.wait_for_change(python, || self.0.drop(catalog, waiter.call()))?.0)
     }
 
+    fn share(
+        &self,
+        python: Python<'_>,
+        table: &str,
+        user: &str,
+        may_write: Option<bool>,
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        let grant =
+            may_write.map(|may| if may { client::Grant::Write } else { client::Grant::Read });
+        Ok(waiter.wait_for_change(python, || self.0.share(table, user, grant, waiter.call()))?.0)
+    }
+
+    fn transfer(
+        &self,
+        python: Python<'_>,
+        table: &str,
+        user: &str,
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        Ok(waiter.wait_for_change(python, || self.0.transfer(table, user, waiter.call()))?.0)
+    }
+
+    fn rename(&self, python: Python<'_>, name: &str, new: &str, waiter: Waiter) -> PyResult<u64> {
+        Ok(waiter.wait_for_change(python, || self.0.rename(name, new, waiter.call()))?.0)
+    }
+
+    fn set_quota(
+        &self,
+        python: Python<'_>,
+        user: &str,
+        bytes: u64,
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        Ok(waiter.wait_for_change(python, || self.0.set_quota(user, bytes, waiter.call()))?.0)
+    }
+
+    fn space(
+        &self,
+        python: Python<'_>,
+        user: Option<&str>,
+        waiter: Waiter,
+    ) -> PyResult<(String, u64, u64)> {
+        let space = waiter.wait(python, || self.0.space(user, waiter.call()))?;
+        Ok((space.user, space.used_bytes, space.quota_bytes))
+    }
+
     fn expire(&self, python: Python<'_>, oldest: u64, waiter: Waiter) -> PyResult<u64> {
         Ok(waiter.wait_for_change(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
     }
@@ -373,6 +420,10 @@ fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound
     fields.set_item("rows", catalog.rows)?;
     fields.set_item("margin_rows", catalog.margin_rows)?;
     fields.set_item("cells", catalog.cells)?;
+    fields.set_item("bytes", catalog.bytes)?;
+    fields.set_item("owner", &catalog.ownership.owner)?;
+    let grants = catalog.ownership.grants.iter().map(|(user, grant)| (user, grant.name()));
+    fields.set_item("shared_with", std::collections::BTreeMap::from_iter(grants))?;
     Ok(fields)
 }
 

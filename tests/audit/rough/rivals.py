@@ -123,7 +123,7 @@ class Rival:
         """A guest sends a visit, and so learns its way to the nodes, before being revoked."""
         user = f"guest_{next(self.rivals.numbers)}"
         line = [self.console.binary, "token", "--secrets", self.console.secrets, "--user", user]
-        token = subprocess.check_output([*line, "--rights=ingest"], text=True).strip()
+        token = subprocess.check_output([*line, "--rights=curate"], text=True).strip()
         with replace(self.console, token=token).connect() as guest:
             self._visit(guest)
             self._visit(guest, "InvalidInput")

@@ -59,7 +59,7 @@ class Console:
         urls = {event["params"]["request"]["url"] for event in sent} - {"data:,", "about:blank"}
         assert f"{self.site.http}/console/overview?" in urls
         for url in urls:
-            assert url.removeprefix("blob:").startswith(f"{self.site.http}/") and "sw1." not in url
+            assert url.removeprefix("blob:").startswith(f"{self.site.http}/") and "sw2." not in url
         faults = [each for each in complaints if each["source"] != "network"]
         assert not faults, faults
 

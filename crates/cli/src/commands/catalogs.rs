@@ -64,6 +64,7 @@ fn to_json(catalog: &CatalogSummary) -> Value {
     let [id, ra, dec] = catalog.layout.role_names().map_or([None; 3], |names| names.map(Some));
     let columns = (catalog.layout.schema.fields().iter())
         .map(|field| json!({"name": field.name(), "type": field.data_type().to_string()}));
+    let grants = catalog.ownership.grants.iter().map(|(user, grant)| (user, grant.name()));
     json!({
         "name": catalog.name,
         "saved": catalog.layout.is_saved(),
@@ -71,6 +72,9 @@ fn to_json(catalog: &CatalogSummary) -> Value {
         "rows": catalog.rows,
         "batches": catalog.batches,
         "cells": catalog.cells,
+        "bytes": catalog.bytes,
+        "owner": catalog.ownership.owner,
+        "shared_with": grants.collect::<Value>(),
         "margin_arcsec": catalog.layout.margin.angle().arcsec(),
         "margin_rows": catalog.margin_rows,
         "margin_percent": margin_percent(catalog),

@@ -41,12 +41,12 @@ pub(crate) struct Expire {
 }
 
 #[derive(clap::Args)]
-struct Options {
+pub(super) struct Options {
     /// Print the version as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    store: StoreOptions,
+    pub(super) store: StoreOptions,
 }
 
 impl Retract {
@@ -74,7 +74,7 @@ impl Expire {
 }
 
 impl Options {
-    fn report(&self, what: &str, version: Version) -> Result<()> {
+    pub(super) fn report(&self, what: &str, version: Version) -> Result<()> {
         if self.json {
             return terminal::print_done(json!({"version": version.0}));
         }

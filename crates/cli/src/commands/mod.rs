@@ -10,6 +10,7 @@ mod export;
 mod history;
 mod ingest;
 mod nodes;
+mod owning;
 mod queries;
 mod search;
 mod secrets;
@@ -38,6 +39,11 @@ pub(crate) enum Command {
     Retract(change::Retract),
     Drop(change::Drop),
     Expire(change::Expire),
+    Rename(owning::Rename),
+    Share(owning::Share),
+    Unshare(owning::Unshare),
+    Transfer(owning::Transfer),
+    Quota(owning::Quota),
     Backup(backup::Backup),
     Restore(backup::Restore),
     Verify(verify::Verify),
@@ -74,6 +80,11 @@ impl Command {
             Self::Retract(command) => command.run()?,
             Self::Drop(command) => command.run()?,
             Self::Expire(command) => command.run()?,
+            Self::Rename(command) => command.run()?,
+            Self::Share(command) => command.run()?,
+            Self::Unshare(command) => command.run()?,
+            Self::Transfer(command) => command.run()?,
+            Self::Quota(command) => command.run()?,
             Self::Backup(command) => command.run()?,
             Self::Restore(command) => command.run()?,
             Self::Verify(command) => return command.run(),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use skyweave_error::Result;
-use skyweave_security::{GatewaySecrets, Right, create_secrets};
+use skyweave_security::{GatewaySecrets, Principal, Right, create_secrets};
 
 use crate::terminal;
 
@@ -38,14 +38,22 @@ pub(crate) struct Token {
     /// Who it is for, as the logs will show
     #[arg(long, value_name = "NAME")]
     user: String,
-    /// Any of read, ingest and admin
+    /// Any of read, ingest, curate and admin
     #[arg(long, value_name = "RIGHT,...", value_delimiter = ',', required = true)]
     rights: Vec<Right>,
+    /// The only catalogs that it is good for. A last * stands for any ending, as in 'vera~*'
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    catalogs: Vec<String>,
+    /// How long it is good for, such as 12h or 90d [default: for ever]
+    #[arg(long, value_name = "TIME")]
+    expires_in: Option<humantime::Duration>,
 }
 
 impl Token {
     pub(crate) fn run(self) -> Result<()> {
         let tokens = GatewaySecrets::load(&self.secrets)?.tokens();
-        terminal::print(tokens.issue(&self.user, &self.rights)?)
+        let catalogs = self.catalogs.iter().map(|name| name.trim().to_owned()).collect();
+        let holder = Principal { catalogs, ..Principal::new(&self.user, &self.rights) };
+        terminal::print(tokens.issue_to(&holder, self.expires_in.map(Into::into))?)
     }
 }

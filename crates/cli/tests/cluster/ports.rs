@@ -217,8 +217,8 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let heading = Heading { schema: Arc::new(Schema::empty()), names: Default::default() };
     let rows = Rows { heading, batches: Box::pin(futures::stream::empty()) };
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
-    let (catalogs, last_dropped) = Default::default();
-    let contents = Contents { origin, horizon: as_of, catalogs, last_dropped };
+    let (catalogs, last_dropped, quotas) = Default::default();
+    let contents = Contents { origin, horizon: as_of, catalogs, last_dropped, quotas };
     let shipment = Shipment { contents, mark: None, segments: Box::pin(futures::stream::empty()) };
     let forged = Forgery::new();
     let refusals = Runtime::new().unwrap().block_on(async {

@@ -3,6 +3,7 @@
 mod backup;
 mod carrying;
 mod dispatch;
+mod guarded;
 mod history;
 mod keys;
 mod lateness;
@@ -31,8 +32,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Entry, Ledger, Mark, State, Version};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Change, Entry, Ledger, Mark, Space, State, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
     Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows,
@@ -43,6 +44,7 @@ use skyweave_sky::TilingPolicy;
 use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
+pub use self::guarded::Guarded;
 use self::history::LastLook;
 use self::keys::Keys;
 use self::overview::Lookout;
@@ -192,6 +194,7 @@ impl Gateway {
     fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
         let after = state.after(change, as_of)?;
         match change {
+            Change::Rename(_, new) => write::ingest::check_catalog_name(new),
             Change::Drain(_) => after.members.check_racks(self.racks_needed()),
             _ => Ok(()),
         }
@@ -222,7 +225,7 @@ impl Service for Gateway {
     }
 
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
-        self.take_over(handover).await
+        self.take_over(handover, None).await
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
@@ -236,10 +239,19 @@ impl Service for Gateway {
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
         self.latest().await?;
         let (roster, workers) = (self.roster.clone(), self.workers.clone());
-        let sum = move || Ok(roster.ledger.known().catalogs.iter().map(summarise).collect());
+        let sum = move || {
+            let catalogs = roster.ledger.known().catalogs;
+            Ok(catalogs.iter().map(|catalog| summarise(catalog, &catalogs)).collect())
+        };
         let mut all = self.summaries.join(async move { workers.in_background(sum).await }).await?;
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(all)
+    }
+
+    async fn space(self: Arc<Self>, user: Option<String>) -> Result<Space> {
+        let user = user.ok_or_else(|| invalid!("an embedded store has no tokens; name a user"))?;
+        let state = self.latest().await?;
+        self.workers.in_background(move || Ok(state.catalogs.space(&user))).await
     }
 
     async fn now(self: Arc<Self>) -> Result<Moment> {

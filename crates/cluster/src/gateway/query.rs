@@ -47,6 +47,7 @@ impl Gateway {
         ticket: &Ticket,
     ) -> Result<Prepared> {
         let (state, version) = self.pin_query(&query).await?;
+        let state = state.seen_by(ticket.principal.as_ref());
         let (task, intakes) =
             self.bind(query, uploads, (&state, version), Want::Rows, ticket).await?;
         let columns = |(number, heading): (usize, &Heading)| {
@@ -88,6 +89,7 @@ impl Gateway {
     ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
         let mut stopwatch = Stopwatch::start();
         let (state, version) = self.pin_query(&query).await?;
+        let state = state.seen_by(ticket.principal.as_ref());
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let (task, _) = self.bind(query, &headings, (&state, version), run.want, &ticket).await?;

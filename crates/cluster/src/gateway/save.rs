@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -60,6 +60,8 @@ pub(super) struct Saving {
     staging: Arc<Staging>,
     /// Each try at a piece has a number of its own, for two nodes need not make the same rows.
     numbers: AtomicU32,
+    /// How large the pieces are so far, so that a result which passes a quota is ended early.
+    bytes: AtomicU64,
     pub(super) efforts: Mutex<Efforts>,
     stored: Mutex<Vec<Segment>>,
     /// For each node, a token that is cancelled once a piece could not pass between it and another.
@@ -75,6 +77,7 @@ impl Saving {
 
     /// Counts in the segment of a piece that is part of the answer, as one that lost a race is not.
     pub(super) fn accept(&self, piece: &mut Piece) {
+        self.bytes.fetch_add(piece.stored.as_ref().map_or(0, |of| of.bytes), Relaxed);
         self.stored.lock().extend(piece.stored.take());
     }
 
@@ -124,6 +127,7 @@ impl Gateway {
         let saving = Arc::new(Saving {
             staging: Staging::new(self.roster.lease(&state), state.position),
             numbers: AtomicU32::default(),
+            bytes: AtomicU64::default(),
             efforts: Mutex::default(),
             stored: Mutex::default(),
             cut_off: Mutex::default(),
@@ -152,10 +156,16 @@ impl Gateway {
         replies: Replies,
     ) -> Result<Reply> {
         let Saving { save, layout, state, staging, .. } = &*saving;
+        let author = saving.ticket.principal.as_ref().map(|principal| principal.author());
+        let space = state.catalogs.limiting_space(author.as_ref(), &save.name);
         let mut rows = 0;
-        let batches = replies.map_ok(|reply| {
+        let batches = replies.map(|reply| {
+            let reply = reply?;
             rows += reply.rows;
-            stream::iter(reply.batches).map(Ok)
+            let bytes = reply.batches.iter().map(batch_bytes).sum::<usize>() as u64;
+            let bytes = bytes + saving.bytes.fetch_add(bytes, Relaxed);
+            space.iter().try_for_each(|space| space.check_room(bytes))?;
+            Ok::<_, Error>(stream::iter(reply.batches).map(Ok))
         });
         let segment_bytes = GATHERED_PER_LEAST_STORED * self.settings.limits.least_stored_bytes;
         let groups =
@@ -182,6 +192,7 @@ impl Gateway {
             segments,
             matches: [].into(),
             fit: None,
+            author,
             replaces: Vec::new(),
         });
         saving.ticket.shield()?;

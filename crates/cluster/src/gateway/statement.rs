@@ -165,7 +165,8 @@ impl Gateway {
         missing: Vec<Range<Key>>,
         ticket: Arc<Ticket>,
     ) -> Result<Arc<Leaves>> {
-        let pinned = self.pin(statement.at).await?;
+        let (state, version) = self.pin(statement.at).await?;
+        let pinned = (state.seen_by(ticket.principal.as_ref()), version);
         let (_lease, home) = (self.roster.lease(&pinned.0), Handle::current());
         let threads = Priority::is_divided().then(|| self.statement_threads.of(&ticket.user));
         let (gateway, threads, pool) = (self.clone(), threads.transpose()?, ticket.memory_pool());

@@ -1,9 +1,9 @@
 //! What a catalog comes to at the latest version.
 
-use skyweave_ledger::Catalog;
+use skyweave_ledger::{Catalog, Catalogs};
 use skyweave_protocol::CatalogSummary;
 
-pub(super) fn summarise(catalog: &Catalog) -> CatalogSummary {
+pub(super) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
     let mut cells: Vec<_> = catalog.segments.cut().map(|segment| segment.cell).collect();
     cells.dedup();
     CatalogSummary {
@@ -15,6 +15,8 @@ pub(super) fn summarise(catalog: &Catalog) -> CatalogSummary {
         rows: shown_rows(catalog),
         margin_rows: catalog.segments.iter().map(|segment| u64::from(segment.margin_rows)).sum(),
         cells: cells.len() as u64,
+        bytes: catalog.as_owner().counted_bytes().0,
+        ownership: all.ownership(&catalog.name).unwrap_or_default(),
     }
 }
 

@@ -213,6 +213,7 @@ impl Site {
             as_of: state.version(),
             fit: None,
             replaces: Vec::new(),
+            author: None,
             target: Target::Like(like.layout.clone()),
             fingerprint,
             epoch: state.calendar.now,

@@ -23,7 +23,7 @@ const MOST_PARTS: u64 = 40_000;
 
 pub(super) async fn page(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
     let name: String = asked.require("catalog")?;
-    let overview = caller.site.gateway.overview().await?;
+    let overview = caller.guarded.overview().await?;
     let catalog = overview.catalogs.iter().find(|catalog| catalog.name == name);
     let catalog = catalog
         .ok_or_else(|| Error::NotFound(format!("there is no catalog '{name}'; choose another")))?;

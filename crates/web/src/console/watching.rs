@@ -9,7 +9,7 @@ use crate::{Caller, Parameters, Refusal};
 
 /// The visits are many, so they are left out, and asked for only when their revision has changed.
 pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
-    let overview = caller.site.gateway.overview().await?;
+    let overview = caller.guarded.overview().await?;
     json(&json!({
         "version": overview.version,
         "now": overview.now,
@@ -26,7 +26,7 @@ pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
 }
 
 pub(super) async fn visits(caller: Caller) -> Result<Response, Refusal> {
-    let overview = caller.site.gateway.overview().await?;
+    let overview = caller.guarded.overview().await?;
     let visits = overview.tonight.iter().filter(|batch| batch.rows <= MOST_ROWS_OF_A_VISIT);
     let visits = visits.filter(|visit| overview.withdrawn.binary_search(&visit.version).is_err());
     let visits = visits.map(|visit| {
@@ -42,5 +42,5 @@ pub(super) async fn visits(caller: Caller) -> Result<Response, Refusal> {
 }
 
 pub(super) async fn cells(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
-    json(&caller.site.gateway.density(asked.require("catalog")?).await?)
+    json(&caller.guarded.density(asked.require("catalog")?).await?)
 }

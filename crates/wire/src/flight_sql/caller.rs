@@ -1,11 +1,12 @@
 //! Who is calling, and for how long they will wait.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::middleware::Next;
 use axum::response::Response;
 use skyweave_error::Error;
-use skyweave_protocol::{Run, User, Want};
+use skyweave_protocol::{Entrance, Run, Service, Want};
 use skyweave_query::Question;
 use skyweave_security::{Right, Tokens};
 use tokio::time::{Instant, timeout_at};
@@ -23,7 +24,8 @@ const HEAD_START: Duration = Duration::from_millis(20);
 /// The sender of a request that was admitted.
 #[derive(Clone)]
 pub(super) struct Caller {
-    pub(super) user: User,
+    /// The gateway, as this caller may use it.
+    pub(super) gateway: Arc<dyn Service>,
     pub(super) token: String,
     pub(super) outflow: Outflow,
     deadline: Option<Instant>,
@@ -35,13 +37,9 @@ impl Caller {
         caller.ok_or_else(|| status(Error::internal("a call was not admitted")))
     }
 
-    /// A run in this caller's name, which ends when their time is up.
+    /// A run that ends when this caller's time is up.
     pub(super) fn run(&self, question: impl Into<Question>) -> Run {
-        Run {
-            user: self.user.clone(),
-            time_left: self.time_left(),
-            ..Run::new(question, Want::Rows)
-        }
+        Run { time_left: self.time_left(), ..Run::new(question, Want::Rows) }
     }
 
     pub(super) fn time_left(&self) -> Option<Duration> {
@@ -59,16 +57,20 @@ impl Caller {
 }
 
 /// Lets a request through with its [`Caller`], if its token has the right to read.
-pub(super) fn admit(tokens: &Tokens, mut request: Request<()>) -> Result<Request<()>, Status> {
-    let Some(door::Caller::Outsider(Outsider { user, credentials: token, outflow, .. })) =
+pub(super) fn admit(
+    gateway: &Arc<dyn Entrance>,
+    tokens: &Tokens,
+    mut request: Request<()>,
+) -> Result<Request<()>, Status> {
+    let Some(door::Caller::Outsider(Outsider { credentials: token, outflow, .. })) =
         request.extensions().get().cloned()
     else {
         return Err(status(Error::internal("a call was not admitted")));
     };
-    tokens.check(Some(&token), Right::Read).map_err(status)?;
+    let gateway = gateway.clone().enter(tokens.check(Some(&token), Right::Read).map_err(status)?);
     let timeout = request.metadata().get(TIMEOUT).and_then(|value| value.to_str().ok());
     let deadline = timeout.and_then(deadline_in);
-    request.extensions_mut().insert(Caller { user, token, outflow, deadline });
+    request.extensions_mut().insert(Caller { gateway, token, outflow, deadline });
     Ok(request)
 }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::middleware::from_fn;
 use futures::stream::BoxStream;
-use skyweave_protocol::Service;
+use skyweave_protocol::Entrance;
 use skyweave_security::Tokens;
 use tonic::Status;
 use tonic::service::Routes;
@@ -30,9 +30,10 @@ const LARGEST_MESSAGE_BYTES: usize = 4 << 20;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 /// Flight's methods, none of which reads a byte from a caller who may not read.
-pub(crate) fn routes(gateway: Arc<dyn Service>, tokens: Tokens) -> Routes {
-    let methods = FlightServiceServer::new(service::FlightSql(gateway))
+pub(crate) fn routes(gateway: Arc<dyn Entrance>, tokens: Tokens) -> Routes {
+    let methods = FlightServiceServer::new(service::FlightSql)
         .max_decoding_message_size(LARGEST_MESSAGE_BYTES);
-    let admitted = InterceptedService::new(methods, move |request| caller::admit(&tokens, request));
+    let admitted =
+        InterceptedService::new(methods, move |request| caller::admit(&gateway, &tokens, request));
     Routes::new(admitted).into_axum_router().layer(from_fn(caller::in_time)).into()
 }

@@ -1,7 +1,5 @@
 //! Which of Flight's methods does what.
 
-use std::sync::Arc;
-
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::sql::{
     ActionCreatePreparedStatementRequest, Any, Command, DoPutPreparedStatementResult,
@@ -15,7 +13,6 @@ use async_trait::async_trait;
 use futures::stream::{self, StreamExt};
 use prost::Message;
 use skyweave_error::Error;
-use skyweave_protocol::Service;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::caller::Caller;
@@ -27,7 +24,7 @@ const CLOSE: &str = "ClosePreparedStatement";
 
 type Reply<T> = Result<Response<T>, Status>;
 
-pub(super) struct FlightSql(pub(super) Arc<dyn Service>);
+pub(super) struct FlightSql;
 
 #[async_trait]
 impl FlightService for FlightSql {
@@ -56,7 +53,7 @@ impl FlightService for FlightSql {
         let command = command_in(&descriptor.cmd)?;
         let (schema, ticket) = match statements::text_of(&command)? {
             Some(text) => {
-                let pinned = statements::pin(&self.0, text, &caller).await;
+                let pinned = statements::pin(&caller.gateway, text, &caller).await;
                 let (schema, statement_handle) = pinned.map_err(status)?;
                 (schema, TicketStatementQuery { statement_handle }.as_any().encode_to_vec().into())
             }
@@ -78,10 +75,12 @@ impl FlightService for FlightSql {
         let table = match command_in(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
                 caller.outflow.promise().map_err(status)?;
-                statements::run(&self.0, &ticket.statement_handle, &caller).await.map_err(status)?
+                statements::run(&caller.gateway, &ticket.statement_handle, &caller)
+                    .await
+                    .map_err(status)?
             }
             command => {
-                let catalogs = self.0.clone().catalogs().await.map_err(status)?;
+                let catalogs = caller.gateway.clone().catalogs().await.map_err(status)?;
                 metadata::listing(command, catalogs)?
             }
         };
@@ -118,7 +117,8 @@ impl FlightService for FlightSql {
         else {
             return Err(unsupported());
         };
-        let prepared = statements::prepare(&self.0, query, &caller).await.map_err(status)?;
+        let prepared =
+            statements::prepare(&caller.gateway, query, &caller).await.map_err(status)?;
         Ok(all_of([arrow_flight::Result::new(prepared.as_any().encode_to_vec())]))
     }
 

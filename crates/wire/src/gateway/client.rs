@@ -113,6 +113,10 @@ impl Service for RemoteGateway {
         self.ask(Request::Catalogs, Vec::new()).await?.note().await
     }
 
+    async fn space(self: Arc<Self>, user: Option<String>) -> Result<skyweave_ledger::Space> {
+        self.ask(Request::Space(user), Vec::new()).await?.note().await
+    }
+
     async fn now(self: Arc<Self>) -> Result<Moment> {
         self.ask(Request::Version, Vec::new()).await?.note().await
     }

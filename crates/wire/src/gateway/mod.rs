@@ -50,6 +50,7 @@ enum Request {
     Reading(u64),
     HasHad(Mark),
     History(Poll),
+    Space(Option<String>),
 }
 
 impl Request {

@@ -1,4 +1,4 @@
-//! A gateway's port. Every call needs a token, and the right that goes with what it asks.
+//! A gateway's port. Every call needs a token, and is made in the name of its holder.
 
 use std::sync::Arc;
 
@@ -6,11 +6,9 @@ use async_trait::async_trait;
 use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Change;
 use skyweave_protocol::stock::{Holding, Stock};
 use skyweave_protocol::{
-    Acknowledgement, Heading, MOST_BATCHES, Priority, Receipt, Remainder, Rows, Run, Sequel,
-    Service, User,
+    Acknowledgement, Entrance, Heading, MOST_BATCHES, Priority, Remainder, Rows, Sequel, User,
 };
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
@@ -29,7 +27,7 @@ use crate::link::KEEP_ALIVE_EVERY;
 /// Serves `gateway` for good. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
     listener: TcpListener,
-    gateway: Arc<dyn Service>,
+    gateway: Arc<dyn Entrance>,
     tokens: Tokens,
     tls: Option<ServerConfig>,
 ) -> Result<()> {
@@ -48,15 +46,15 @@ pub async fn serve_gateway(
     };
     let (high, low) = (calls(Priority::High), calls(Priority::Low));
     let identify = Box::new(move |token: Option<&str>| {
-        let user = tokens.identify(token)?.user.as_str().into();
-        Ok(Identity { user, is_admin: tokens.check(token, Right::Admin).is_ok() })
+        let holder = tokens.identify(token)?;
+        Ok(Identity { user: holder.user.as_str().into(), is_admin: holder.has(Right::Admin) })
     });
     door::serve(listener, Door { tls, keep_alive_every: KEEP_ALIVE_EVERY, identify, high, low })
         .await
 }
 
 struct Port {
-    gateway: Arc<dyn Service>,
+    gateway: Arc<dyn Entrance>,
     tokens: Tokens,
     priority: Priority,
     /// Who has the gateway's places for batches.
@@ -70,9 +68,6 @@ impl Handler for Port {
             return Err(Error::Denied("a gateway takes tokens, and not certificates".into()));
         };
         let request: Request = inbox.note().await?;
-        for &right in rights_for(&request) {
-            self.tokens.check(Some(&token), right)?;
-        }
         if (self.priority, request.priority()) == (Priority::High, Priority::Low) {
             return Err(Error::Denied("this connection is for visits; use another".into()));
         }
@@ -81,7 +76,7 @@ impl Handler for Port {
             if has_series(&request) {
                 outflow.promise()?;
             }
-            let outbox = self.serve(user.clone(), &token, request, Arc::new(Mutex::new(inbox)));
+            let outbox = self.serve(&token, request, Arc::new(Mutex::new(inbox)));
             // A batch keeps its place until the last of its pairs has been read.
             Ok(outbox.await?.inspect(move |_| _ = &place).boxed())
         };
@@ -96,44 +91,6 @@ fn has_series(request: &Request) -> bool {
         request,
         Request::Ingest(..) | Request::HandOver(_) | Request::Run(..) | Request::BackUp
     )
-}
-
-fn rights_for(request: &Request) -> &'static [Right] {
-    match request {
-        Request::Ping | Request::Version => &[],
-        // A receipt's matches are rows of other catalogs.
-        Request::Ingest(ingest, ..) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
-        Request::Route(outline) if !outline.visit.matches.is_empty() => {
-            &[Right::Ingest, Right::Read]
-        }
-        // A brief that says otherwise than it was sealed with is refused later.
-        Request::HandOver(of) if of.brief.read().is_ok_and(|of| !of.visit.matches.is_empty()) => {
-            &[Right::Ingest, Right::Read]
-        }
-        Request::Run(run, ..) if run.save.is_some() => &[Right::Ingest, Right::Read],
-        Request::Ingest(..)
-        | Request::Chart(_)
-        | Request::Route(_)
-        | Request::HandOver(_)
-        | Request::Rehearse(Change::Retract { .. })
-        | Request::Change(Change::Retract { .. }, _) => &[Right::Ingest],
-        Request::Receipt { .. }
-        | Request::History(_)
-        | Request::Catalogs
-        | Request::Prepare(..)
-        | Request::Run(..)
-        | Request::Running
-        | Request::Cancel(_)
-        | Request::Reading(_)
-        | Request::Metrics { .. } => &[Right::Read],
-        Request::Health
-        | Request::Rehearse(_)
-        | Request::Change(..)
-        | Request::Join(_)
-        | Request::BackUp
-        | Request::HasHad(_)
-        | Request::Restore => &[Right::Admin],
-    }
 }
 
 impl Port {
@@ -152,45 +109,33 @@ impl Port {
 
     async fn serve(
         &self,
-        user: User,
         token: &str,
         request: Request,
         inbox: Arc<Mutex<Inbox>>,
     ) -> Result<Outbox> {
-        let gateway = self.gateway.clone();
-        let whose = || self.tokens.check(Some(token), Right::Admin).err().map(|_| user.clone());
+        let holder = self.tokens.identify(Some(token))?;
+        let (user, gateway) = (holder.user.clone(), self.gateway.clone().enter(holder));
         let rows = |heading: Heading| {
             let batches =
                 receive_series(inbox.clone()).map_ok(|((), batches)| stream::iter(batches).map(Ok));
             Rows { heading, batches: batches.try_flatten().boxed() }
         };
-        // A key that is sent again gets the matches that its first sender asked for.
-        let readable = |sent: Acknowledgement| {
-            if sent.receipt.matches.is_empty()
-                || self.tokens.check(Some(token), Right::Read).is_ok()
-            {
-                return sent;
-            }
-            Acknowledgement::alone(Receipt { matches: Vec::new(), ..sent.receipt })
-        };
         Ok(match request {
             Request::Ping => single(&gateway.ping().await?, &[]),
             Request::Ingest(ingest, heading) => {
-                send_acknowledgement(readable(gateway.ingest(ingest, rows(heading)).await?))
+                send_acknowledgement(gateway.ingest(ingest, rows(heading)).await?)
             }
             Request::Chart(catalog) => {
                 let mut chart = gateway.chart(catalog).await?;
                 if let Some(chart) = &mut chart {
-                    chart.access.pass = self.tokens.pass_for(&user.to_string());
+                    chart.access.pass = self.tokens.pass_for(&user);
                 }
                 single(&chart, &[])
             }
             Request::Route(outline) => single(&gateway.route(outline).await?, &[]),
             Request::HandOver(handover) => {
                 let Remainder { acknowledgement, standing } = gateway.hand_over(handover).await?;
-                single(&standing, &[])
-                    .chain(send_acknowledgement(readable(acknowledgement)))
-                    .boxed()
+                single(&standing, &[]).chain(send_acknowledgement(acknowledgement)).boxed()
             }
             Request::Receipt { catalog, key } => single(&gateway.receipt(catalog, key).await?, &[]),
             Request::History(poll) => {
@@ -200,6 +145,7 @@ impl Port {
                 single(&page, &[])
             }
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
+            Request::Space(user) => single(&gateway.space(user).await?, &[]),
             Request::Version => single(&gateway.now().await?, &[]),
             Request::Rehearse(change) => single(&gateway.rehearse(change).await?, &[]),
             Request::Change(change, as_of) => single(&gateway.change(change, as_of).await?, &[]),
@@ -214,14 +160,11 @@ impl Port {
             }
             Request::Health => single(&gateway.health().await?, &[]),
             Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
-            Request::Prepare(run, headings) => {
-                single(&gateway.prepare(Run { user, ..run }, headings).await?, &[])
-            }
-            Request::Running => single(&gateway.running(whose()).await?, &[]),
-            Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
-            Request::Reading(id) => single(&gateway.note_reading(id, whose()).await?, &[]),
+            Request::Prepare(run, headings) => single(&gateway.prepare(run, headings).await?, &[]),
+            Request::Running => single(&gateway.running(None).await?, &[]),
+            Request::Cancel(id) => single(&gateway.cancel(id, None).await?, &[]),
+            Request::Reading(id) => single(&gateway.note_reading(id, None).await?, &[]),
             Request::Run(run, headings) => {
-                let run = Run { user, ..run };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;
                 send_series(replies.map_ok(|mut reply| {
                     let batches = std::mem::take(&mut reply.batches);

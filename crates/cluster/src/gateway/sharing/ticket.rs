@@ -22,6 +22,7 @@ use crate::turns::Asker;
 /// A run's claim on the gateway. Whatever works for the run holds it.
 pub(crate) struct Ticket {
     pub(crate) user: User,
+    pub(crate) principal: Option<Arc<skyweave_ledger::Principal>>,
     pub(super) id: String,
     pub(super) limits: Limits,
     pub(super) rota: Rota,
@@ -62,6 +63,7 @@ impl Ticket {
     ) -> Arc<Self> {
         Arc::new(Self {
             user: run.user.clone(),
+            principal: run.principal.clone(),
             id: Self::listed_id(run.id.unwrap_or(fresh_id().as_u64_pair().1)),
             rota,
             question: run.summary(),
@@ -82,6 +84,7 @@ impl Ticket {
         let streams = Streams::new(accounts.answer_memory.clone(), debtor);
         Self {
             user,
+            principal: None,
             id,
             limits,
             rota,

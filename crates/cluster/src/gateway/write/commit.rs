@@ -49,7 +49,7 @@ pub(super) fn commit_of(
     segments: Vec<Segment>,
 ) -> Commit {
     let (replaces, fit) = (replaced_by(ingest), None);
-    let Ingest { catalog, key, matches, part, as_of, .. } = ingest.clone();
+    let Ingest { catalog, key, matches, part, as_of, author, .. } = ingest.clone();
     Commit {
         catalog,
         key,
@@ -62,6 +62,7 @@ pub(super) fn commit_of(
         matches,
         fit,
         replaces,
+        author,
     }
 }
 

@@ -17,6 +17,7 @@ impl Gateway {
     pub(in crate::gateway) async fn take_over(
         self: &Arc<Self>,
         handover: Handover,
+        author: Option<skyweave_ledger::Author>,
     ) -> Result<Remainder> {
         let direct = self.settings.direct.as_ref().ok_or_else(|| {
             Error::Unavailable(
@@ -36,7 +37,7 @@ impl Gateway {
         let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
         let Handover { as_of, era, waited, .. } = handover;
         self.check_era(as_of, era).await?;
-        let ingest = Ingest { matches, as_of, waited, ..Ingest::new(catalog, key) };
+        let ingest = Ingest { matches, as_of, waited, author, ..Ingest::new(catalog, key) };
         let segments = all_segments(&brief, &vouchers)?;
         let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;

@@ -188,7 +188,10 @@ impl Gateway {
                 Ok(intake) => intake,
             };
             match earlier {
-                None => state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?,
+                None => {
+                    state.catalogs.check_room(ingest.author.as_ref(), catalog, 0)?;
+                    state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?
+                }
                 Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
             }
             let is_new = state.catalogs.get(catalog).is_none_or(|of| of.layout != intake.layout);
@@ -239,9 +242,14 @@ fn name_load(refusal: Error, load: Option<&str>) -> Error {
 /// Succeeds if a catalog may have this name.
 pub(in crate::gateway) fn check_catalog_name(catalog: &str) -> Result<()> {
     let is_plain = |c: char| c.is_alphanumeric() || "_-.+".contains(c);
-    if catalog.len() > 128
-        || !catalog.chars().all(is_plain)
-        || !catalog.contains(char::is_alphanumeric)
+    let (user, own) = skyweave_ledger::split_name(catalog);
+    let is_user = |user: &str| {
+        skyweave_ledger::check_user_name(user).is_ok() && !user.contains(['/', '\\', '"'])
+    };
+    if own.len() > 128
+        || !user.is_none_or(is_user)
+        || !own.chars().all(is_plain)
+        || !own.contains(char::is_alphanumeric)
         || catalog.starts_with('.')
     {
         return Err(invalid!(

@@ -100,6 +100,7 @@ impl Scene {
             as_of: Version(0),
             fit: None,
             replaces: Vec::new(),
+            author: None,
             target: Target::Like(Arc::new(layout)),
             fingerprint: Fingerprint::default(),
             epoch: self.state.calendar.now,

@@ -1,0 +1,337 @@
+//! The gateway as the holder of one token has it. Every port asks through this, and checks nothing else.
+//!
+//! The rules themselves are [the ledger's](skyweave_ledger::Catalogs::check_use). This applies them to
+//! each name in a call, and takes out of each reply what its caller may not see.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::{BoxStream, StreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{
+    Change, EVERYONE, Mark, Match, Principal, Right, Space, State, Use, Version, split_name,
+    without_suggestions,
+};
+use skyweave_protocol::{
+    Acknowledgement, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest, Matches,
+    Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route, Rows,
+    Run, Running, Service, Shipment, User,
+};
+use skyweave_query::{Question, Source, Statement};
+use skyweave_store::{DiskCondition, SegmentId, batch_bytes};
+
+use super::Gateway;
+use crate::{Density, Overview};
+
+/// Rows take less room once they are stored, but a batch of this many quotas will not fit.
+const MOST_QUOTAS_SENT: u64 = 8;
+
+/// A gateway, and who is asking it.
+#[derive(Clone)]
+pub struct Guarded {
+    gateway: Arc<Gateway>,
+    who: Arc<Principal>,
+}
+
+impl Entrance for Gateway {
+    fn enter(self: Arc<Self>, who: Principal) -> Arc<dyn Service> {
+        Guarded::new(self, who)
+    }
+}
+
+impl Guarded {
+    /// `gateway` as `who` may use it.
+    pub fn new(gateway: Arc<Gateway>, who: Principal) -> Arc<Self> {
+        Arc::new(Self { gateway, who: Arc::new(who) })
+    }
+
+    /// [`Gateway::overview`], without the catalogs and the batches that the caller may not see.
+    pub async fn overview(&self) -> Result<Overview> {
+        self.who.require(Right::Read)?;
+        let mut overview = Overview::clone(&*self.gateway.overview().await?);
+        let state = self.gateway.roster.ledger.known();
+        let version = overview.version;
+        overview.catalogs.retain(|catalog| self.may_read(&state, &catalog.name, version));
+        overview.tonight.retain(|batch| self.may_read(&state, &batch.catalog, batch.version));
+        Ok(overview)
+    }
+
+    /// [`Gateway::density`], if the caller may read that catalog.
+    pub async fn density(&self, catalog: String) -> Result<Density> {
+        self.check(&catalog, Use::Read(None)).await?;
+        self.gateway.density(catalog).await.map_err(|error| self.discreet(error))
+    }
+
+    /// Succeeds if the caller may make this use of `name`.
+    ///
+    /// What the gateway knows already can let a batch in, for the ledger judges its commit again.
+    /// Only the latest state can refuse one, or show another user's table.
+    async fn check(&self, name: &str, wanted: Use) -> Result<()> {
+        let who = &*self.who;
+        match wanted {
+            _ if who.has(Right::Admin) => return Ok(()),
+            Use::Read(_) if who.always_sees(name) => return who.require(Right::Read),
+            Use::Write if who.always_sees(name) => {
+                who.require(Right::Ingest)?;
+                let known = self.gateway.roster.ledger.known().catalogs;
+                if known.get(name).is_some() && known.check_use(who, name, wanted).is_ok() {
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        self.gateway.latest().await?.catalogs.check_use(who, name, wanted)
+    }
+
+    async fn check_batch(&self, catalog: &str, matches: &[Match]) -> Result<()> {
+        self.check(catalog, Use::Write).await?;
+        for wanted in matches {
+            self.check(&wanted.catalog, Use::Read(None)).await?;
+        }
+        Ok(())
+    }
+
+    /// A change touches only what there was `as_of` some version, so nothing that is created after
+    /// this check can suffer from it.
+    async fn check_change(&self, change: &Change, as_of: Version) -> Result<()> {
+        let uses = match change {
+            _ if self.who.has(Right::Admin) => return Ok(()),
+            Change::Retract { catalog, .. } => vec![(catalog, Use::Write)],
+            Change::Drop(catalog)
+            | Change::Transfer(catalog, _)
+            | Change::Share { catalog, .. } => {
+                vec![(catalog, Use::Manage)]
+            }
+            Change::Rename(name, new) => vec![(name, Use::Manage), (new, Use::Save)],
+            Change::Expire(_) | Change::Drain(_) | Change::Serve(_) | Change::Quota(..) => {
+                return self.who.require(Right::Admin);
+            }
+        };
+        let state = self.gateway.latest().await?;
+        for (name, wanted) in uses {
+            state.catalogs.check_use(&self.who, name, wanted)?;
+        }
+        state.check_has_reached(as_of)
+    }
+
+    /// `run` in the caller's name. It is planned on a state that hides what they may not see.
+    async fn own(&self, run: Run) -> Result<Run> {
+        self.who.require(Right::Read)?;
+        if let Some(save) = &run.save {
+            self.check(&save.name, Use::Save).await?;
+        }
+        match &run.question {
+            Question::Query(query) => {
+                for source in query.sources() {
+                    if let Source::Catalog(name) = source {
+                        self.check(name, Use::Read(query.at)).await?;
+                    }
+                }
+            }
+            // It may name a private table, and an old version is pinned without the latest grants.
+            Question::Statement(Statement { text, at: Some(_), .. }) if split_name(text).0.is_some() => {
+                self.gateway.latest().await?;
+            }
+            Question::Statement(_) => {}
+        }
+        Ok(Run { user: self.account(), principal: Some(self.who.clone()), ..run })
+    }
+
+    fn account(&self) -> User {
+        self.who.account().as_str().into()
+    }
+
+    /// Whose queries the caller may list and cancel. An operator may everybody's.
+    fn whose(&self) -> Option<User> {
+        (!self.who.has(Right::Admin)).then(|| self.account())
+    }
+
+    /// The gateway itself, for a call that takes this right and names no catalog.
+    fn with(&self, right: Right) -> Result<Arc<Gateway>> {
+        self.who.require(right).map(|()| self.gateway.clone())
+    }
+
+    fn may_read(&self, state: &State, name: &str, version: Version) -> bool {
+        self.who.has(Right::Read) && state.catalogs.is_visible(&self.who, name, version)
+    }
+
+    fn may_read_table(&self, table: &Matches, version: Version) -> bool {
+        let name = &table.wanted.catalog;
+        (self.who.has(Right::Read) && self.who.always_sees(name))
+            || self.may_read(&self.gateway.roster.ledger.known(), name, version)
+    }
+
+    /// A key that is sent again gets the matches that its first sender asked for, at that version.
+    fn readable(&self, sent: Acknowledgement) -> Acknowledgement {
+        let Receipt { matches, version, .. } = &sent.receipt;
+        if matches.iter().all(|table| self.may_read_table(table, *version)) {
+            return sent;
+        }
+        Acknowledgement::alone(Receipt { matches: Vec::new(), ..sent.receipt })
+    }
+
+    /// Ends a batch that is far too large for its private space, before it has filled any disk.
+    fn within_quota(&self, ingest: &Ingest, rows: Rows) -> Rows {
+        let space = split_name(&ingest.catalog).0.and_then(|_| {
+            let known = self.gateway.roster.ledger.known();
+            known.catalogs.limiting_space(ingest.author.as_ref(), &ingest.catalog)
+        });
+        let Some(space) = space else { return rows };
+        let mut sent = 0;
+        let batches = rows.batches.map(move |batch| {
+            sent += batch.as_ref().map_or(0, batch_bytes) as u64;
+            if sent / MOST_QUOTAS_SENT > space.quota_bytes.max(space.used_bytes) {
+                space.check_room(sent)?;
+            }
+            batch
+        });
+        Rows { batches: batches.boxed(), ..rows }
+    }
+
+    fn discreet(&self, error: Error) -> Error {
+        if self.who.catalogs.is_empty() { error } else { without_suggestions(error) }
+    }
+}
+
+#[async_trait]
+impl Ping for Guarded {
+    async fn ping(&self) -> Result<DiskCondition> {
+        self.gateway.ping().await
+    }
+}
+
+#[async_trait]
+impl Service for Guarded {
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
+        self.check_batch(&ingest.catalog, &ingest.matches).await?;
+        let ingest = Ingest { author: Some(self.who.author()), ..ingest };
+        let rows = self.within_quota(&ingest, rows);
+        let sent = self.gateway.clone().ingest(ingest, rows).await;
+        Ok(self.readable(sent.map_err(|error| self.discreet(error))?))
+    }
+
+    async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
+        self.check_batch(&catalog, &[]).await?;
+        self.gateway.clone().chart(catalog).await
+    }
+
+    async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
+        self.check_batch(&outline.visit.catalog, &outline.visit.matches).await?;
+        self.gateway.clone().route(outline).await.map_err(|error| self.discreet(error))
+    }
+
+    async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
+        self.who.require(Right::Ingest)?;
+        // A brief that makes no sense, or says otherwise than it was sealed with, is refused later.
+        if let Ok(brief) = handover.brief.read() {
+            self.check_batch(&brief.visit.catalog, &brief.visit.matches).await?;
+        }
+        let taken = self.gateway.take_over(handover, Some(self.who.author())).await;
+        let taken = taken.map_err(|error| self.discreet(error))?;
+        Ok(Remainder { acknowledgement: self.readable(taken.acknowledgement), ..taken })
+    }
+
+    async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
+        self.check(&catalog, Use::Read(None)).await?;
+        let mut found = self.gateway.clone().receipt(catalog, key).await?;
+        if let Some(Receipt { matches, version, .. }) = &mut found {
+            matches.retain(|table| self.may_read_table(table, *version));
+        }
+        Ok(found)
+    }
+
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
+        let name = poll.catalog.clone();
+        self.check(&name, Use::Read(None)).await?;
+        let page = self.gateway.clone().history(poll).await.map_err(|of| self.discreet(of))?;
+        // It may be of an earlier catalog of the name, and a grant may have ended during the wait.
+        self.check(&name, Use::Read(page.cursor.created)).await.map(|()| page)
+    }
+
+    async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
+        let mut all = self.with(Right::Read)?.catalogs().await?;
+        let (state, user) = (self.gateway.roster.ledger.known(), &self.who.user);
+        all.retain(|catalog| self.may_read(&state, &catalog.name, state.version()));
+        for CatalogSummary { ownership, .. } in &mut all {
+            if !self.who.has(Right::Admin) && ownership.owner.as_ref() != Some(user) {
+                Arc::make_mut(ownership).grants.retain(|to, _| to == user || to == EVERYONE);
+            }
+        }
+        Ok(all)
+    }
+
+    async fn space(self: Arc<Self>, user: Option<String>) -> Result<Space> {
+        let user = user.unwrap_or_else(|| self.who.user.clone());
+        if user != self.who.user {
+            self.who.require(Right::Admin)?;
+        }
+        self.gateway.clone().space(Some(user)).await
+    }
+
+    async fn now(self: Arc<Self>) -> Result<Moment> {
+        self.gateway.clone().now().await
+    }
+
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
+        self.check_change(&change, Version(0)).await?;
+        self.gateway.clone().rehearse(change).await.map_err(|error| self.discreet(error))
+    }
+
+    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
+        self.check_change(&change, as_of.version).await?;
+        self.gateway.clone().change(change, as_of).await.map_err(|error| self.discreet(error))
+    }
+
+    async fn back_up(
+        self: Arc<Self>,
+        wanted: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment> {
+        self.with(Right::Admin)?.back_up(wanted).await
+    }
+
+    async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
+        self.with(Right::Admin)?.has_had(mark).await
+    }
+
+    async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
+        self.with(Right::Admin)?.restore(shipment).await
+    }
+
+    async fn join(self: Arc<Self>, address: String) -> Result<String> {
+        self.with(Right::Admin)?.join(address).await
+    }
+
+    async fn health(self: Arc<Self>) -> Result<Health> {
+        self.with(Right::Admin)?.health().await
+    }
+
+    async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
+        self.with(Right::Read)?.metrics(with_nodes).await
+    }
+
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
+        let prepared = self.gateway.clone().prepare(self.own(run).await?, uploads);
+        prepared.await.map_err(|error| self.discreet(error))
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        run: Run,
+        uploads: Vec<Rows>,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let replies = self.gateway.clone().run(self.own(run).await?, uploads);
+        replies.await.map_err(|error| self.discreet(error))
+    }
+
+    async fn running(self: Arc<Self>, _: Option<User>) -> Result<Vec<Running>> {
+        self.with(Right::Read)?.running(self.whose()).await
+    }
+
+    async fn cancel(self: Arc<Self>, id: String, _: Option<User>) -> Result<bool> {
+        self.with(Right::Read)?.cancel(id, self.whose()).await
+    }
+
+    async fn note_reading(self: Arc<Self>, id: u64, _: Option<User>) -> Result<()> {
+        self.with(Right::Read)?.note_reading(id, self.whose()).await
+    }
+}

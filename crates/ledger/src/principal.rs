@@ -1,0 +1,162 @@
+//! Who is calling, what their token allows, and the names of users' private tables.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// `vera~stars` is the table `stars` in the private space of the user `vera`.
+///
+/// No earlier release allowed this character in a name, and it needs no escape in a path or an address.
+const SEPARATOR: char = '~';
+
+/// The user whose private space has the table called `name`, if any does, and the rest of the name.
+pub fn split_name(name: &str) -> (Option<&str>, &str) {
+    name.rsplit_once(SEPARATOR).map_or((None, name), |(user, rest)| (Some(user), rest))
+}
+
+pub(crate) fn space_of(name: &str) -> Option<&str> {
+    split_name(name).0
+}
+
+/// The catalog whose owner and grants count for `name`. A catalog's objects have none of their own.
+pub(crate) fn governing_name(name: &str) -> &str {
+    name.strip_suffix("@objects").unwrap_or(name)
+}
+
+/// Something that a token lets its holder do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// Query catalogs, and save results in one's own space.
+    Read,
+    /// Create catalogs, and change those that one may. This does not imply [`Right::Read`].
+    Ingest,
+    /// Ingest, and write to every catalog outside the private spaces, whoever owns it.
+    Curate,
+    /// Anything.
+    Admin,
+}
+
+impl Right {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Ingest => "ingest",
+            Self::Curate => "curate",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for Right {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl FromStr for Right {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        [Self::Read, Self::Ingest, Self::Curate, Self::Admin]
+            .into_iter()
+            .find(|right| right.name() == name)
+            .ok_or_else(|| invalid!("{name:?} is not a right; choose read, ingest, curate or admin"))
+    }
+}
+
+/// The holder of a good token.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Principal {
+    /// The name that the token was issued to.
+    pub user: String,
+    /// What it allows.
+    pub rights: Vec<Right>,
+    /// The only catalogs that it is good for, unless this is empty. A last `*` stands for any ending.
+    pub catalogs: Vec<String>,
+    /// Whether its user owns the catalogs that it creates. One from before there were owners does not.
+    pub takes_ownership: bool,
+}
+
+/// Who sent a batch, as its commit records it, so that the ledger can judge whether they may.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    pub(crate) user: Arc<str>,
+    pub(crate) is_operator: bool,
+    pub(crate) is_curator: bool,
+    pub(crate) takes_ownership: bool,
+}
+
+impl Principal {
+    /// A `user` with these `rights` to every catalog.
+    pub fn new(user: &str, rights: &[Right]) -> Self {
+        Self {
+            user: user.into(),
+            rights: rights.into(),
+            catalogs: Vec::new(),
+            takes_ownership: true,
+        }
+    }
+
+    /// Whether the token gives this right.
+    pub fn has(&self, right: Right) -> bool {
+        let implies = |held| held == Right::Admin || (held, right) == (Right::Curate, Right::Ingest);
+        self.rights.iter().any(|&held| held == right || implies(held))
+    }
+
+    /// Succeeds if the token gives this right.
+    pub fn require(&self, right: Right) -> Result<()> {
+        if self.has(right) {
+            return Ok(());
+        }
+        Err(Error::Denied(format!(
+            "the token of {} lacks the {right} right; ask the cluster's operator for one from `skyweave token`",
+            self.user
+        )))
+    }
+
+    /// The name that its queries and jobs are listed under. A limited token has one of its own, for
+    /// it must not see the questions and answers of its user's other tokens.
+    pub fn account(&self) -> String {
+        if self.catalogs.is_empty() {
+            return self.user.clone();
+        }
+        format!("{} (limited {:016x})", self.user, xxh3_64(self.catalogs.join(" ").as_bytes()))
+    }
+
+    /// What its commits say of it.
+    pub fn author(&self) -> Author {
+        let (is_operator, takes_ownership) = (self.has(Right::Admin), self.takes_ownership);
+        let is_curator = self.has(Right::Curate);
+        Author { user: self.user.as_str().into(), is_operator, is_curator, takes_ownership }
+    }
+
+    /// Whether only a grant could let it see `name`, which is so in another user's space.
+    pub fn needs_grant(&self, name: &str) -> bool {
+        !self.has(Right::Admin) && space_of(name).is_some_and(|owner| owner != self.user)
+    }
+
+    /// Whether it may see `name` whatever the ledger says.
+    pub fn always_sees(&self, name: &str) -> bool {
+        self.covers(name) && !self.needs_grant(name)
+    }
+
+    pub(crate) fn covers(&self, name: &str) -> bool {
+        let fits = |allowed: &String| match allowed.strip_suffix('*') {
+            Some(beginning) => name.starts_with(beginning),
+            None => allowed == name || allowed == governing_name(name),
+        };
+        self.catalogs.is_empty() || self.catalogs.iter().any(fits)
+    }
+
+    pub(crate) fn limit(&self) -> String {
+        format!("the token of {} is good only for {}", self.user, self.catalogs.join(", "))
+    }
+
+    pub(crate) fn own_name_for(&self, name: &str) -> String {
+        format!("{}{SEPARATOR}{}", self.user, split_name(name).1)
+    }
+}
