@@ -180,7 +180,7 @@ def test_a_computed_nan_exceeds_nothing(sky, stored, kind):
         "flux / err < 5": [3],
         "flux / err NOT BETWEEN 1 AND 5": [2],
         "5 BETWEEN 1 AND flux / err": [2],
-        "sqrt(flux - 10.0) > 5": [2],
+        "asin(flux / 10) > 0.5": [3],
         "isnan(flux / err)": [1],
     }.items():
         found = sky.search(stars, where=condition).to_arrow()["id"].to_pylist()

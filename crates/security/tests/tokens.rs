@@ -5,7 +5,7 @@ use std::fs;
 
 use skyweave_error::{Error, Result};
 use skyweave_security::Right::{Admin, Ingest, Read};
-use skyweave_security::{Caller, GatewaySecrets, Tokens, create_secrets};
+use skyweave_security::{Principal, GatewaySecrets, Tokens, create_secrets};
 use tempfile::TempDir;
 
 fn cluster() -> (TempDir, Tokens) {
@@ -15,7 +15,7 @@ fn cluster() -> (TempDir, Tokens) {
     (dir, tokens)
 }
 
-fn is_denied(outcome: Result<Caller>, reason: &str) -> bool {
+fn is_denied(outcome: Result<Principal>, reason: &str) -> bool {
     matches!(outcome, Err(Error::Denied(text)) if text.contains(reason) && !text.contains("sw2."))
 }
 
