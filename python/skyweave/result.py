@@ -116,7 +116,10 @@ class Result:
 
         The nodes compute and store it, as durably as a batch, and it appears whole or not at all.
         A name that is taken is a `Conflict`; `drop` frees it. After `OutcomeUnknown`, saving this
-        same result again settles the doubt. It needs the right to ingest.
+        same result again settles the doubt.
+
+        A name such as `"vera~pairs"` is in that user's private space. Any other is for everyone
+        to read, and takes the right to ingest.
 
         >>> version = sky.match("optical", "infrared", radius=2.0).save("pairs")
         >>> sky.search("pairs").count()

@@ -64,7 +64,9 @@ impl FromStr for Right {
         [Self::Read, Self::Ingest, Self::Curate, Self::Admin]
             .into_iter()
             .find(|right| right.name() == name)
-            .ok_or_else(|| invalid!("{name:?} is not a right; choose read, ingest, curate or admin"))
+            .ok_or_else(|| {
+                invalid!("{name:?} is not a right; choose read, ingest, curate or admin")
+            })
     }
 }
 
@@ -103,7 +105,8 @@ impl Principal {
 
     /// Whether the token gives this right.
     pub fn has(&self, right: Right) -> bool {
-        let implies = |held| held == Right::Admin || (held, right) == (Right::Curate, Right::Ingest);
+        let implies =
+            |held| held == Right::Admin || (held, right) == (Right::Curate, Right::Ingest);
         self.rights.iter().any(|&held| held == right || implies(held))
     }
 

@@ -5,7 +5,7 @@ use std::fs;
 
 use skyweave_error::{Error, Result};
 use skyweave_security::Right::{Admin, Ingest, Read};
-use skyweave_security::{Principal, GatewaySecrets, Tokens, create_secrets};
+use skyweave_security::{GatewaySecrets, Principal, Tokens, create_secrets};
 use tempfile::TempDir;
 
 fn cluster() -> (TempDir, Tokens) {

@@ -129,7 +129,9 @@ impl Guarded {
                 }
             }
             // It may name a private table, and an old version is pinned without the latest grants.
-            Question::Statement(Statement { text, at: Some(_), .. }) if split_name(text).0.is_some() => {
+            Question::Statement(Statement { text, at: Some(_), .. })
+                if split_name(text).0.is_some() =>
+            {
                 self.gateway.latest().await?;
             }
             Question::Statement(_) => {}
