@@ -18,6 +18,7 @@ PYTHON_CHAPTERS = {
     "Answers": ["Result"],
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
     "The tables of a receipt": ["Match"],
+    "Private spaces": ["Space"],
     "Records": ["Receipt", "Batch", "Change", "Catalog", "Catalogs", "Export", "RunningQuery"],
 }
 PYTHON_OPENING = """# Python
@@ -33,7 +34,7 @@ Data goes to standard output, and progress to standard error."""
 
 def python_page():
     errors = [each for each in vars(skyweave.errors).values() if inspect.isclass(each)]
-    placed = {name for names in PYTHON_CHAPTERS.values() for name in names}
+    placed = {name for names in PYTHON_CHAPTERS.values() for name in names} | {"EVERYONE"}
     if left_out := set(skyweave.__all__) - placed - {error.__name__ for error in errors}:
         raise SystemExit(f"put {sorted(left_out)} in one of PYTHON_CHAPTERS, in {__file__}")
     chapters = {

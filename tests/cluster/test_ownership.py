@@ -1,4 +1,4 @@
-"""Three users go through every entrance, and none reads, changes or learns of what is not theirs."""
+"""Three users try every entrance, and none reads, changes or learns of what is not theirs."""
 
 import base64
 import hmac
@@ -110,16 +110,20 @@ class User:
         sky = self.sky
         asks = {
             "catalogs": sky.catalogs,
-            "schema": lambda: sky.sql("SELECT * FROM information_schema.tables").to_arrow().to_pylist(),
-            "command": lambda: self.command("catalogs").stdout,
+            "schema": lambda: (
+                sky.sql("SELECT * FROM information_schema.tables").to_arrow().to_pylist()
+            ),
+            "command": lambda: (ended := self.command("catalogs")).stdout + ended.stderr,
             "flight sql": lambda: self.flight_sql(
                 lambda connection: connection.adbc_get_objects().read_all().to_pylist()
             ),
             "vosi": lambda: self.request("/tap/tables").text,
             "tap": lambda: self.adql("SELECT * FROM TAP_SCHEMA.tables").text,
-            "xmatch": lambda: self.request(
-                "/xmatch/api/v1/sync/tables", action="getVizieRTableNames", RESPONSEFORMAT="txt"
-            ).text,
+            "xmatch": lambda: (
+                self.request(
+                    "/xmatch/api/v1/sync/tables", action="getVizieRTableNames", RESPONSEFORMAT="txt"
+                ).text
+            ),
             "overview": lambda: self.request("/console/overview").text,
             "visits": lambda: self.request("/console/visits").text,
         }
@@ -240,6 +244,24 @@ def test_a_receipt_has_no_table_that_its_reader_may_not_see(users):
     vera.sky.share(night, ada.name, write=True)
     assert list(ada.sky.receipt(night, "k").matches) == ["gaia"]
     assert table not in ada.sky.ingest(night, NEARBY, key="k").matches
+
+
+def test_a_catalogs_objects_are_shared_with_it(cluster, users):
+    vera, ada, _ = users
+    table = f"{vera.name}~detections"
+    vera.sky.ingest(table, NEARBY, associate=1)
+    with pytest.raises(NotFound):
+        ada.sky.search(f"{table}@objects")
+    assert table not in str(ada.listings()) + ada.asides()
+    vera.sky.share(table, ada.name)
+    limited = User(cluster, ada.name, "read", f"--catalogs={table}")
+    assert limited.sky.sql(f'SELECT * FROM "{table}@objects"').count() == 1
+
+    night = f"night_of_{vera.name}"
+    vera.sky.ingest(night, NEARBY, associate=1)
+    with pytest.raises(Denied):
+        ada.sky.ingest(night, NEARBY | {"ra": [7.0]}, associate=1)
+    assert ada.sky.search(f"{night}@objects").count() == 1
 
 
 def test_a_grant_is_not_for_an_earlier_or_a_later_table_of_the_name(users):
@@ -393,4 +415,6 @@ def test_ownership_survives_a_back_up_and_a_restore(cluster, users, tmp_path):
             with pytest.raises(NotFound):
                 stranger.search(f"{vera.name}~kept")
         User(new, ada.name, "read,ingest").assert_cannot_change("gaia", STARS, "dr3", Denied)
-        assert json.loads(new.operate("quota", vera.name, "--json").stdout)["quota_bytes"] == 77 << 20
+        assert (
+            json.loads(new.operate("quota", vera.name, "--json").stdout)["quota_bytes"] == 77 << 20
+        )

@@ -14,7 +14,8 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
-    Amendment, Association, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member, NodeId, Nodes, Position, Segment, SegmentKey, Term, Turn, Version, Author, Grant,
+    Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
+    MatchList, Member, NodeId, Nodes, Position, Segment, SegmentKey, Term, Turn, Version,
 };
 
 /// Something that is proposed.

@@ -23,7 +23,7 @@ use crate::{
 pub const OBJECT_ID: &str = "object_id";
 
 /// No name that a user gives a catalog can end with this.
-const COMPANION_SUFFIX: &str = "@objects";
+pub(crate) const COMPANION_SUFFIX: &str = "@objects";
 
 /// The name of the catalog that has the objects of `catalog`.
 pub fn companion_name(catalog: &str) -> String {
@@ -237,6 +237,7 @@ impl State {
         let (part, segments, matches, fit, replaces) = Default::default();
         let commit = Commit {
             catalog: companion_name(&commit.catalog),
+            author: None,
             // These keys rise, so they are known to be new without a look at the key files.
             key: format!("from-{first}"),
             part,

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::objects::COMPANION_SUFFIX;
+
 /// `vera~stars` is the table `stars` in the private space of the user `vera`.
 ///
 /// No earlier release allowed this character in a name, and it needs no escape in a path or an address.
@@ -24,7 +26,7 @@ pub(crate) fn space_of(name: &str) -> Option<&str> {
 
 /// The catalog whose owner and grants count for `name`. A catalog's objects have none of their own.
 pub(crate) fn governing_name(name: &str) -> &str {
-    name.strip_suffix("@objects").unwrap_or(name)
+    name.strip_suffix(COMPANION_SUFFIX).unwrap_or(name)
 }
 
 /// Something that a token lets its holder do.
