@@ -160,6 +160,7 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
         let lookup = through.map(|through| Lookup { owner, through: Version(through), found });
         let (part, fingerprint, segments, matches, replaces) = Default::default();
         let commit = Commit {
+            author: None,
             catalog: "stars".into(),
             as_of: latest,
             target: Target::Existing(owner, latest),
