@@ -497,6 +497,10 @@ These are the [known issues](../docs/known-issues.md).
 - [Files and HATS over HTTP](0186-hats-over-http.md)
 - [How far a match with proper motion must look](0200-the-reach-of-moving-rows.md)
 - [Declaring an epoch and a proper motion](0201-declaring-motion.md)
+- [One fast or vague row must not widen everybody's search](0202-listing-the-outliers.md)
+- [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
+- [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
+- [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
 - [Huge pages are for large allocations only, and the threads stay as they are](0170-huge-pages-and-threads.md)
 - [What a visit costs, and where the rest of it goes](0171-what-a-visit-costs.md)
 - [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)

@@ -19,6 +19,7 @@ PYTHON_CHAPTERS = {
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
     "The tables of a receipt": ["Match"],
     "Private spaces": ["Space"],
+    "Probabilities": ["Prior"],
     "Records": ["Receipt", "Batch", "Change", "Catalog", "Catalogs", "Export", "RunningQuery"],
 }
 PYTHON_OPENING = """# Python

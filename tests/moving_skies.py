@@ -2,6 +2,9 @@
 
 import numpy as np
 import pyarrow as pa
+from scipy.sparse import coo_matrix
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import KDTree
 
 MAS = np.radians(1 / 3.6e6)
 MOTION = {"epoch": "t", "pm": ("east", "north")}
@@ -63,14 +66,15 @@ def separations(left, right, at_epoch):
     left_t, right_t = left["t"].to_numpy(), right["t"].to_numpy()
     if at_epoch == "right":
         return separations(right, left, "left").T
-    years = (left_t, left_t[:, None] + 0 * right_t) if at_epoch == "left" else (at_epoch, at_epoch)
+    by_pair = {None: (left_t, right_t), "left": (left_t, left_t[:, None])}
+    years = by_pair.get(at_epoch, (at_epoch, at_epoch))
     chords = directions(left, years[0])[:, None] - directions(right, years[1])
     return np.degrees(2 * np.arcsin(np.minimum(1, np.linalg.norm(chords, axis=-1) / 2))) * 3600
 
 
-def expected(left, right, radius, at_epoch, find="all", k=None, keep="matched"):
+def expected(left, right, radius, at_epoch, find="all", k=None, keep="matched", passes=True):
     """The separation of each pair by its ids, or None for a row with no partner."""
-    arcsec = separations(left, right, at_epoch)
+    arcsec = np.where(passes, separations(left, right, at_epoch), np.inf)
     if left is right:
         arcsec[np.tril_indices(len(left)) if find == "all" else np.diag_indices(len(left))] = np.inf
     is_pair = arcsec <= radius
@@ -99,3 +103,24 @@ def check(table, wanted, tolerance_arcsec=1e-7):
     assert all(
         abs(pairs[ids] - arcsec) < tolerance_arcsec for ids, arcsec in wanted.items() if arcsec
     )
+
+
+def groups_of(tables, radius, year=None):
+    """The id and the size of each row's group, by its catalog and id. Older rows come first."""
+    each = [directions(table, year or table["t"].to_numpy()) for table in tables.values()]
+    points = np.concatenate(each)
+    pairs = KDTree(points).query_pairs(2 * np.sin(radius * 500 * MAS), output_type="ndarray")
+    links = coo_matrix((np.ones(len(pairs)), tuple(pairs.T)), shape=[len(points)] * 2)
+    _, labels = connected_components(links, directed=False)
+    _, earliest, sizes = np.unique(labels, return_index=True, return_counts=True)
+    rows = [(name, row) for name, table in tables.items() for row in table["id"].to_pylist()]
+    groups = zip(earliest[labels].tolist(), sizes[labels].tolist(), strict=True)
+    return dict(zip(rows, groups, strict=True))
+
+
+def groups_found(table):
+    """The same for an answer, which must have no row twice."""
+    assert table.column_names == ["catalog", "id", "group_id", "group_size"]
+    groups = {row[:2]: row[2:] for row in zip(*table.to_pydict().values(), strict=True)}
+    assert len(groups) == len(table)
+    return groups

@@ -2,12 +2,15 @@
 
 import subprocess
 
+import astropy.units as u
 import erfa
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+from astropy.coordinates import SkyCoord
+from astropy.table import Table
 from astropy.time import Time
 
 import skyweave
@@ -154,6 +157,12 @@ def test_each_visit_has_its_own_epoch_and_a_key_is_for_one_epoch(sky, name):
         send("c", None)
 
 
+def test_a_catalog_with_objects_keeps_the_numbers_that_its_first_batch_declares(sky, name):
+    sky.ingest(name, IN_2026, epoch=2026, error=0.5, associate=1)
+    (row,) = sky.search(name).to_arrow().to_pylist()
+    assert (row["epoch_jyear"], row["error_arcsec"]) == (2026, 0.5)
+
+
 def test_a_store_that_is_opened_again_still_knows_how_far_its_rows_move(tmp_path):
     with skyweave.open(tmp_path, rows_per_cell=100) as sky:
         for index, part in enumerate([RIGHT[:5], RIGHT[5:]]):
@@ -171,6 +180,32 @@ def test_gaias_columns_are_recognised_in_their_own_units(sky, unit, speed):
     field = pa.field("pmDE", pa.float32(), metadata={"unit": unit})
     table = table.append_column(field, pa.array([speed], field.type))
     assert sky.match(IN_2026, table, 0.001, at_epoch=2026).count() == 1
+
+
+@pytest.mark.parametrize("kind", ["fits", "vot"])
+def test_the_epoch_that_a_file_declares_is_used_unless_another_is_given(sky, name, tmp_path, kind):
+    def written(row, epoch):
+        table, path = Table(GAIA | {"id": [row]}, meta={"EPOCH": epoch}), tmp_path / f"{row}.{kind}"
+        table["id", "ra", "dec", "pmra", "pmdec"].write(path, format={"vot": "votable"}.get(kind))
+        if kind == "vot":
+            system = f'<COOSYS ID="a" system="ICRS" epoch="J{epoch}"/><TABLE'
+            path.write_text(path.read_text().replace("<TABLE", system, 1))
+        return path
+
+    sky.ingest(name, first := written(1, 2016.0))
+    sky.ingest(name, written(2, 2015.5))
+    sky.ingest(name, written(3, 2015.5), epoch=2016)
+    assert sky.match(IN_2026, first, 0.001, at_epoch=2026).count() == 1
+    assert found(sky.match(IN_2026, name, 0.001, at_epoch=2026).to_arrow()).keys() == {
+        (7, 1),
+        (7, 3),
+    }
+
+
+def test_the_motion_of_a_skycoord_is_recognised():
+    east, north = [[0], [3.6]] * u.arcsec / u.yr
+    star = SkyCoord([10] * u.deg, [0] * u.deg, pm_ra_cosdec=east, pm_dec=north)
+    assert skyweave.match(star, IN_2026, 0.001, epoch=2016, at_epoch=2026).count() == 1
 
 
 def test_columns_that_were_only_recognised_change_nothing_until_an_epoch_is_asked_for(sky, name):
@@ -242,6 +277,3 @@ def test_the_commands_move_rows_as_python_does(tmp_path):
         assert done.returncode == 0, done.stderr
     for file in ("a.parquet", "b.parquet", "pairs/stars.parquet"):
         check(pq.read_table(tmp_path / file), expected(LEFT, RIGHT, 5, 2016))
-    refusal = run("verify left.parquet right.parquet -r 5 --at-epoch 2016")
-    assert refusal.returncode != 0
-    assert "cannot check proper motion yet" in refusal.stderr

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from skyweave import _arguments, _motion, _native
 from skyweave._arguments import wrong
+from skyweave.priors import Prior
 from skyweave.records import Catalog
 from skyweave.regions import native_region
 
@@ -13,11 +14,13 @@ class Pairing(NamedTuple):
     """The right side of a match, and which pairs are wanted."""
 
     right: str | int
-    radius_arcsec: float
+    radius_arcsec: float | None
     find: str
     k: int
     keep: str
     at_epoch: str | None
+    sigma: float | None
+    prior: tuple[float, float | None, int] | None
 
     @classmethod
     def checked(
@@ -28,18 +31,25 @@ class Pairing(NamedTuple):
         k: object,
         keep: object,
         at_epoch: object,
+        sigma: object,
+        prior: object,
     ) -> "Pairing":
         """From the arguments of `Sky.match`."""
-        find = _arguments.choice("find", find, "all", "nearest", "mutual")
+        find = _arguments.choice("find", find, "all", "nearest", "mutual", "best")
         if k is not None and find != "nearest":
             raise wrong("k", k, f"leave it out with find={find!r}, or set find='nearest'")
+        if not isinstance(prior, Prior | None):
+            raise wrong("prior", prior, "give a skyweave.Prior, such as Prior(completeness=0.9)")
+        is_unlimited = radius is None and sigma is not None
         return cls(
             right,
-            _arguments.radius_arcsec("radius", radius),
+            None if is_unlimited else _arguments.radius_arcsec("radius", radius),
             find,
             1 if k is None else _arguments.integer("k", k, 1, 65_535),
             _arguments.choice("keep", keep, "matched", "left", "unmatched"),
             _motion.at_epoch(at_epoch),
+            None if sigma is None else _motion.positive("sigma", sigma, "give a number above 0"),
+            prior and (prior.completeness, prior.density, prior.order),
         )
 
 
@@ -83,6 +93,15 @@ class Question(NamedTuple):
             version(at),
             None if batch is None else _arguments.text("batch", batch),
         )
+
+
+class Grouping(NamedTuple):
+    """Some catalogs whose rows are to be put in groups."""
+
+    catalogs: list[str]
+    radius_arcsec: float
+    at_epoch: str | None
+    at: int | None
 
 
 class Statement(NamedTuple):

@@ -41,7 +41,10 @@ class Names(NamedTuple):
     null: list[tuple[str | None, str]] | None = None
     as_text: list[str] | None = None
     epoch: Declared | None = None
-    pm: tuple[Declared, Declared] | None = None
+    pm: Declared | None = None
+    error: Declared | None = None
+    ellipse: Declared | None = None
+    pm_error: Declared | None = None
 
     @classmethod
     def checked(cls, *given: object, prefix: str = "") -> "Names":

@@ -6,6 +6,7 @@ from typing import Any, Literal
 
 from skyweave._arguments import text
 from skyweave._question import Pairing, Question
+from skyweave.priors import Prior
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,8 @@ class Match:
             `{"left": "...", "right": "..."}`. All the batch's rows are still stored.
         at_epoch: The epoch to which rows are moved, as in `Sky.match`. If the batch was given an
             `epoch`, it is `"left"` by default.
+        sigma: Keeps the pairs that are within so many standard deviations, as in `Sky.match`.
+        prior: Gives each pair a probability, and lets `find` be `"best"`. See `Prior`.
         catalog: The catalog to match with, if that is not the table's name in the dict. This lets
             one catalog be matched twice.
 
@@ -43,20 +46,24 @@ class Match:
     [102]
     """
 
-    radius: Any
+    radius: Any = None
     _: KW_ONLY
-    find: Literal["all", "nearest", "mutual"] = "all"
+    find: Literal["all", "nearest", "mutual", "best"] = "all"
     k: int | None = None
     keep: Literal["matched", "left", "unmatched"] = "matched"
     columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None
     where: str | Mapping[str, str] | None = None
     at_epoch: Any = None
+    sigma: float | None = None
+    prior: Prior | None = None
     catalog: str | None = None
     _question: Question = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         right = "" if self.catalog is None else text("catalog", self.catalog)
-        pairing = Pairing.checked(right, self.radius, self.find, self.k, self.keep, self.at_epoch)
+        pairing = Pairing.checked(
+            right, self.radius, self.find, self.k, self.keep, self.at_epoch, self.sigma, self.prior
+        )
         question = Question.checked("", pairing, None, self.columns, self.where, None)
         object.__setattr__(self, "_question", question)
 

@@ -17,11 +17,12 @@ from skyweave._call import Call
 from skyweave._follower import Follower
 from skyweave._objects import Objects
 from skyweave._outbox import Outbox
-from skyweave._question import Pairing, Question, Statement, version
+from skyweave._question import Grouping, Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
 from skyweave.errors import Denied, Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
+from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
@@ -81,7 +82,10 @@ class Sky:
         null: Any = None,
         as_text: str | Sequence[str] | None = None,
         epoch: Any = None,
-        pm: Sequence[str | float] | None = None,
+        pm: Sequence[Any] | None = None,
+        error: Any = None,
+        ellipse: Sequence[Any] | None = None,
+        pm_error: Any = None,
         skip_invalid: bool = False,
         match: str | Sequence[str] | Mapping[str, Any] | None = None,
         radius: Any = None,
@@ -107,7 +111,13 @@ class Sky:
             pm: The proper motion `(east, north)`, as columns' names or numbers. They are in mas/yr
                 unless a column has a unit, and the first is already times cos(dec). Gaia's `pmra`,
                 `pmdec` and `ref_epoch` need not be named. The catalog's first batch settles which
-                columns these are.
+                columns these are, and likewise those of the errors.
+            error: The standard deviation of each position, in arcseconds unless a column has a
+                unit: one value, `(east, north)` or `(east, north, correlation)`. Each is a column's
+                name or a number. A match with `sigma` needs this on both sides.
+            ellipse: The same as `(major, minor, angle)`: two semi-axes, and the degrees from north
+                through east of the first.
+            pm_error: The error of the proper motion in mas/yr: one value, or `(east, north)`.
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
                 itself, those include the pairs inside the batch, once each. For columns, the
                 nearest rows or a filter, give a dict with a `Match` or a radius for each catalog.
@@ -150,6 +160,9 @@ class Sky:
             as_text=as_text,
             epoch=epoch,
             pm=pm,
+            error=error,
+            ellipse=ellipse,
+            pm_error=pm_error,
             skip_invalid=skip_invalid,
             match=match,
             radius=radius,
@@ -212,6 +225,9 @@ class Sky:
         as_text: object = None,
         epoch: object = None,
         pm: object = None,
+        error: object = None,
+        ellipse: object = None,
+        pm_error: object = None,
         skip_invalid: object = False,
         match: object = None,
         radius: object = None,
@@ -227,7 +243,7 @@ class Sky:
             text("catalog", catalog),
             Names.checked(id, ra, dec, unit, frame, hdu, null, as_text),
         )
-        names = names._replace(**_motion.declared(epoch, pm))
+        names = names._replace(**_motion.declared("", epoch, pm, error, ellipse, pm_error))
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces)
@@ -350,12 +366,14 @@ class Sky:
         radius: Any = None,
         *,
         region: Region | None = None,
-        find: Literal["all", "nearest", "mutual"] = "all",
+        find: Literal["all", "nearest", "mutual", "best"] = "all",
         k: int | None = None,
         keep: Literal["matched", "left", "unmatched"] = "matched",
         columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None,
         where: str | Mapping[str, str] | None = None,
         at_epoch: Any = None,
+        sigma: float | None = None,
+        prior: Prior | None = None,
         id: str | None = None,
         ra: str | None = None,
         dec: str | None = None,
@@ -365,7 +383,10 @@ class Sky:
         null: Any = None,
         as_text: str | Sequence[str] | None = None,
         epoch: Any = None,
-        pm: Sequence[str | float] | None = None,
+        pm: Sequence[Any] | None = None,
+        error: Any = None,
+        ellipse: Sequence[Any] | None = None,
+        pm_error: Any = None,
         right_id: str | None = None,
         right_ra: str | None = None,
         right_dec: str | None = None,
@@ -375,7 +396,10 @@ class Sky:
         right_null: Any = None,
         right_as_text: str | Sequence[str] | None = None,
         right_epoch: Any = None,
-        right_pm: Sequence[str | float] | None = None,
+        right_pm: Sequence[Any] | None = None,
+        right_error: Any = None,
+        right_ellipse: Sequence[Any] | None = None,
+        right_pm_error: Any = None,
         # This lets a table with a few bad rows be used as it is. It is off because rows would be
         # left out unasked. Turn it on once you know why they have no position. See
         # journal/0182-rows-with-no-position.md.
@@ -413,7 +437,12 @@ class Sky:
             at_epoch: Moves the rows by their proper motions before they are compared. Give a Julian
                 year, or `"left"` or `"right"` for the epoch of that row of each pair. A row with no
                 motion stays where it is. Regions and columns still have the stored positions.
-            epoch, pm: As in `ingest`, for a left table, and with `right_` for a right one.
+            sigma: Keeps the pairs that are within so many standard deviations, by the errors of
+                both rows, and adds the column `sep_sigma`. The `radius` is then an optional cap.
+            prior: A `Prior`, by which each pair gets the probabilities `p_match` and `p_any`. With
+                it, `find="best"` keeps each left row's likeliest partner.
+            epoch, pm, error, ellipse, pm_error: As in `ingest`, for a left table, and with `right_`
+                for a right one.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
                 Rows are numbered from 0 with `id="row_number"`, and also if a column that
                 is taken for the ids by its name would not lead back to each row.
@@ -433,17 +462,49 @@ class Sky:
         left_names = Names.checked(id, ra, dec, unit, frame, hdu, null, as_text)
         roles = right_id, right_ra, right_dec, right_unit, right_frame
         right_names = Names.checked(*roles, right_hdu, right_null, right_as_text, prefix="right_")
-        left_names = left_names._replace(**_motion.declared(epoch, pm))
-        right_names = right_names._replace(**_motion.declared(right_epoch, right_pm, "right_"))
+        left_names = left_names._replace(
+            **_motion.declared("", epoch, pm, error, ellipse, pm_error)
+        )
+        theirs = right_epoch, right_pm, right_error, right_ellipse, right_pm_error
+        right_names = right_names._replace(**_motion.declared("right_", *theirs))
         left, right, indexes = with_indexes(left, right)
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
-        pairing = Pairing.checked(right_source, radius, find, k, keep, at_epoch)
+        pairing = Pairing.checked(right_source, radius, find, k, keep, at_epoch, sigma, prior)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
         question.columns.extend(indexes)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))
         return self._ask(
             " x ".join(sides), question, uploads, allow_partial, timeout, progress, skip_invalid
         )
+
+    def group(
+        self,
+        catalogs: str | Sequence[str],
+        radius: Any = None,
+        *,
+        at_epoch: Any = None,
+        at: int | None = None,
+        timeout: float | None = None,
+        progress: bool | None = None,
+    ) -> Result:
+        """Every row of some catalogs, as `catalog`, `id`, `group_id` and `group_size`.
+
+        Two rows are in one group if a chain of pairs within `radius` links them. Pairs inside one
+        catalog count too. A group's id is the number of rows that were stored before its earliest.
+        The ids become text if the catalogs have different types of id.
+
+        Args:
+            catalogs: The names of up to 16 stored catalogs.
+            at_epoch: The Julian year to which the rows are moved by their proper motions.
+            at: The version to ask; by default the latest.
+
+        >>> groups = sky.group(["optical", "infrared"], radius=2.0).to_arrow()
+        >>> max(groups["group_size"].to_pylist())
+        2
+        """
+        names, radius = texts("catalogs", catalogs), radius_arcsec("radius", radius)
+        grouping = Grouping(names, radius, _motion.at_epoch(at_epoch), version(at))
+        return self._ask(", ".join(names), grouping, [], False, timeout, progress)
 
     def search(
         self,
@@ -781,7 +842,7 @@ class Sky:
     def _ask(
         self,
         label: str,
-        question: Question | Statement,
+        question: Question | Statement | Grouping,
         uploads: list[Upload],
         allow_partial: object,
         timeout: object,

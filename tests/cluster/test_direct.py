@@ -12,6 +12,7 @@ from astropy.table import Table
 import skyweave
 from tests import brute_force
 from tests.local_cluster import Cluster, eventually
+from tests.moving_skies import FIELDS, MOTION, found, seen, stars
 from tests.skies import crowds, rows_of, with_column, with_value
 
 STARS = crowds(1, spread_arcsec=60)
@@ -298,3 +299,21 @@ def test_visits_with_older_columns_still_go_directly_and_are_known_again(cluster
         assert is_direct(send(VISIT.append_column("late", pa.array([0.5] * len(VISIT)))))
         with pytest.raises(skyweave.InvalidInput, match="column 'late'"):
             send(VISIT.append_column("late", pa.array(["text"] * len(VISIT))))
+
+
+def test_a_visit_finds_its_moving_stars_even_if_its_epoch_is_new_to_its_catalog(cluster, name):
+    """The nodes match it as if it were like the earlier visits, which is then checked."""
+    table = stars(20, 12_000, speed=10, spread_arcsec=1500, fast=[10_400] * 9, fields=FIELDS[4:])
+    table, reference, years = table[:-2], f"{name}_stars", itertools.count(2020, 10)
+    with cluster.connect() as sky:
+        sky.ingest(reference, table, **MOTION)
+
+        def goes_directly(year):
+            receipt = sky.ingest(name, seen(table, year), epoch=year, radius={reference: 1e-5})
+            assert found(receipt.matches[reference]).keys() == {
+                (row, row) for row in table["id"].to_pylist()
+            }
+            return is_direct(receipt)
+
+        eventually(partial(goes_directly, 2010))
+        eventually(lambda: goes_directly(next(years)))

@@ -11,12 +11,14 @@ use arrow::compute::take_arrays;
 use arrow::datatypes::UInt64Type;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Layout, Seen};
+use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
-use crate::evolve::seen_in_each;
-use crate::{fingerprint, seen_in_all};
+use crate::{Noted, fingerprint};
+
+/// A voucher travels to the sender and back, so a segment lists few of its rows as outliers.
+const OUTLIERS_PER_SEGMENT: usize = 32;
 
 /// What some segments add to the check of their visit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,8 +27,8 @@ pub struct Audit {
     pub fingerprint: Fingerprint,
     /// Their part of the sum that must come to [`Audit::balance_of`] the visit.
     pub balance: u64,
-    /// What kinds of value each column has in their home rows.
-    pub seen: Vec<Seen>,
+    /// What values their home rows have.
+    pub seen: Noted,
 }
 
 impl Audit {
@@ -59,13 +61,13 @@ impl Audit {
 
         let at_home: Vec<ArrayRef> =
             columns.iter().map(|of| of.slice(home.start, home.len())).collect();
-        let places = &places[home];
+        let places = &places[home.clone()];
         Ok(Self {
             fingerprint: fingerprint::at_places(&at_home, layout.id, places.to_vec()),
             balance: hash_places(places.iter().copied(), key)
                 .wrapping_add(owed)
                 .wrapping_sub(given),
-            seen: seen_in_each(layout, &at_home),
+            seen: Noted::of(layout, &at_home, &keys[home], OUTLIERS_PER_SEGMENT)?,
         })
     }
 
@@ -76,11 +78,11 @@ impl Audit {
 
     /// The audit of all these segments together.
     pub fn total(parts: &[Self]) -> Self {
-        let width = parts.iter().map(|part| part.seen.len()).max().unwrap_or(0);
+        let width = parts.iter().map(|part| part.seen.columns.len()).max().unwrap_or(0);
         Self {
             fingerprint: parts.iter().map(|part| part.fingerprint).sum(),
             balance: parts.iter().map(|part| part.balance).fold(0, u64::wrapping_add),
-            seen: seen_in_all(width, parts.iter().map(|part| &part.seen[..])),
+            seen: Noted::of_all(width, parts.iter().map(|part| &part.seen)),
         }
     }
 }

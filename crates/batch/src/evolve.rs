@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema, UInt64Type}
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
 
+use crate::Noted;
 use crate::intake::MOST_COLUMNS;
 use crate::units::{
     clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
@@ -95,22 +96,6 @@ pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
         _ => (Seen::NOTHING, false),
     };
     Seen::VALUE.with(Seen::DECLARED).with(if is_there { kind } else { Seen::NOTHING })
-}
-
-/// What each of the `columns` of some rows of `layout` has.
-pub(crate) fn seen_in_each(layout: &Layout, columns: &[ArrayRef]) -> Vec<Seen> {
-    let mut seen = Vec::from_iter(columns.iter().map(seen_in));
-    crate::motion::note_bounds(layout, columns, &mut seen);
-    seen
-}
-
-/// What each of `width` columns has held in any of `parts`.
-pub fn seen_in_all<'a>(width: usize, parts: impl IntoIterator<Item = &'a [Seen]>) -> Vec<Seen> {
-    let mut all = vec![Seen::NOTHING; width];
-    for part in parts {
-        all.iter_mut().zip(part).for_each(|(all, part)| *all = all.with(*part));
-    }
-    all
 }
 
 /// The type that a catalog's column needs if it is to take `theirs`, unless that is not allowed.
@@ -293,9 +278,9 @@ fn join(
     Ok((with_fields(layout, fields)?, seen))
 }
 
-/// How `commit`, whose columns have `seen` such values, fits `catalogs` as they are now.
-pub fn fit(catalogs: &Catalogs, commit: &Commit, seen: &[Seen], is_asked: bool) -> Result<Fit> {
-    let (name, key) = (&commit.catalog, &commit.key);
+/// How `commit`, whose values are as `noted`, fits `catalogs` as they are now.
+pub fn fit(catalogs: &Catalogs, commit: &Commit, noted: &Noted, is_asked: bool) -> Result<Fit> {
+    let (name, key, seen) = (&commit.catalog, &commit.key, &noted.columns[..]);
     let batch = Columns { layout: catalogs.layout_of(commit)?, seen };
     let (layout, seen) = match catalogs.columns_to_fit(name, key) {
         Some((owner, _)) => join(owner.into(), batch, is_asked)?,
@@ -309,7 +294,8 @@ pub fn fit(catalogs: &Catalogs, commit: &Commit, seen: &[Seen], is_asked: bool) 
     };
     let catalog =
         catalogs.get(name).map(|of| Columns { layout: &of.layout, seen: &of.shapes.seen });
-    let mut fit = Fit { judged_at: catalogs.version, load: None, catalog: None, lookup: None };
+    let extremes = noted.news(catalogs, commit)?;
+    let mut fit = Fit { judged_at: catalogs.version, extremes, ..Fit::default() };
     match catalogs.load(name, key) {
         Some(load) => {
             let old = Columns { layout: &load.layout, seen: &load.shapes.seen };

@@ -13,14 +13,17 @@ use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Position, Radius};
 
 use crate::doubts::Doubts;
-use crate::evolve::{seen_in, seen_in_each};
+use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
 use crate::types::stored_type;
 use crate::{
-    ColumnNames, Columns, Joining, Run, as_type, check_rows, check_track, check_unpacked,
-    convertible, fingerprint, fixed_bytes, sort, tracks_of, unpacked_bytes,
+    ColumnNames, Columns, DeclaredMotion, Joining, Measures, Noted, Run, as_type, check_rows,
+    check_unpacked, convertible, fingerprint, fixed_bytes, sort, unpacked_bytes,
 };
+
+/// So many rows of a chunk may be listed as outliers, even if they are all that it has.
+const OUTLIERS_PER_CHUNK: usize = 1024;
 
 /// Columns are found by name, which takes time in the square of their number.
 pub(crate) const MOST_COLUMNS: usize = 10_000;
@@ -92,6 +95,26 @@ pub struct Intake {
     doubts: Doubts,
 }
 
+/// What `names` declare, with the epoch that the table's file declares, if that is needed.
+fn with_epoch_of_file(
+    given: &Schema,
+    names: &ColumnNames,
+    purpose: Purpose<'_>,
+) -> Option<DeclaredMotion> {
+    given.fields().iter().find(|field| field.metadata().contains_key(crate::EPOCH_OF_FILE))?;
+    let known = match purpose {
+        Purpose::Create(_) | Purpose::Upload(_) => None,
+        Purpose::Join(Joining { columns: Columns { layout, .. }, .. })
+        | Purpose::Preview(layout)
+        | Purpose::Repeat(layout) => Some(&**layout),
+    };
+    let ra = match known {
+        Some(layout) => given.index_of(layout.role_names()?[1]).ok()?,
+        None => *names.positions(given).first()?,
+    };
+    names.motion.with_epoch_of_file(given, given.field(ra), known)
+}
+
 impl Intake {
     /// Checks a table's columns.
     pub fn new(given: &Schema, names: &ColumnNames, purpose: Purpose<'_>) -> Result<Self> {
@@ -99,7 +122,10 @@ impl Intake {
             return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
         }
         let sent = given.clone();
-        let (added, constants) = names.motion.constants(given)?;
+        let (added, constants) = with_epoch_of_file(given, names, purpose)
+            .as_ref()
+            .unwrap_or(&names.motion)
+            .constants(given)?;
         let extended = (!added.is_empty()).then(|| {
             let fields = given.fields().iter().cloned().chain(added.into_iter().map(Arc::new));
             Schema::new(Vec::from_iter(fields))
@@ -162,8 +188,21 @@ impl Intake {
         let schema = &mut Arc::make_mut(&mut intake.layout).schema;
         let fields = Vec::from_iter(schema.fields().iter().chain([added]).cloned());
         *schema = Schema::new_with_metadata(fields, schema.metadata().clone()).into();
+        // The columns that were given as numbers follow the table's, which has one more now.
+        intake.sources.iter_mut().flatten().for_each(|it| *it += usize::from(*it >= sent.len()));
         intake.sources.push(Some(sent.len()));
         Ok(Self { given: given.clone(), ..intake })
+    }
+
+    /// Each column of the layout that was given as one number, and that number.
+    pub fn constants(&self) -> impl Iterator<Item = (usize, f64)> {
+        let value = |source: Option<usize>| {
+            Some(self.constants[source?.checked_sub(self.given.fields().len())?])
+        };
+        self.sources
+            .iter()
+            .enumerate()
+            .filter_map(move |(column, &source)| Some((column, value(source)?)))
     }
 
     /// Whether some column is of a type that does not fit, and so may have only nulls.
@@ -204,18 +243,17 @@ impl Intake {
         self.doubts.check_may_add()?;
         let mut columns = self.check(chunk, Position::of_row)?;
         self.doubts.check_rows(&self.layout, &columns, start)?;
-        if self.layout.motion.is_declared {
-            let tracks = tracks_of(&self.layout, columns[0].len(), |it| Ok(columns[it].clone()))?;
-            for (row, track) in (start.1..).zip(tracks) {
-                check_track(track, true, &self.layout)
-                    .map_err(|error| error.at_row(start.0, row))?;
-            }
+        let (motion, column) = (&self.layout.motion, |column: usize| Ok(columns[column].clone()));
+        let measures =
+            Measures::read(&self.layout, |quantity| motion.is_checked(quantity), column)?;
+        if let Some((row, error)) = measures.first_fault(&self.layout, true, None) {
+            return Err(error.at_row(start.0, start.1 + row as u64));
         }
         let fingerprint = fingerprint::of(&columns, self.layout.id, first_place);
-        let seen = seen_in_each(&self.layout, &columns).into();
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
         let keys = UInt64Array::from(skyweave_sky::keys_of(ra.values(), dec.values()));
+        let seen = Noted::of(&self.layout, &columns, keys.values(), OUTLIERS_PER_CHUNK)?.into();
         let order = sort::order(keys.values());
         columns.push(Arc::new(keys));
         let mut columns = columns

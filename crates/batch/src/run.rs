@@ -6,10 +6,11 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
-use skyweave_ledger::{Fingerprint, Layout, Seen};
+use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Cell, Key, rows_in};
 use skyweave_store::{Scratch, ScratchRows};
 
+use crate::Noted;
 use crate::{as_type, columns_by_name, fingerprint};
 
 /// Checked rows with the columns of a segment, in order of key.
@@ -19,11 +20,11 @@ pub struct Run {
     /// These may be a view of a file, and so are only good for counting rows.
     keys: ScalarBuffer<Key>,
     /// What kinds of value each of the catalog's columns has here.
-    pub seen: Arc<[Seen]>,
+    pub seen: Arc<Noted>,
 }
 
 impl Run {
-    pub(crate) fn new(rows: RecordBatch, seen: Arc<[Seen]>) -> Self {
+    pub(crate) fn new(rows: RecordBatch, seen: Arc<Noted>) -> Self {
         Self { keys: as_keys(rows.column(key_column(rows.num_columns()))), rows: rows.into(), seen }
     }
 

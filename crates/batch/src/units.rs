@@ -41,6 +41,8 @@ pub fn unrecorded_unit<'a>(given: &'a Field, known: &Field) -> Option<&'a str> {
 /// field such as `flux` in a struct moves up to the column, under the key `unit.flux`.
 pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     let mut metadata = field.metadata().clone();
+    // Each batch may have another.
+    metadata.remove(crate::EPOCH_OF_FILE);
     metadata.extend(inner_measures_of(field).into_iter().map(|(key, unit)| (key, unit.into())));
     metadata
 }

@@ -27,6 +27,11 @@ impl InputFile {
         &self.intake.layout
     }
 
+    /// The value of each column of the layout that was given as one number.
+    pub(crate) fn constants(&self) -> std::collections::HashMap<usize, f64> {
+        self.intake.constants().collect()
+    }
+
     /// The columns of id, RA and declination. There is no id if the rows are to be numbered.
     pub(crate) fn columns(&self) -> (Option<&str>, [&str; 2]) {
         let [id, ra, dec] = self.layout().role_names().unwrap_or_default();

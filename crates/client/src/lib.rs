@@ -72,6 +72,7 @@ pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,
 };
 pub use skyweave_query::{
-    AtEpoch, Condition, Find, Join, Keep, Language, Query, Question, Side, Source, Statement,
+    AtEpoch, Condition, Find, Grouping, Join, Keep, Language, Query, Question, Side, Source,
+    Statement, Uncertainty,
 };
-pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};
+pub use skyweave_sky::{Angle, Cell, Key, Position, Prior, Quantity, Radius, Region, TilingPolicy};

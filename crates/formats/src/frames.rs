@@ -1,7 +1,7 @@
 //! The frames that files declare for their positions, and which of them can be taken for ICRS.
 
 use arrow::datatypes::Field;
-use skyweave_batch::{OTHER_FRAME, says_icrs};
+use skyweave_batch::{EPOCH_OF_FILE, OTHER_FRAME, says_icrs};
 
 /// Parts of the names that FITS and VOTable have for frames that are far from ICRS at any equinox.
 const DISTANT: [&str; 6] = ["FK4", "ECL", "GALACTIC", "GAPPT", "GEO_APP", "AZ_EL"];
@@ -74,11 +74,21 @@ impl OtherFrame {
 /// Marks the `number`th column of a table, counting from 1, if FITS keywords declare another frame
 /// for it. The column's own keywords overrule the table's.
 pub fn mark_frame(keyword: impl Fn(&str) -> Option<String>, number: usize, field: &mut Field) {
+    // Where EPOCH is 1950 or 2000, it may only be the old name of EQUINOX.
+    let epoch = keyword("EPOCH").filter(|epoch| !matches!(year(epoch), Some(1950.0 | 2000.0)));
+    mark_epoch(epoch.as_deref(), field);
     let [system, equinox] = ["RADE", "EQUI"].map(|stem| keyword(&format!("{stem}{number}")));
     if system.is_some() || equinox.is_some() {
         OtherFrame::new(system.as_deref(), equinox.as_deref()).inspect(|frame| frame.mark(field));
     } else if let Some(frame) = OtherFrame::of_keywords(keyword) {
         frame.mark_by_default(field);
+    }
+}
+
+/// Marks a column with the `epoch` that its file declares for it, if that is a Julian year.
+pub(crate) fn mark_epoch(epoch: Option<&str>, field: &mut Field) {
+    if let Some(year) = epoch.filter(|epoch| !epoch.trim().starts_with(['B', 'b'])).and_then(year) {
+        field.metadata_mut().insert(EPOCH_OF_FILE.into(), year.to_string());
     }
 }
 

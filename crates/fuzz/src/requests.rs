@@ -129,6 +129,7 @@ fn query(bytes: &mut Unstructured<'_>) -> Result<Query> {
     };
     Ok(Query {
         at_epoch: None,
+        uncertainty: Default::default(),
         batch: bytes.ratio(1, 16)?.then(|| "first".into()),
         left: source(bytes)?,
         join: bytes.ratio(2, 3)?.then_some(join),

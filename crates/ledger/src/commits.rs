@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, Extremes};
 
 use crate::catalog::footprint;
 use crate::catalogs::taken;
 use crate::quota::least_bytes_of_table;
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Layout, Load, Owner, Part, Record, Segment, Shape, Target,
-    Version, Versions,
+    Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Record, Segment, Shape,
+    Target, Version, Versions,
 };
 
 impl Catalogs {
@@ -159,7 +159,8 @@ impl Catalogs {
         // A whole batch is treated as a load of one part. Nothing changes until nothing can fail.
         let version = Version(self.version.0 + 1);
         let Part { index, count } = part.unwrap_or(Part { index: 0, count: 1 });
-        let (of_load, of_catalog) = commit.fit.map_or((None, None), |fit| (fit.load, fit.catalog));
+        let Fit { load: of_load, catalog: of_catalog, extremes, .. } =
+            commit.fit.unwrap_or_default();
         let mut load = self.load(&name, &key).cloned().unwrap_or_else(|| {
             let first = of_load.as_ref().and_then(|amendment| amendment.layout.as_ref());
             Load::new(version, first.unwrap_or(&cut).clone(), count)
@@ -167,6 +168,7 @@ impl Catalogs {
         if let Some(amendment) = of_load {
             load.shapes.amend(&mut load.layout, amendment, version)?;
         }
+        Extremes::add_to(&mut load.shapes.extremes, extremes.as_ref());
         let shape = load.shapes.add(&cut, &load.layout)?;
         load.parts.insert(index, (version, fingerprint, shape));
         if !commit.replaces.is_empty() {
@@ -189,6 +191,7 @@ impl Catalogs {
         if let Some(amendment) = of_catalog {
             catalog.amend(amendment, version)?;
         }
+        Extremes::add_to(&mut catalog.shapes.extremes, load.shapes.extremes.as_ref());
         let renumber = |layout| catalog.shapes.add(layout, &catalog.layout);
         let shapes = load.shapes.layouts(&load.layout).map(renumber).collect::<Result<Vec<_>>>()?;
         let renumbered = |shape: Shape| shapes[usize::from(shape.0)];

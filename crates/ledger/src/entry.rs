@@ -111,7 +111,7 @@ pub struct Commit {
 }
 
 /// A gateway's word that a batch fits the columns of its catalog, once these have been amended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fit {
     /// The version whose columns the gateway looked at. The commit is void if they have changed.
     pub judged_at: Version,
@@ -121,6 +121,8 @@ pub struct Fit {
     pub catalog: Option<Amendment>,
     /// What the files have under its key and those that it replaces, if its catalog has any files.
     pub lookup: Option<Lookup>,
+    /// How fast and how vague its rows are, if that is news. Unlike an amendment, it voids no other commit.
+    pub extremes: Option<Arc<skyweave_sky::Extremes>>,
 }
 
 /// One of the parts of a bulk load, which different machines may send at once.
@@ -130,6 +132,11 @@ pub struct Part {
     pub index: u32,
     /// How many parts the load has.
     pub count: u32,
+}
+
+impl Part {
+    /// The places of a part's rows in their batch begin at its index times this.
+    pub const PLACES: u64 = 1 << 40;
 }
 
 /// The catalog that a batch was cut for.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
-use skyweave_sky::Radius;
+use skyweave_sky::{Quantity, Radius};
 use skyweave_store::{Packing, Roles};
 
 use crate::{Motion, schema_bytes};
@@ -73,9 +73,10 @@ impl Layout {
         (!self.is_saved()).then(|| [self.id, self.ra, self.dec].map(name))
     }
 
-    /// The names of the [columns of its motion](Motion::columns).
-    pub fn motion_names(&self) -> [Option<&str>; 3] {
-        self.motion.columns().map(|column| Some(self.schema.fields().get(column?)?.name().as_str()))
+    /// The names of the [columns of its epochs, motions and errors](Motion::columns).
+    pub fn motion_names(&self) -> BTreeMap<Quantity, &str> {
+        let name = |column: usize| self.schema.field(column).name().as_str();
+        self.motion.columns.iter().map(|(&quantity, &column)| (quantity, name(column))).collect()
     }
 
     /// Which column of a segment holds the keys.

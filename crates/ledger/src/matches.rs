@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Radius;
 
-use crate::AtEpoch;
+use crate::{AtEpoch, Uncertainty};
 
 /// The tables of one receipt. Most batches of a night ask for the same, and then share the list.
 pub type MatchList = Arc<[Match]>;
@@ -29,6 +29,8 @@ pub struct Match {
     pub keep: Keep,
     /// The epoch at which pairs are measured. With none, it is the batch's own, if it has declared one.
     pub at_epoch: Option<AtEpoch>,
+    /// What is made of the rows' errors.
+    pub uncertainty: Uncertainty,
     /// The columns to add after `left_id`, `right_id` and `sep_arcsec`, named as in a query.
     #[serde(deserialize_with = "crate::lists::bounded")]
     pub columns: Vec<String>,
@@ -49,6 +51,7 @@ impl Match {
             find,
             keep,
             at_epoch: None,
+            uncertainty: Uncertainty::default(),
             columns,
             conditions,
         }
@@ -71,6 +74,8 @@ pub enum Find {
     Nearest(NonZeroU16),
     /// The nearest, if the left row is also its nearest, among left rows in the region or out.
     Mutual,
+    /// The likeliest by a prior. Ties go to the smaller id.
+    Best,
 }
 
 /// Which left rows appear. One with no partner has nulls on the right.

@@ -1,35 +1,52 @@
-//! Which columns of a catalog say how its rows move, and the epoch at which a match compares them.
+//! Which columns of a catalog say how its rows move and how well they are known, and how a match uses them.
 
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::{Prior, Quantity};
 
-/// The Julian years that an epoch may be. Any other number is a Julian date or a placeholder.
-pub const YEARS: RangeInclusive<f64> = 1000.0..=3000.0;
+use crate::Find;
 
-/// The columns of a layout that have its rows' epochs and proper motions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The remedy for an epoch that is not one of [`skyweave_sky::YEARS`].
+pub const GIVE_A_YEAR: &str =
+    "give a Julian year from 1000 to 3000, which is 2000 + (MJD - 51544.5) / 365.25";
+
+/// The columns of a layout that have its rows' epochs, proper motions and errors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Motion {
-    /// The column of epochs, in Julian years.
-    pub epoch: Option<usize>,
-    /// The columns of motion to the east, already times cos dec, and to the north.
-    pub pm: Option<[usize; 2]>,
-    /// Whether the sender named any of them. If not, they were only recognised by their usual names,
-    /// and they change nothing until a match asks for an epoch.
+    /// The column of each quantity that the rows have.
+    pub columns: BTreeMap<Quantity, usize>,
+    /// Whether the sender named an epoch or a motion. If not, they were only recognised by their usual
+    /// names, and they change nothing until a match asks for an epoch. Errors are always named.
     pub is_declared: bool,
 }
 
 impl Motion {
-    /// The columns of the epoch, the motion to the east, and the motion to the north.
-    pub fn columns(self) -> [Option<usize>; 3] {
-        [self.epoch, self.pm.map(|[east, _]| east), self.pm.map(|[_, north]| north)]
+    /// Whether the rows have `quantity`.
+    pub fn has(&self, quantity: Quantity) -> bool {
+        self.columns.contains_key(&quantity)
+    }
+
+    /// Whether their positions have errors.
+    pub fn has_errors(&self) -> bool {
+        self.columns.keys().any(|quantity| !quantity.is_of_time())
+    }
+
+    /// Whether it matters at which epoch they are matched.
+    pub fn changes_with_time(&self) -> bool {
+        self.has(Quantity::PmEast) || self.has(Quantity::PmErrorEast)
+    }
+
+    /// Whether each row's `quantity` is checked as it arrives.
+    pub fn is_checked(&self, quantity: Quantity) -> bool {
+        self.is_declared || quantity.is_of_errors()
     }
 
     /// The epoch at which a batch with this motion is matched with `right`, unless another is asked for.
-    pub fn epoch_of_receipt(self, right: Self) -> Option<AtEpoch> {
-        (self.is_declared && right.pm.is_some()).then_some(AtEpoch::Left)
+    pub fn epoch_of_receipt(&self, right: &Self) -> Option<AtEpoch> {
+        (self.is_declared && right.changes_with_time()).then_some(AtEpoch::Left)
     }
 }
 
@@ -60,13 +77,40 @@ impl FromStr for AtEpoch {
     }
 }
 
-/// Succeeds if `year`, which a message calls `what`, can be an epoch.
-pub fn check_year(what: &str, year: f64) -> Result<()> {
-    if YEARS.contains(&year) {
-        return Ok(());
+/// What a match makes of the errors of its rows. By default it ignores them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Uncertainty {
+    /// A pair is within so many standard deviations.
+    pub sigma: Option<f64>,
+    /// With this, each pair gets a probability.
+    pub prior: Option<Prior>,
+}
+
+impl Uncertainty {
+    /// Whether both sides need errors. The answer then has `sep_sigma`.
+    pub fn uses_errors(&self) -> bool {
+        self.sigma.is_some() || self.prior.is_some()
     }
-    let value = if year.is_nan() { "null or NaN".to_owned() } else { year.to_string() };
-    Err(invalid!(
-        "{what} is {value}; give a Julian year from 1000 to 3000, which is 2000 + (MJD - 51544.5) / 365.25"
-    ))
+
+    /// The order of the pixels in which right rows are counted, if the prior needs that.
+    pub fn counted_order(&self) -> Option<u8> {
+        self.prior.filter(|prior| prior.density.is_none()).map(|prior| prior.order)
+    }
+
+    /// Succeeds if this makes sense for a match that is to `find` such partners.
+    pub fn check(&self, find: Find) -> Result<()> {
+        if let Some(sigma) = self.sigma.filter(|sigma| !(*sigma > 0.0 && sigma.is_finite())) {
+            return Err(invalid!("sigma is {sigma}; give a positive number, such as 5"));
+        }
+        match (self.prior, find) {
+            (Some(prior), Find::All | Find::Best) => prior.check(),
+            (Some(_), _) => {
+                Err(invalid!("a prior weighs all of a row's candidates; find 'all' or 'best'"))
+            }
+            (None, Find::Best) => {
+                Err(invalid!("find is 'best', which needs a prior; give one, or find 'nearest'"))
+            }
+            (None, _) => Ok(()),
+        }
+    }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
+use skyweave_sky::Extremes;
 
 use crate::{Layout, Version};
 
@@ -64,42 +65,32 @@ impl Places {
 
 /// What kinds of value a column has ever held. This decides which other types could hold them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seen {
-    kinds: u8,
-    /// For a column of epochs or motions, how far its values reach down and up. They only ever rise, and
-    /// their scale is a gateway's matter. Other columns have zeros.
-    pub bounds: [u16; 2],
-}
+pub struct Seen(u8);
 
 impl Seen {
     /// Only nulls.
-    pub const NOTHING: Self = Self::of(0);
+    pub const NOTHING: Self = Self(0);
     /// A value that is not null.
-    pub const VALUE: Self = Self::of(1);
+    pub const VALUE: Self = Self(1);
     /// A value whose type its sender declared, as a CSV file does not.
-    pub const DECLARED: Self = Self::of(2);
+    pub const DECLARED: Self = Self(2);
     /// An integer beyond 2^53, which a float may not hold exactly.
-    pub const LARGE_INTEGER: Self = Self::of(4);
+    pub const LARGE_INTEGER: Self = Self(4);
     /// Text other than the likes of `NA` and `---`, which may only stand for missing numbers.
-    pub const WORD: Self = Self::of(8);
+    pub const WORD: Self = Self(8);
     /// What is assumed where nothing was noted.
-    pub const ANYTHING: Self = Self { kinds: u8::MAX, bounds: [u16::MAX; 2] };
-
-    const fn of(kinds: u8) -> Self {
-        Self { kinds, bounds: [0; 2] }
-    }
+    pub const ANYTHING: Self = Self(u8::MAX);
 
     /// All that either has seen.
     #[must_use]
     pub fn with(self, other: Self) -> Self {
-        let bounds = [0, 1].map(|end| self.bounds[end].max(other.bounds[end]));
-        Self { kinds: self.kinds | other.kinds, bounds }
+        Self(self.0 | other.0)
     }
 
     /// This, but not `other`.
     #[must_use]
     pub fn without(self, other: Self) -> Self {
-        Self { kinds: self.kinds & !other.kinds, ..self }
+        Self(self.0 & !other.0)
     }
 
     /// Whether this includes `other`.
@@ -127,6 +118,8 @@ pub struct Shapes {
     changes: OrdMap<Version, Shape>,
     /// What each column has held. It is empty if that was never noted.
     pub seen: Arc<[Seen]>,
+    /// How fast and how vague the rows have been, if they have epochs, motions or errors.
+    pub extremes: Option<Arc<Extremes>>,
     /// The last version that changed the columns, or what they are known to have held.
     pub(crate) amended: Version,
 }

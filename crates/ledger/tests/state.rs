@@ -596,7 +596,7 @@ fn copies_that_have_gone_different_ways_have_different_digests() {
 fn a_commit_is_void_if_a_catalog_or_its_columns_came_after_it_was_fitted() {
     let mut cluster = Cluster::new();
     let fitted = |cluster: &Cluster, key, judged_at, catalog| {
-        let fit = Some(Fit { judged_at: Version(judged_at), load: None, catalog, lookup: None });
+        let fit = Some(Fit { judged_at: Version(judged_at), catalog, ..Fit::default() });
         Entry::Commit(Commit { fit, ..cluster.staged(key) })
     };
     let void = Err(columns_changed("stars"));
@@ -651,7 +651,7 @@ fn a_flush_takes_effect_once_and_only_with_just_the_committed_rows() {
 #[test]
 fn a_commit_whose_sender_knew_of_a_version_that_is_yet_to_come_is_void() {
     let mut cluster = Cluster::new();
-    let fit = Some(Fit { judged_at: Version(0), load: None, catalog: None, lookup: None });
+    let fit = Some(Fit::default());
     let early = Commit { as_of: Version(1), fit, ..cluster.staged("a") };
     assert!(cluster.apply(Entry::Commit(early)).unwrap_err().is_overtaken());
 }

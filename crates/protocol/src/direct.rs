@@ -105,6 +105,8 @@ pub struct Brief {
     pub layout: Arc<Layout>,
     /// The version of the segments that the orders' units name.
     pub planned: Version,
+    /// How fast and how vague those units take the visit's rows to be, at most.
+    pub assumed: Option<Arc<skyweave_sky::Extremes>>,
     /// For each of the visit's matches, that catalog's layout, if the nodes are to match it.
     pub matched: Vec<Option<Arc<Layout>>>,
 }

@@ -31,6 +31,7 @@ impl Run {
     pub fn summary(&self) -> String {
         let question = match &self.question {
             Question::Query(query) => &describe(query),
+            Question::Groups(grouping) => &format!("group {}", grouping.catalogs.join(", ")),
             Question::Statement(statement) => &statement.text,
         };
         let want = (self.want != Want::Rows).then(|| format!("{:?}:", self.want).to_lowercase());

@@ -100,7 +100,7 @@ impl Filter {
         let schema = Output::schema(&test.inputs, layouts)?;
         let columns = test.inputs.iter().filter_map(|input| match input {
             Output::Column(_, column) => Some(*column),
-            Output::Separation => None,
+            Output::Separation | Output::Score(_) => None,
         });
         Ok(Self {
             sieve: OnceLock::new(),

@@ -63,7 +63,7 @@ fn choose(all: &RecordBatch, join: &Join) -> Result<UInt32Array, ArrowError> {
             (Find::Nearest(k), _) => &pairs[..pairs.len().min(k.get().into())],
             // A cell gives its nearest row once, and once more if the two are mutual.
             (Find::Mutual, &[nearest, again, ..]) if right(nearest) == right(again) => &pairs[..1],
-            (Find::Mutual, _) => &[],
+            (Find::Mutual | Find::Best, _) => &[],
         };
         let kept = match (join.keep, partners) {
             (Keep::Left | Keep::Unmatched, []) => &alone[..alone.len().min(1)],

@@ -1,18 +1,50 @@
-//! Matches at an epoch: whether one can be answered, and how far apart its pairs may be stored.
+//! Matches at an epoch or by errors: what they read, and whether they can be answered.
 
-use skyweave_batch::{DeclaredMotion, extreme_tracks, mas_per_year};
+use skyweave_batch::{DeclaredMotion, scale_of};
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{AtEpoch, check_year};
-use skyweave_sky::Angle;
+use skyweave_ledger::{AtEpoch, GIVE_A_YEAR};
+use skyweave_sky::join::{Comparison, Limit, When};
+use skyweave_sky::{Quantity, Radius, YEARS};
 
-use crate::{Binding, Plan, Side, Source};
+use crate::{Binding, Side, Source, Test};
 
 impl Binding {
     /// The epoch at which pairs are measured. With none, nothing moves.
     pub(crate) fn at_epoch(&self) -> Option<AtEpoch> {
         let [left, right] = &self.layouts[..] else { return None };
-        let usual = left.motion.epoch_of_receipt(right.motion).filter(|_| self.is_of_batches);
-        self.query.at_epoch.or(usual)
+        let usual = || left.motion.epoch_of_receipt(&right.motion).filter(|_| self.is_of_batches);
+        self.query.at_epoch.or_else(usual)
+    }
+
+    /// The radius by which to guess how many pairs there are. Errors are mostly under an arcsecond.
+    pub(crate) fn typical_radius(&self) -> Radius {
+        match (self.limit(), &self.query.join) {
+            (None | Some(Limit::Radius(_)), Some(join)) => join.radius,
+            _ => Radius::from_arcsec(1.0).unwrap_or(Radius::ZERO),
+        }
+    }
+
+    /// How near a pair must be. None for a search, and for a match of stored positions at a fixed radius.
+    pub(crate) fn limit(&self) -> Option<Limit> {
+        let radius = self.query.join.as_ref()?.radius.angle();
+        if self.has_own_radii() {
+            return Some(Limit::OwnRadii);
+        }
+        if let Some(sigma) = self.query.uncertainty.sigma {
+            return Some(Limit::Sigma(sigma, radius));
+        }
+        (self.at_epoch().is_some() || self.query.uncertainty.uses_errors())
+            .then_some(Limit::Radius(radius))
+    }
+
+    /// The test of a pair in a join in which `prober` probes, if there is a [limit](Self::limit).
+    pub(crate) fn comparison(&self, prober: Side) -> Option<Comparison> {
+        let when = |at_epoch| match at_epoch {
+            AtEpoch::Year(year) => When::Year(year),
+            _ if self.gives_epochs(prober) => When::Probing,
+            _ => When::Searched,
+        };
+        Some(Comparison { limit: self.limit()?, when: self.at_epoch().map(when) })
     }
 
     /// Whether the other side's rows are moved to the epochs of this `side`, whose own rows stay put.
@@ -20,13 +52,49 @@ impl Binding {
         self.at_epoch() == Some(if side == Side::Left { AtEpoch::Left } else { AtEpoch::Right })
     }
 
-    /// The columns of epochs and motions that are read of a side.
+    /// Whether the match needs this `quantity` of a side's rows, if they have it.
+    pub(crate) fn uses(&self, side: Side, quantity: Quantity) -> bool {
+        let is_timely =
+            self.at_epoch().is_some() && (quantity == Quantity::Epoch || !self.gives_epochs(side));
+        (is_timely || !quantity.is_of_time())
+            && (self.query.uncertainty.uses_errors() || !quantity.is_of_errors())
+    }
+
+    /// The columns of epochs, motions and errors that are read of a side.
     pub(crate) fn motion_columns(&self, side: Side) -> impl Iterator<Item = usize> {
-        let motion = self.layouts[side as usize].motion;
+        let (motion, source) =
+            (&self.layouts[side as usize].motion, self.query.sources().nth(side as usize));
         // An upload is sent with only the columns that are read, and must have those that it names.
-        let is_upload = matches!(self.query.sources().nth(side as usize), Some(Source::Upload(_)));
-        let are_read = self.at_epoch().is_some() || (is_upload && motion.is_declared);
-        motion.columns().into_iter().flatten().filter(move |_| are_read)
+        let are_all_read = matches!(source, Some(Source::Upload(_)))
+            && (motion.is_declared || motion.has_errors() || self.at_epoch().is_some());
+        // In a self-match, the two sides are the same segments.
+        let alike = move || {
+            let sides = [Side::Left, Side::Right].into_iter().zip(self.query.sources());
+            sides.filter_map(move |(side, its)| (Some(its) == source).then_some(side))
+        };
+        let is_read = move |quantity| are_all_read || alike().any(|side| self.uses(side, quantity));
+        let declared = motion.columns.iter().filter(move |(quantity, _)| is_read(**quantity));
+        declared
+            .map(|(_, column)| *column)
+            .chain(alike().filter_map(|side| self.own_radius(side)).flat_map(Test::columns))
+    }
+
+    /// Succeeds if both sides have the errors that the match needs, if it needs any.
+    pub(crate) fn check_errors(&self) -> Result<()> {
+        let Some(join) = &self.query.join else { return Ok(()) };
+        self.query.uncertainty.check(join.find)?;
+        if self.typical_radius() == Radius::UNLIMITED {
+            return Err(invalid!(
+                "the match has no radius; give one from 0 to 3600 arcseconds, or give sigma"
+            ));
+        }
+        let lacking = || self.sides().into_iter().find(|(_, layout)| !layout.motion.has_errors());
+        match self.query.uncertainty.uses_errors().then(lacking).flatten() {
+            Some((side, _)) => Err(invalid!(
+                "the {side} side has no errors, which sigma and prior need; give error or ellipse with its table, or when its catalog is created"
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Succeeds if both sides have what it takes to move their rows, or if nothing is to move.
@@ -39,15 +107,14 @@ impl Binding {
             self.check_none_is_overlooked(Side::Right)?;
         }
         let Some(at_epoch) = self.at_epoch() else { return Ok(()) };
-        if let AtEpoch::Year(year) = at_epoch {
-            check_year("at_epoch", year)?;
-        }
-        if self.pushdown.is_some() {
-            return Err(invalid!("a join in SQL cannot have at_epoch yet; use a match"));
+        if let AtEpoch::Year(year) = at_epoch
+            && !YEARS.contains(&year)
+        {
+            return Err(invalid!("at_epoch is {year}; {GIVE_A_YEAR}"));
         }
         for (side, layout) in self.sides() {
-            let (motion, gives_epochs) = (layout.motion, self.gives_epochs(side));
-            if motion.epoch.is_none() && (gives_epochs || motion.pm.is_some()) {
+            let (motion, gives_epochs) = (&layout.motion, self.gives_epochs(side));
+            if !motion.has(Quantity::Epoch) && (gives_epochs || motion.changes_with_time()) {
                 return Err(invalid!(
                     "the {side} side has no epoch, which a match with proper motion needs; give epoch with its table, or when its catalog is created"
                 ));
@@ -56,11 +123,11 @@ impl Binding {
                 continue;
             }
             self.check_none_is_overlooked(side)?;
-            for column in motion.pm.into_iter().flatten() {
-                mas_per_year(layout.schema.field(column))?;
+            for (&quantity, &column) in &motion.columns {
+                scale_of(quantity, layout.schema.field(column))?;
             }
         }
-        if self.layouts.iter().all(|layout| layout.motion.pm.is_none()) {
+        if !self.layouts.iter().any(|layout| layout.motion.changes_with_time()) {
             return Err(invalid!(
                 "at_epoch is given, but neither side has proper motions; give pm with a table or when its catalog is created, or leave at_epoch out"
             ));
@@ -71,42 +138,13 @@ impl Binding {
     /// Refuses a side whose rows would stay put although they plainly have proper motions.
     fn check_none_is_overlooked(&self, side: Side) -> Result<()> {
         let layout = &self.layouts[side as usize];
-        if layout.motion.pm.is_none()
-            && DeclaredMotion::default().find(&layout.schema)?.pm.is_some()
+        if !layout.motion.has(Quantity::PmEast)
+            && DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast)
         {
             return Err(invalid!(
                 "the {side} catalog has columns of proper motion, but was not created with pm, which cannot be added later; ingest its rows into a new catalog"
             ));
         }
         Ok(())
-    }
-}
-
-impl Plan {
-    /// By how many arcseconds at most a pair's stored positions are farther apart than the radius.
-    pub(crate) fn drift_arcsec(&self) -> u32 {
-        let Some(at_epoch) = self.task.binding().at_epoch() else { return 0 };
-        let tracks = |side: Side| {
-            extreme_tracks(self.task.layout(side), &self.sources[side as usize].shapes.seen)
-        };
-        let epochs = |side| tracks(side).map(|track| track.epoch);
-        let drift = |side, years| {
-            let [early, late] = tracks(side).map(|track| track.drift(years).arcsec());
-            early.max(late)
-        };
-        let arcsec = match at_epoch {
-            AtEpoch::Year(year) => drift(Side::Left, [year; 2]) + drift(Side::Right, [year; 2]),
-            AtEpoch::Left => drift(Side::Right, epochs(Side::Left)),
-            AtEpoch::Right => drift(Side::Left, epochs(Side::Right)),
-        };
-        // The thousandth is far more than rounding can add.
-        (arcsec + 0.001).ceil() as u32
-    }
-
-    /// How far apart the stored positions of a pair can be.
-    pub(crate) fn reach(&self) -> Angle {
-        let join = self.task.binding().query.join.as_ref();
-        let radius = join.map_or_else(Angle::default, |join| join.radius.angle());
-        radius + Angle::from_arcsec(self.drift_arcsec().into())
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skyweave_ledger::{Segment, Snapshot};
-use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
+use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
 
 use crate::unit::bundled;
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
@@ -59,18 +59,22 @@ impl Plan {
         let left = self.slices(Side::Left, self.left_segments(cell), |_| left_keys.clone());
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
-            let reach = self.reach();
-            right =
-                if is_spread { self.at_home(cell) } else { self.within(reach, cell, Side::Right) };
+            let (radius, reach) = (join.radius.angle(), self.reach());
+            right = match &reach {
+                Some(reach) => self.widened_right(reach, cell),
+                None if is_spread => self.at_home(cell),
+                None => self.within(radius, cell, Side::Right),
+            };
             if join.find == Find::Mutual {
-                rivals = if is_spread {
-                    left.clone()
-                } else {
-                    self.within(reach + reach, cell, Side::Left)
+                rivals = match &reach {
+                    Some(reach) => self.widened_rivals(reach, cell, &left),
+                    None if is_spread => left.clone(),
+                    None => self.within(radius + radius, cell, Side::Left),
                 };
             }
             kinds = match (join.find, join.keep) {
                 (_, Keep::Matched) if right.is_empty() => &[],
+                _ if self.task.binding().query.uncertainty.prior.is_some() => &[false],
                 (Find::All, Keep::Left) => &[false, true],
                 (Find::All, Keep::Unmatched) => &[true],
                 _ => &[false],
@@ -93,7 +97,7 @@ impl Plan {
     }
 
     /// Slices that hold just the right rows that are at home in `cell`.
-    fn at_home(&self, cell: Cell) -> Vec<Slice> {
+    pub(crate) fn at_home(&self, cell: Cell) -> Vec<Slice> {
         let segments = self.sources[Side::Right as usize].segments.overlapping(cell);
         self.slices(Side::Right, segments.filter(|of| of.home_rows > 0), |_| cell.keys())
     }
@@ -105,15 +109,8 @@ impl Plan {
     }
 
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
-    fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
+    pub(crate) fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
         let index = &self.sources[side as usize].segments;
-        let keys = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
-        if distance > Radius::WIDEST.angle() + Radius::WIDEST.angle() {
-            // Only motion reaches so far, which may be past the cell's surroundings.
-            let is_near = |home: &Cell| home.may_be_within(distance, cell);
-            let near = index.iter().filter(|it| it.home_rows > 0 && it.homes().iter().any(is_near));
-            return self.slices(side, near, keys);
-        }
         // A log segment has each of its rows once, wherever that is at home.
         let tail = index.tail_near(cell, distance);
         let has_margins = side == Side::Right || self.task.carried_places().is_none();
@@ -129,11 +126,12 @@ impl Plan {
         // The cell's own segments go first, for they have most of the nearest neighbours.
         segments.sort_unstable_by_key(|segment| (!segment.cell.contains(cell), segment.id));
         segments.dedup_by_key(|segment| segment.id);
+        let keys = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
         self.slices(side, segments.into_iter().chain(tail), keys)
     }
 
     /// A slice of each segment that may have rows in the side's snapshot.
-    fn slices<'a>(
+    pub(crate) fn slices<'a>(
         &self,
         side: Side,
         segments: impl Iterator<Item = &'a Segment>,
@@ -141,7 +139,6 @@ impl Plan {
     ) -> Vec<Slice> {
         let snapshot = &self.sources[side as usize];
         let carried = self.task.carried_places().filter(|_| side == Side::Left);
-        let drift_arcsec = self.drift_arcsec();
         let slice = |segment: &Segment| {
             let versions = snapshot.versions.shared_with(segment.versions)?;
             let retracted = snapshot.retracted_among(versions);
@@ -160,7 +157,7 @@ impl Plan {
                 holders: segment.holders.clone(),
                 places: carried.cloned().or_else(|| snapshot.shapes.places(segment.shape)),
                 numbering,
-                drift_arcsec,
+                usage: None,
             })
         };
         segments.filter_map(slice).collect()

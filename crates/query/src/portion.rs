@@ -105,12 +105,14 @@ impl Plan {
             let fewer = left.min(right);
             swept = (left + right).min(SWEPT_PER_PROBE * fewer);
             // Each row of the sparser side is taken to have a counterpart, besides those of chance.
-            let by_chance = left as f64 * right as f64 * share_of_cell(join.radius, cell);
+            let by_chance = left as f64
+                * right as f64
+                * share_of_cell(self.task.binding().typical_radius(), cell);
             let pairs = fewer.saturating_add(by_chance as u64);
             answered = match join.find {
                 Find::All => pairs,
                 Find::Nearest(count) => pairs.min(left * u64::from(count.get())),
-                Find::Mutual => pairs.min(left),
+                Find::Mutual | Find::Best => pairs.min(left),
             };
             swept = swept.saturating_add(answered.saturating_mul(SWEPT_PER_PAIR));
         }

@@ -87,8 +87,12 @@ pub struct Pushdown {
     pub filters: Vec<(Side, Test)>,
     /// Two rows within the radius are partners only if they pass.
     pub pair_test: Option<Test>,
+    /// If there are any, each row of these sides has a radius, and a pair is within the sum of its two.
+    pub radii: Vec<(Side, Test)>,
     /// The columns that are built.
     pub outputs: Vec<Output>,
+    /// Whether the identities of a pair's rows follow those, and then the key of its right row.
+    pub is_for_components: bool,
     /// What is then done to each piece.
     pub stage: Option<Stage>,
 }
@@ -96,7 +100,8 @@ pub struct Pushdown {
 impl Pushdown {
     /// How much a node has to decode.
     pub(crate) fn encoded_bytes(&self) -> usize {
-        let tests = self.filters.iter().map(|(_, test)| test).chain(&self.pair_test);
+        let tests =
+            self.filters.iter().chain(&self.radii).map(|(_, test)| test).chain(&self.pair_test);
         let stage_bytes = self.stage.as_ref().map_or(0, |stage| stage.0.len());
         stage_bytes + tests.map(|test| test.encoded.len()).sum::<usize>()
     }

@@ -1,7 +1,7 @@
 //! What a caller asks. Everything here changes the answer; nothing here tunes speed.
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Match, Version};
+use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Match, Uncertainty, Version};
 use skyweave_sky::{Radius, Region};
 
 /// A search of one table or, with a [`Join`], a match of two.
@@ -17,6 +17,8 @@ pub struct Query {
     /// The epoch to which a match moves its rows. With none, nothing moves, except that a batch which
     /// has declared its epoch is matched at that.
     pub at_epoch: Option<AtEpoch>,
+    /// What a match makes of its rows' errors.
+    pub uncertainty: Uncertainty,
     /// Selects left rows only, by their stored positions.
     pub region: Option<Region>,
     /// For a search, the columns to return; all if none is named.
@@ -45,6 +47,7 @@ impl Query {
             batch: None,
             join: None,
             at_epoch: None,
+            uncertainty: Uncertainty::default(),
             region: None,
             columns: Vec::new(),
             conditions: Vec::new(),
@@ -60,12 +63,22 @@ impl Query {
 
     /// What `wanted` asks about the rows of `catalog`.
     pub fn of_match(catalog: &str, wanted: &Match) -> Self {
-        let Match { catalog: right, radius, find, keep, at_epoch, columns, conditions, name: _ } =
-            wanted.clone();
+        let Match {
+            catalog: right,
+            radius,
+            find,
+            keep,
+            at_epoch,
+            uncertainty,
+            columns,
+            conditions,
+            name: _,
+        } = wanted.clone();
         let join = Some(Join { right: Source::Catalog(right), radius, find, keep });
         Self {
             join,
             at_epoch,
+            uncertainty,
             columns,
             conditions,
             ..Self::search(Source::Catalog(catalog.into()))

@@ -1,9 +1,9 @@
-//! The two ways to ask: a query of a fixed form, or a statement in SQL.
+//! The ways to ask: a query of a fixed form, a statement in SQL, or a grouping.
 
 use serde::{Deserialize, Serialize};
 use skyweave_ledger::Version;
 
-use crate::Query;
+use crate::{Grouping, Query};
 
 /// Anything whose answer is a table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub enum Question {
     Query(Query),
     /// SQL.
     Statement(Statement),
+    /// Which rows of some catalogs are linked by chains of pairs.
+    Groups(Grouping),
 }
 
 /// One read-only statement in SQL.
@@ -50,14 +52,18 @@ impl Statement {
 impl Question {
     /// The snapshot to ask; the latest if none.
     pub fn at(&self) -> Option<Version> {
-        let (Self::Query(Query { at, .. }) | Self::Statement(Statement { at, .. })) = self;
+        let (Self::Query(Query { at, .. })
+        | Self::Statement(Statement { at, .. })
+        | Self::Groups(Grouping { at, .. })) = self;
         *at
     }
 
     /// The same question, about `version`.
     #[must_use]
     pub fn pinned(mut self, version: Version) -> Self {
-        let (Self::Query(Query { at, .. }) | Self::Statement(Statement { at, .. })) = &mut self;
+        let (Self::Query(Query { at, .. })
+        | Self::Statement(Statement { at, .. })
+        | Self::Groups(Grouping { at, .. })) = &mut self;
         *at = Some(version);
         self
     }

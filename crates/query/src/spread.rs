@@ -55,15 +55,24 @@ impl Plan {
     /// The reach of a match whose left rows had better be spread. None if the margin covers it, or
     /// if the left rows are a whole catalog.
     pub fn wide_radius(&self) -> Option<Radius> {
+        let join = self.task.binding().query.join.as_ref().filter(|_| self.can_spread())?;
+        match self.reach() {
+            Some(reach) => Radius::from_arcsec(self.widened_spread(&reach)?.arcsec()).ok(),
+            None => {
+                Some(join.radius).filter(|radius| *radius > self.task.layout(Side::Right).margin)
+            }
+        }
+    }
+
+    pub(crate) fn can_spread(&self) -> bool {
         let Binding { query, is_of_batches, pushdown, .. } = self.task.binding();
-        let join = query.join.as_ref()?;
-        let can_spread = (*is_of_batches || matches!(query.left, Source::Upload(_)))
+        let Some(join) = &query.join else { return false };
+        (*is_of_batches || matches!(query.left, Source::Upload(_)))
             && matches!(join.right, Source::Catalog(_))
+            // A probability needs all of a row's candidates in one place.
+ && query.uncertainty.prior.is_none()
             // A statement works on each piece before any two could meet.
-            && (pushdown.is_none() || join.is_every_pair());
-        let reach = self.reach();
-        let is_wide = reach > self.task.layout(Side::Right).margin.angle();
-        Radius::from_arcsec(reach.arcsec()).ok().filter(|_| can_spread && is_wide)
+            && (pushdown.is_none() || join.is_every_pair())
     }
 
     /// `cells` in rounds, the left rows of each of which are to be spread together. None if they are
@@ -106,7 +115,7 @@ impl Plan {
             is_for_group: false,
             is_spread: true,
             is_count: false,
-            pushdown: Some(Pushdown { filters: Vec::new(), pair_test: None, outputs, stage: None }),
+            pushdown: Some(Pushdown { outputs, ..Pushdown::default() }),
         })?);
         Ok(Self { task, tiling: self.tiling.clone(), sources: self.sources[..1].to_vec() })
     }

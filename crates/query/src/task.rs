@@ -83,6 +83,13 @@ impl Binding {
         };
         let [version, place] = identity(Side::Left);
         match (&self.query.join, self.is_spread) {
+            (None, _) if self.has_own_radii() => {
+                vec![Output::Column(Side::Left, self.layouts[0].key())]
+            }
+            (Some(_), _) if self.pushdown.as_ref().is_some_and(|it| it.is_for_components) => {
+                let key = Output::Column(Side::Right, self.layouts[1].key());
+                [&[version, place], &identity(Side::Right)[..], &[key]].concat()
+            }
             (None, true) => vec![Output::Column(Side::Left, self.layouts[0].key()), place, version],
             (Some(join), true) if !join.is_every_pair() => {
                 [[version, place], identity(Side::Right)].concat()
@@ -125,7 +132,16 @@ pub enum Output {
     Column(Side, usize),
     /// The separation of a pair in arcseconds, or null for a row without a partner.
     Separation,
+    /// One of the numbers that a match by errors gives for a pair, by its place in `SCORES`.
+    Score(usize),
 }
+
+/// The name and the UCD of each [`Output::Score`].
+const SCORES: [(&str, &str); 3] = [
+    ("sep_sigma", "stat.fit.residual"),
+    ("p_match", "stat.probability"),
+    ("p_any", "stat.probability"),
+];
 
 impl Output {
     /// A field for each of `outputs`. Those of a match are named for their sides.
@@ -176,6 +192,7 @@ impl Task {
             }
         }
         binding.check_motion()?;
+        binding.check_errors()?;
         if let Some(Pushdown { filters, pair_test, .. }) = &binding.pushdown {
             let filter = |(side, test): &(Side, _)| Ok((*side, Filter::decode(test, layouts)?));
             let filters = filters.iter().map(filter).collect::<Result<_>>()?;
@@ -376,6 +393,14 @@ fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Outpu
             choose(Output::Column(side, layout.id), id.with_name(format!("{side}_id")));
         }
         choose(Output::Separation, separation_field());
+        let count = query
+            .uncertainty
+            .prior
+            .map_or(query.uncertainty.uses_errors().into(), |_| SCORES.len());
+        for (number, (name, ucd)) in SCORES.into_iter().enumerate().take(count) {
+            let field = Field::new(name, DataType::Float64, true);
+            choose(Output::Score(number), field.with_metadata([("ucd".into(), ucd.into())].into()));
+        }
     }
     let everything = ["*".to_owned()];
     let is_bare_search = query.join.is_none() && query.columns.is_empty();

@@ -8,10 +8,14 @@ use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
-use skyweave_sky::{Angle, Cell, EVERY_KEY, Key};
+use skyweave_sky::{Cell, EVERY_KEY, Key};
 use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, pick_blocks};
 
 use crate::Side;
+use crate::reach::Widening;
+
+/// A segment of no more rows than this is read whole, for choosing would save next to nothing.
+const MOST_ROWS_READ_WHOLE: usize = 4 * BLOCK_ROWS;
 
 /// Matching this many keeps a core for some tens of milliseconds, as long as another user then waits.
 const ROWS_PER_TURN: usize = 1_000_000;
@@ -47,13 +51,33 @@ pub struct Slice {
     pub places: Option<Arc<Places>>,
     /// Set if it is a log segment, whose rows have the numbers of their batches and no versions.
     pub numbering: Option<Box<Numbering>>,
-    /// If rows move, its rows may be stored so much farther from their partners than the radius.
-    pub drift_arcsec: u32,
+    /// What more a node must know, if the rows of the match move or have errors.
+    pub usage: Option<Arc<Usage>>,
+}
+
+/// The part that a slice has in a match whose rows move or have errors.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Usage {
+    /// It is searched for partners.
+    Widened(Widening),
+    /// Its rows are only counted, for the density of a prior. Such slices follow those that are searched.
+    Counted,
+    /// It is one left row, whose pairs did not all fit in the last piece.
+    Resumed {
+        /// How many of them have been sent, from the likeliest.
+        pairs_sent: usize,
+    },
 }
 
 impl Slice {
-    pub(crate) fn drift(&self) -> Angle {
-        Angle::from_arcsec(self.drift_arcsec.into())
+    pub(crate) fn widening(&self) -> Option<&Widening> {
+        let Usage::Widened(widening) = self.usage.as_deref()? else { return None };
+        Some(widening)
+    }
+
+    /// Whether it is worth working out which blocks to read.
+    pub(crate) fn has_blocks_to_choose(&self) -> bool {
+        self.rows.end as usize > MOST_ROWS_READ_WHOLE
     }
 
     /// Whether a last column tells the batches of its rows apart.
@@ -142,7 +166,11 @@ pub(crate) fn naming_bytes(units: &[Unit]) -> usize {
 
 /// Whether two units differ only in their left segments, or in the rows that they take of those.
 pub(crate) fn are_of_a_kind(a: &Unit, b: &Unit) -> bool {
-    a.left.keys == b.left.keys && a.is_for_unmatched == b.is_for_unmatched && a.searches_like(b)
+    a.left.usage.is_none()
+        && b.left.usage.is_none()
+        && a.left.keys == b.left.keys
+        && a.is_for_unmatched == b.is_for_unmatched
+        && a.searches_like(b)
 }
 
 /// `units` in bundles of `most_units` at most. Small ones of one cell share a bundle, and so a request.

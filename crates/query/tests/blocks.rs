@@ -144,7 +144,7 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
     let rows = 0..places.len() as u32;
     Slice {
         numbering: None,
-        drift_arcsec: 0,
+        usage: None,
         places: None,
         segment,
         versions,

@@ -47,7 +47,7 @@ fn slices(count: u32) -> Vec<Slice> {
         let (segment, (versions, holders)) = (staging.segment(number), Default::default());
         Slice {
             numbering: None,
-            drift_arcsec: 0,
+            usage: None,
             places: None,
             segment,
             versions,

@@ -1,5 +1,6 @@
 //! What a correct answer must and may say about one left row, given that rounding differs.
 
+use crate::astrometry::RELATIVE_TOLERANCE;
 use crate::neighbours::{Neighbour, Neighbours};
 use crate::question::{Find, Keep, Question};
 use crate::source::Source;
@@ -55,30 +56,26 @@ impl Allowance {
 
     fn partners(question: &Question, neighbours: &Neighbours, left: usize) -> Self {
         let (near, right_rows) = (neighbours.of_left(left), question.right_rows());
-        let surely_within = |neighbour: &Neighbour| {
-            neighbour.sep_arcsec < question.radius_arcsec - TOLERANCE_ARCSEC
-                || right_rows[neighbour.row].position_deg() == question.left[left].position_deg()
-        };
         let k = match question.find {
             Find::All => usize::MAX,
             Find::Nearest(k) => k,
-            Find::Mutual => 1,
+            Find::Mutual | Find::Best => 1,
         };
-        let mut fewest = near.iter().filter(|neighbour| surely_within(neighbour)).count().min(k);
+        let mut fewest = near.iter().filter(|neighbour| neighbour.is_sure).count().min(k);
         let mut rows = Vec::new();
         for partner in &near {
-            let mut standing = Standing::among(&near, partner, k, right_rows);
+            let mut standing = Standing::among(&near, partner, (question.find, k), right_rows);
             if question.find == Find::Mutual && standing != Standing::Out {
                 let rivals = neighbours.of_right(partner.row);
                 let back = Neighbour { row: left, ..*partner };
-                let returned = Standing::among(&rivals, &back, 1, question.left);
+                let returned = Standing::among(&rivals, &back, (question.find, 1), question.left);
                 standing = standing.min(returned);
                 if returned != Standing::In {
                     fewest = 0;
                 }
             }
             if standing != Standing::Out {
-                let required = standing == Standing::In && surely_within(partner);
+                let required = standing == Standing::In && partner.is_sure;
                 rows.push(Allowed { partner: Some(*partner), required, size: 1 });
             }
         }
@@ -99,11 +96,23 @@ enum Standing {
 }
 
 impl Standing {
-    fn among(all: &[Neighbour], one: &Neighbour, k: usize, rows: &[Source]) -> Self {
+    fn among(
+        all: &[Neighbour],
+        one: &Neighbour,
+        (find, k): (Find, usize),
+        rows: &[Source],
+    ) -> Self {
         // Identical positions round identically, so their tie must be broken by the rule.
         let surely_before = |a: &Neighbour, b: &Neighbour| {
-            a.sep_arcsec < b.sep_arcsec - TOLERANCE_ARCSEC
-                || (rows[a.row].position_deg() == rows[b.row].position_deg()
+            let (lead, tolerance) = match find {
+                Find::Best => {
+                    (a.offset.log_likelihood - b.offset.log_likelihood, RELATIVE_TOLERANCE)
+                }
+                _ => (b.sep_arcsec - a.sep_arcsec, TOLERANCE_ARCSEC),
+            };
+            lead > tolerance
+                || (lead == 0.0
+                    && rows[a.row].position_deg() == rows[b.row].position_deg()
                     && (&rows[a.row].id, a.row) < (&rows[b.row].id, b.row))
         };
         let others = || all.iter().filter(|other| other.row != one.row);

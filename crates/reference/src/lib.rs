@@ -15,19 +15,23 @@
 //! ```
 
 mod allowance;
+mod astrometry;
 mod check;
 mod geometry;
 mod neighbours;
 mod question;
 mod region;
 mod report;
+mod scores;
 mod source;
 mod tree;
 
 pub use allowance::TOLERANCE_ARCSEC;
+pub use astrometry::{Astrometry, Epoch, Star};
 pub use check::Claim;
 pub use geometry::separation_arcsec;
 pub use question::{Find, Keep, Method, Question, Row};
 pub use region::Region;
 pub use report::{Mistakes, Report};
+pub use scores::Scores;
 pub use source::{Id, Source};

@@ -1,8 +1,11 @@
 //! The rows near a row, nearest first.
 
+use std::collections::BTreeMap;
+
 use rayon::prelude::*;
 
 use crate::allowance::TOLERANCE_ARCSEC;
+use crate::astrometry::{Offset, RELATIVE_TOLERANCE};
 use crate::geometry::{angle_arcsec, unit_vector};
 use crate::question::{Find, Method, Question};
 use crate::source::Source;
@@ -13,76 +16,122 @@ use crate::tree::{Point, Tree};
 pub(crate) struct Neighbour {
     pub(crate) row: usize,
     pub(crate) sep_arcsec: f64,
+    /// Whether rounding cannot put it outside the limits.
+    pub(crate) is_sure: bool,
+    /// All zeros, unless the question has astrometry.
+    pub(crate) offset: Offset,
 }
 
 /// Finds neighbours out to the radius and the tolerance beyond it, never a row itself.
 pub(crate) struct Neighbours<'a> {
     question: Question<'a>,
-    right: Index<'a>,
+    /// How far each left row and each right row reaches beyond the radius. They are empty if none does.
+    reaches_arcsec: [Vec<f64>; 2],
+    right: Vec<Index>,
     /// Only a mutual match of two catalogs looks back at the left one.
-    left: Option<Index<'a>>,
+    left: Option<Vec<Index>>,
 }
 
 impl<'a> Neighbours<'a> {
     pub(crate) fn new(question: Question<'a>) -> Self {
         let looks_back = question.find == Find::Mutual && question.right.is_some();
+        let reaches = [0, 1]
+            .map(|side| question.astrometry.map(|it| it.reaches_arcsec(side)).unwrap_or_default());
         Self {
             question,
-            right: Index::new(question.right_rows(), question.method),
-            left: looks_back.then(|| Index::new(question.left, question.method)),
+            right: Index::by_reach(question.right_rows(), &reaches[1], question.method),
+            left: looks_back.then(|| Index::by_reach(question.left, &reaches[0], question.method)),
+            reaches_arcsec: reaches,
         }
     }
 
     /// The right rows near a left row.
     pub(crate) fn of_left(&self, row: usize) -> Vec<Neighbour> {
-        self.around(self.question.left, row, &self.right)
+        self.around(0, row, &self.right)
     }
 
     /// The left rows near a right row, selected or not.
     pub(crate) fn of_right(&self, row: usize) -> Vec<Neighbour> {
-        self.around(self.question.right_rows(), row, self.left.as_ref().unwrap_or(&self.right))
+        self.around(1, row, self.left.as_ref().unwrap_or(&self.right))
     }
 
-    fn around(&self, side: &[Source], row: usize, other: &Index) -> Vec<Neighbour> {
-        let mut found = other.within(&side[row], self.question.radius_arcsec + TOLERANCE_ARCSEC);
-        found.retain(|neighbour| self.question.right.is_some() || neighbour.row != row);
+    fn around(&self, side: usize, row: usize, indexes: &[Index]) -> Vec<Neighbour> {
+        let Question { radius_arcsec, astrometry, .. } = self.question;
+        let sides = [self.question.left, self.question.right_rows()];
+        let (source, others) = (&sides[side][row], sides[1 - side]);
+        let (centre, sigma) =
+            (unit_vector(source.position_deg()), astrometry.and_then(|it| it.sigma));
+        let mut found = Vec::new();
+        let mut consider = |&(other, vector): &Point| {
+            let [left, right] = if side == 0 { [row, other] } else { [other, row] };
+            let offset =
+                astrometry.map(|it| it.offset([&sides[0][left], &sides[1][right]], [left, right]));
+            let sep_arcsec =
+                offset.map_or_else(|| angle_arcsec(centre, vector), |offset| offset.arcsec);
+            let offset = offset.unwrap_or_default();
+            let is_within = |side: f64| {
+                sep_arcsec <= radius_arcsec + side * TOLERANCE_ARCSEC
+                    && sigma.is_none_or(|sigma| {
+                        offset.sigma <= sigma * (1.0 + side * RELATIVE_TOLERANCE)
+                    })
+            };
+            if is_within(1.0) && (self.question.right.is_some() || other != row) {
+                let is_same =
+                    sep_arcsec == 0.0 && others[other].position_deg() == source.position_deg();
+                found.push(Neighbour {
+                    row: other,
+                    sep_arcsec,
+                    is_sure: is_same || is_within(-1.0),
+                    offset,
+                });
+            }
+        };
+        let own_arcsec = self.reaches_arcsec[side].get(row).unwrap_or(&0.0)
+            + sigma.map_or(radius_arcsec, |_| 0.0);
+        for Index { reach_arcsec, points, tree } in indexes {
+            // A chord is shorter than its arc, and the slack is thousands of times any rounding.
+            let reach = ((own_arcsec + reach_arcsec) * (1.0 + RELATIVE_TOLERANCE) / 3600.0)
+                .to_radians()
+                + 1e-12;
+            match tree {
+                Some(tree) => tree.visit(points, centre, reach, &mut consider),
+                None => points.iter().for_each(&mut consider),
+            }
+        }
+        found.sort_unstable_by(|a, b| {
+            let by_identity = || (&others[a.row].id, a.row).cmp(&(&others[b.row].id, b.row));
+            a.sep_arcsec.total_cmp(&b.sep_arcsec).then_with(by_identity)
+        });
         found
     }
 }
 
-struct Index<'a> {
-    rows: &'a [Source],
+/// Some rows of a side, none of which reaches farther than `reach_arcsec`.
+struct Index {
+    reach_arcsec: f64,
     points: Vec<Point>,
     tree: Option<Tree>,
 }
 
-impl<'a> Index<'a> {
-    fn new(rows: &'a [Source], method: Method) -> Self {
-        let mut points: Vec<Point> =
-            rows.par_iter().map(|row| unit_vector(row.position_deg())).enumerate().collect();
-        let tree = (method == Method::Tree).then(|| Tree::arrange(&mut points, 0));
-        Self { rows, points, tree }
-    }
-
-    fn within(&self, source: &Source, radius_arcsec: f64) -> Vec<Neighbour> {
-        let centre = unit_vector(source.position_deg());
-        let mut found = Vec::new();
-        let mut consider = |&(row, vector): &Point| {
-            let sep_arcsec = angle_arcsec(centre, vector);
-            if sep_arcsec <= radius_arcsec {
-                found.push(Neighbour { row, sep_arcsec });
-            }
+impl Index {
+    /// One for each power of two that any row reaches up to.
+    fn by_reach(rows: &[Source], reaches_arcsec: &[f64], method: Method) -> Vec<Self> {
+        let index = |(reach_arcsec, mut points): (u64, Vec<Point>)| {
+            let tree = (method == Method::Tree).then(|| Tree::arrange(&mut points, 0));
+            Self { reach_arcsec: reach_arcsec as f64, points, tree }
         };
-        // A chord is shorter than its arc, and the slack is thousands of times any rounding.
-        let reach = (radius_arcsec / 3600.0).to_radians() + 1e-12;
-        match &self.tree {
-            Some(tree) => tree.visit(&self.points, centre, reach, &mut consider),
-            None => self.points.iter().for_each(consider),
+        let points: Vec<Point> =
+            rows.par_iter().map(|row| unit_vector(row.position_deg())).enumerate().collect();
+        if reaches_arcsec.is_empty() {
+            return vec![index((0, points))];
         }
-        found.sort_unstable_by(|a, b| {
-            let by_identity = || (&self.rows[a.row].id, a.row).cmp(&(&self.rows[b.row].id, b.row));
-            a.sep_arcsec.total_cmp(&b.sep_arcsec).then_with(by_identity)
-        });
-        found
+        let mut tiers = BTreeMap::<_, Vec<_>>::new();
+        for (point, reach) in points.into_iter().zip(reaches_arcsec) {
+            tiers
+                .entry((reach.min(1e6).ceil() as u64).next_power_of_two())
+                .or_default()
+                .push(point);
+        }
+        tiers.into_iter().map(index).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 
+use crate::astrometry::Astrometry;
 use crate::neighbours::Neighbours;
 use crate::source::Source;
 
@@ -15,6 +16,8 @@ pub enum Find {
     Nearest(usize),
     /// The nearest, if the left row is also that row's nearest.
     Mutual,
+    /// The likeliest, by the errors of both rows. Ties go to the smaller (id, index).
+    Best,
 }
 
 /// Which rows the answer holds.
@@ -57,6 +60,8 @@ pub struct Question<'a> {
     pub keep: Keep,
     /// How neighbours are found.
     pub method: Method,
+    /// How the rows move and how well they are known, if that matters.
+    pub astrometry: Option<Astrometry<'a>>,
 }
 
 /// A row of the true answer.
@@ -88,6 +93,7 @@ impl<'a> Question<'a> {
             find,
             keep,
             method,
+            astrometry: None,
         }
     }
 
@@ -103,6 +109,11 @@ impl<'a> Question<'a> {
         partners.retain(|partner| partner.sep_arcsec <= self.radius_arcsec);
         match self.find {
             Find::All => {}
+            Find::Best => {
+                partners
+                    .sort_by(|a, b| b.offset.log_likelihood.total_cmp(&a.offset.log_likelihood));
+                partners.truncate(1);
+            }
             Find::Nearest(k) => partners.truncate(k),
             Find::Mutual => {
                 partners.truncate(1);

@@ -21,6 +21,8 @@ pub struct Report {
     pub repeated: Mistakes,
     /// Claimed rows with the right ids and the wrong separation.
     pub wrong_separations: Mistakes,
+    /// Claimed rows with the right ids and the wrong `sep_sigma` or probability.
+    pub wrong_scores: Mistakes,
 }
 
 /// The mistakes of one kind.
@@ -48,15 +50,17 @@ impl Report {
             extra: self.extra.merge(other.extra),
             repeated: self.repeated.merge(other.repeated),
             wrong_separations: self.wrong_separations.merge(other.wrong_separations),
+            wrong_scores: self.wrong_scores.merge(other.wrong_scores),
         }
     }
 
-    fn kinds(&self) -> [(&str, &Mistakes); 4] {
+    fn kinds(&self) -> [(&str, &Mistakes); 5] {
         [
             ("missing", &self.missing),
             ("extra", &self.extra),
             ("repeated", &self.repeated),
             ("with a wrong separation", &self.wrong_separations),
+            ("with a wrong sep_sigma or probability", &self.wrong_scores),
         ]
     }
 }

@@ -146,6 +146,7 @@ pub(crate) fn with_rules(
         find: match find {
             Find::All => reference::Find::All,
             Find::Nearest(count) => reference::Find::Nearest(count.get().into()),
+            Find::Best => unreachable!("no workload has a prior"),
             Find::Mutual => reference::Find::Mutual,
         },
         keep: match keep {

@@ -16,6 +16,9 @@ const RADIANS_PER_ARCSEC: f64 = PI / 648_000.0;
 pub struct Angle(f64);
 
 impl Angle {
+    /// Windows of keys, and a cell's surroundings, are proven to hold everything only up to this distance.
+    pub const WIDEST_WINDOW: Self = Self(7200.0);
+
     /// An angle of `arcsec` arcseconds.
     pub const fn from_arcsec(arcsec: f64) -> Self {
         Self(arcsec)
@@ -84,7 +87,10 @@ impl Radius {
     /// The margin of a new catalog, unless its store is told otherwise.
     pub const USUAL_MARGIN: Self = Self(Angle::from_arcsec(10.0));
 
-    /// No radius is wider.
+    /// Takes in the whole sky. Only a match that has some other limit may have this radius.
+    pub const UNLIMITED: Self = Self(Angle::from_arcsec(648_000.001));
+
+    /// No other radius is wider.
     pub const WIDEST: Self = Self(Angle::from_arcsec(3600.0));
 
     /// Checks a radius in arcseconds.
@@ -106,7 +112,7 @@ impl TryFrom<f64> for Radius {
     type Error = Error;
 
     fn try_from(arcsec: f64) -> Result<Self> {
-        Self::from_arcsec(arcsec)
+        if arcsec == Self::UNLIMITED.0.0 { Ok(Self::UNLIMITED) } else { Self::from_arcsec(arcsec) }
     }
 }
 

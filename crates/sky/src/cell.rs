@@ -1,13 +1,14 @@
 //! HEALPix cells, each of which is a range of keys.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::position::wrap_ra;
 use crate::reach::Reach;
+use crate::window::Window;
 use crate::{Angle, Position};
 
 /// A NESTED order-29 HEALPix index. It locates a row to 0.4 milliarcseconds.
@@ -119,6 +120,20 @@ impl Cell {
         self.centre().separation(other.centre()) <= self.radius() + distance + other.radius()
     }
 
+    /// False only if no point of this cell is within `distance` of `key`.
+    pub fn may_be_reached_from(self, key: Key, distance: Angle) -> bool {
+        let is_near = || has_window(key, distance, |window| window.overlaps(self.into()));
+        (distance > Angle::WIDEST_WINDOW || is_near())
+            && self.may_be_within(distance, Self::point(key))
+    }
+
+    /// True only if everything within `distance` of `key` is in this cell.
+    pub fn holds_all_around(self, key: Key, distance: Angle) -> bool {
+        let Range { start, end } = self.keys();
+        distance <= Angle::WIDEST_WINDOW
+            && !has_window(key, distance, |window| window.low < start || window.high >= end)
+    }
+
     /// This cell, and then the cells of its order that touch it, each once.
     pub fn with_neighbours(self) -> impl Iterator<Item = Self> {
         let order = self.order;
@@ -148,6 +163,13 @@ impl From<Cell> for (Key, u8) {
     fn from(cell: Cell) -> Self {
         (cell.first_key, cell.order)
     }
+}
+
+/// Whether any window of the keys within `distance` of `key` passes `test`.
+fn has_window(key: Key, distance: Angle, test: impl Fn(Window) -> bool) -> bool {
+    let visit =
+        |window| if test(window) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    Reach::new(distance).windows(key, visit).is_break()
 }
 
 /// How many low bits of a key say where it is inside its cell of `order`.

@@ -15,13 +15,17 @@
 //! ```
 
 mod angle;
+mod astrometry;
 mod cell;
+mod covariance;
+mod extremes;
 pub mod join;
 mod keys;
 mod margin;
 mod motion;
 mod points;
 mod position;
+mod probability;
 mod reach;
 mod region;
 mod separations;
@@ -31,12 +35,15 @@ mod vectors;
 mod window;
 
 pub use angle::{Angle, Radius};
+pub use astrometry::{Astrometry, Extent, Quantity, YEARS, are_all_within};
 pub use cell::{Cell, EVERY_KEY, Key};
+pub use covariance::Agreement;
+pub use extremes::{Extremes, MOST_OUTLIERS, Outliers};
 pub use keys::keys_of;
 pub use margin::margin_copies;
-pub use motion::Track;
 pub use points::{Points, rows_in};
 pub use position::Position;
+pub use probability::Prior;
 pub use region::{Overlap, Region};
 pub use tiling::{Tiling, TilingPolicy};
 pub use vectors::with_vectors;

@@ -1,64 +1,49 @@
-//! Proper motion: where a row is at another epoch than its own.
+//! Proper motion: where a row is after a step to the east and to the north.
 
+use crate::Position;
 use crate::position::wrap_ra;
-use crate::trigonometry::{cosine, sine};
-use crate::{Angle, Position};
+use crate::trigonometry::{cosine, sine_of_any};
 
-/// When a row was at its stored position, and how it moves from there.
-#[derive(Clone, Copy, Debug)]
-pub struct Track {
-    /// The epoch in Julian years. It may be NaN if the row is still and nothing is moved to it.
-    pub epoch: f64,
-    /// The motion to the east, already times cos dec, and to the north. Both are finite.
-    pub mas_per_year: [f64; 2],
-}
-
-impl Track {
-    /// Whether the row stays where it is.
-    #[inline]
-    pub fn is_still(self) -> bool {
-        self.mas_per_year[0] == 0.0 && self.mas_per_year[1] == 0.0
+impl Position {
+    /// Where a row is once its unit vector has gone so many radians east and north, along a straight
+    /// line. That is as true at a pole as anywhere else.
+    pub(crate) fn moved(self, step: [f64; 2]) -> Self {
+        if step == [0.0; 2] {
+            return self;
+        }
+        let Self { ra_deg, dec_deg } = self.turned(step, libm::atan2);
+        Self { ra_deg: wrap_ra(ra_deg), dec_deg: dec_deg.clamp(-90.0, 90.0) }
     }
 
-    /// How far at most the row is from its stored position, from the `first` year to the `last`.
-    #[inline]
-    pub fn drift(self, [first, last]: [f64; 2]) -> Angle {
-        let [east, north] = self.mas_per_year;
-        let years = (first - self.epoch).abs().max((last - self.epoch).abs());
-        if self.is_still() || years == 0.0 {
-            return Angle::default();
-        }
-        Angle::from_arcsec((east * east + north * north).sqrt() * years / 1000.0)
+    /// The same for a small step that does not cross the seam. Any other gives an RA of NaN. It has no
+    /// branch, so the compiler can do many at once.
+    #[inline(always)]
+    pub(crate) fn moved_a_little(self, step: [f64; 2]) -> Self {
+        let Self { ra_deg, dec_deg } = self.turned(step, small_angle);
+        let is_sound = (0.0..360.0).contains(&ra_deg) & (dec_deg.abs() <= 90.0);
+        Self { ra_deg: if is_sound { ra_deg } else { f64::NAN }, dec_deg }
     }
 
-    /// Where a row that is `stored` at some position is in `year`.
-    ///
-    /// Its unit vector moves along a straight line, which is as true at a pole as anywhere else.
-    #[inline]
-    pub fn position_in(self, year: f64, stored: Position) -> Position {
-        if self.is_still() || year == self.epoch {
-            return stored;
-        }
-        let step = |speed: f64| Angle::from_arcsec(speed * (year - self.epoch) / 1000.0).radians();
-        let [east, north] = self.mas_per_year.map(step);
+    #[inline(always)]
+    fn turned(self, [east, north]: [f64; 2], angle_of: impl Fn(f64, f64) -> f64) -> Self {
         // The axes are turned so that the stored position has an RA of zero.
-        let (sin_dec, cos_dec) = (sine(stored.dec_deg), cosine(stored.dec_deg));
+        let (sin_dec, cos_dec) = (sine_of_any(self.dec_deg), cosine(self.dec_deg));
         let outward = cos_dec - north * sin_dec;
         // A step to the east also takes the row this much farther from the axis.
         let aside = (outward * outward + east * east).sqrt() - outward;
-        let ra_deg = stored.ra_deg + angle_deg(east, outward);
-        let dec_deg = stored.dec_deg + angle_deg(north - aside * sin_dec, 1.0 + aside * cos_dec);
-        Position { ra_deg: wrap_ra(ra_deg), dec_deg: dec_deg.clamp(-90.0, 90.0) }
+        let upward = angle_of(north - aside * sin_dec, 1.0 + aside * cos_dec);
+        Self {
+            ra_deg: self.ra_deg + angle_of(east, outward).to_degrees(),
+            dec_deg: self.dec_deg + upward.to_degrees(),
+        }
     }
 }
 
-/// The angle of the point `(x, y)`. Most are so small that three terms of a series are exact.
-#[inline]
-fn angle_deg(y: f64, x: f64) -> f64 {
-    if y.abs() >= 1e-3 * x {
-        return libm::atan2(y, x).to_degrees();
-    }
+/// The angle of the point `(x, y)` if it is so small that three terms of a series are exact, or else NaN.
+#[inline(always)]
+fn small_angle(y: f64, x: f64) -> f64 {
     let tangent = y / x;
     let square = tangent * tangent;
-    (tangent * (1.0 - square * (1.0 / 3.0 - square * 0.2))).to_degrees()
+    let angle = tangent * (1.0 - square * (1.0 / 3.0 - square * 0.2));
+    if y.abs() < 1e-3 * x { angle } else { f64::NAN }
 }

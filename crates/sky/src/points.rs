@@ -30,6 +30,13 @@ impl Points<'_> {
         Self { keys: &self.keys[row..=row], ra_deg, dec_deg, selected: None }
     }
 
+    /// Only some `rows`.
+    pub(crate) fn part(&self, rows: Range<usize>) -> Self {
+        let (ra_deg, dec_deg) = (&self.ra_deg[rows.clone()], &self.dec_deg[rows.clone()]);
+        let selected = self.selected.map(|selected| &selected[rows.clone()]);
+        Self { keys: &self.keys[rows], ra_deg, dec_deg, selected }
+    }
+
     /// Whether `row` takes part.
     #[inline]
     pub fn is_selected(&self, row: usize) -> bool {

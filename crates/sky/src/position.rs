@@ -127,3 +127,13 @@ pub(crate) fn wrap_ra(ra_deg: f64) -> f64 {
     // The remainder of a tiny negative RA rounds up to 360 itself.
     ra_deg.rem_euclid(360.0) % 360.0
 }
+
+pub(crate) type Vector = [f64; 3];
+
+pub(crate) fn dot(a: Vector, b: Vector) -> f64 {
+    a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
+}
+
+pub(crate) fn cross(a: Vector, b: Vector) -> Vector {
+    [a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]]
+}

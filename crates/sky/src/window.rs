@@ -46,6 +46,13 @@ impl Window {
         within(X) & within(Y)
     }
 
+    /// Whether two rectangles share a key.
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        let meet =
+            |axis| self.low & axis <= other.high & axis && other.low & axis <= self.high & axis;
+        meet(X) && meet(Y) && meet(!(X | Y))
+    }
+
     /// Cuts a window of more than one key along the edge of the largest cell that it crosses.
     pub(crate) fn halves(self) -> [Self; 2] {
         let edge: Key = 1 << (self.low ^ self.high).ilog2();

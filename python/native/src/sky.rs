@@ -254,6 +254,11 @@ impl Sky {
     ) -> PyResult<Answer> {
         let question: client::Question = match question {
             Asked::Unread(table) => table.get().0.clone().into(),
+            Asked::Groups { catalogs, radius_arcsec, at_epoch, at } => {
+                let at_epoch = at_epoch.as_deref().map(str::parse).transpose().map_err(raise)?;
+                let (radius, at) = (radius(radius_arcsec)?, at.map(Version));
+                client::Question::Groups(client::Grouping { catalogs, radius, at_epoch, at })
+            }
             Asked::Query(query) => query.into_query()?.into(),
             Asked::Statement { text, uploads, at, is_filter } => {
                 let language = if is_filter { Language::Filter } else { Language::Sql };
@@ -281,11 +286,13 @@ impl UnreadTable {
     }
 }
 
-/// From one of those, from a `skyweave._question.Statement`, or else from its `Question`.
+/// From one of those, from a `skyweave._question.Statement` or `Grouping`, or else from its `Question`.
 #[derive(FromPyObject)]
+#[allow(clippy::large_enum_variant, reason = "a call has only one question")]
 enum Asked<'py> {
     Unread(Bound<'py, UnreadTable>),
     Statement { text: String, uploads: Vec<String>, at: Option<u64>, is_filter: bool },
+    Groups { catalogs: Vec<String>, radius_arcsec: f64, at_epoch: Option<String>, at: Option<u64> },
     Query(Question<'py>),
 }
 
@@ -305,11 +312,13 @@ struct Question<'py> {
 #[derive(FromPyObject)]
 struct Pairing {
     right: NameOrUpload,
-    radius_arcsec: f64,
+    radius_arcsec: Option<f64>,
     find: String,
     k: NonZeroU16,
     keep: String,
     at_epoch: Option<String>,
+    sigma: Option<f64>,
+    prior: Option<(f64, Option<f64>, u8)>,
 }
 
 #[derive(FromPyObject)]
@@ -321,11 +330,11 @@ enum NameOrUpload {
 impl Question<'_> {
     /// The table of a receipt that asks this about its batch.
     fn into_match(self, name: String) -> PyResult<Match> {
-        let Query { join, at_epoch, columns, conditions, .. } = self.into_query()?;
+        let Query { join, at_epoch, uncertainty, columns, conditions, .. } = self.into_query()?;
         let Some(Join { right: Source::Catalog(catalog), radius, find, keep }) = join else {
             return Err(raise(client::Error::internal("a match names no catalog")));
         };
-        Ok(Match { name, catalog, radius, find, keep, at_epoch, columns, conditions })
+        Ok(Match { name, catalog, radius, find, keep, at_epoch, uncertainty, columns, conditions })
     }
 
     fn into_query(self) -> PyResult<Query> {
@@ -334,6 +343,7 @@ impl Question<'_> {
         let at_epoch = self.pairing.as_ref().and_then(|pairing| pairing.at_epoch.as_deref());
         Ok(Query {
             at_epoch: at_epoch.map(str::parse).transpose().map_err(raise)?,
+            uncertainty: self.pairing.as_ref().map(Pairing::uncertainty).unwrap_or_default(),
             left: self.left.into(),
             batch: self.batch,
             join: self.pairing.map(Pairing::into_join).transpose()?,
@@ -346,9 +356,15 @@ impl Question<'_> {
 }
 
 impl Pairing {
+    fn uncertainty(&self) -> client::Uncertainty {
+        let prior = |(completeness, density, order)| client::Prior { completeness, density, order };
+        client::Uncertainty { sigma: self.sigma, prior: self.prior.map(prior) }
+    }
+
     fn into_join(self) -> PyResult<Join> {
         let find = match self.find.as_str() {
             "nearest" => Find::Nearest(self.k),
+            "best" => Find::Best,
             "mutual" => Find::Mutual,
             _ => Find::All,
         };
@@ -357,7 +373,12 @@ impl Pairing {
             "unmatched" => Keep::Unmatched,
             _ => Keep::Matched,
         };
-        Ok(Join { right: self.right.into(), radius: radius(self.radius_arcsec)?, find, keep })
+        Ok(Join {
+            right: self.right.into(),
+            radius: self.radius_arcsec.map_or(Ok(Radius::UNLIMITED), radius)?,
+            find,
+            keep,
+        })
     }
 }
 

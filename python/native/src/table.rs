@@ -32,8 +32,11 @@ pub(crate) struct Names {
     hdu: Option<String>,
     null: Option<Vec<(Option<String>, String)>>,
     as_text: Option<Vec<String>>,
-    epoch: Option<NameOrNumber>,
-    pm: Option<[NameOrNumber; 2]>,
+    epoch: Option<Vec<NameOrNumber>>,
+    pm: Option<Vec<NameOrNumber>>,
+    error: Option<Vec<NameOrNumber>>,
+    ellipse: Option<Vec<NameOrNumber>>,
+    pm_error: Option<Vec<NameOrNumber>>,
 }
 
 #[derive(FromPyObject)]
@@ -51,10 +54,20 @@ impl From<NameOrNumber> for Declared {
     }
 }
 
-impl From<Names> for ColumnNames {
-    fn from(Names { id, ra, dec, epoch, pm, .. }: Names) -> Self {
-        let (epoch, pm) = (epoch.map(Declared::from), pm.map(|pm| pm.map(Declared::from)));
-        Self { id, ra, dec, motion: DeclaredMotion { epoch, pm } }
+impl TryFrom<Names> for ColumnNames {
+    type Error = client::Error;
+
+    fn try_from(
+        Names { id, ra, dec, epoch, pm, error, ellipse, pm_error, .. }: Names,
+    ) -> client::Result<Self> {
+        let (mut motion, arguments) =
+            (DeclaredMotion::default(), ["epoch", "pm", "error", "ellipse", "pm_error"]);
+        for (argument, values) in arguments.into_iter().zip([epoch, pm, error, ellipse, pm_error]) {
+            if let Some(values) = values {
+                motion.declare(argument, values.into_iter().map(Declared::from).collect())?;
+            }
+        }
+        Ok(Self { id, ra, dec, motion })
     }
 }
 
@@ -87,7 +100,7 @@ impl Table {
     fn of_path(python: Python<'_>, path: PathBuf, names: Names, waiter: Waiter) -> PyResult<Self> {
         let table =
             waiter.wait(python, || client::open_table(path, names.opening(), waiter.call()))?;
-        Ok(Self(Input { table, names: names.into() }))
+        Ok(Self(Input { table, names: names.try_into().map_err(raise)? }))
     }
 
     #[staticmethod]
@@ -130,7 +143,7 @@ impl Table {
     ) -> PyResult<(Self, [Option<String>; 3])> {
         let (unit, table) = (names.stated()?.unit, self.0.table.clone());
         let known = known.as_ref().map(|all| all.each_ref().map(String::as_str));
-        let names = table.roles_in_catalog(names.into(), known);
+        let names = table.roles_in_catalog(names.try_into().map_err(raise)?, known);
         let work = move || table.with_plain_roles(names, unit, may_lack);
         let (table, names) =
             waiter.wait(python, || on_own_thread("positions", waiter.call(), work))?;
@@ -141,7 +154,7 @@ impl Table {
     /// A table of files, with its position converted and its roles as the files and `names` give them.
     fn as_stated(&self, names: Names) -> PyResult<Self> {
         let stated = names.stated()?;
-        guarded(|| Input::stated(self.0.table.clone(), names.into(), stated))
+        guarded(|| Input::stated(self.0.table.clone(), names.try_into()?, stated))
             .map(Self)
             .map_err(raise)
     }
@@ -174,7 +187,7 @@ impl Table {
     /// The columns that `names` leads to as its positions, if they are in another unit than degrees.
     fn positions_to_convert(&self, names: Names) -> Vec<String> {
         let schema = self.0.table.schema();
-        let positions = ColumnNames::from(names).positions(&schema);
+        let positions = ColumnNames::try_from(names).unwrap_or_default().positions(&schema);
         let fields = positions.into_iter().map(|column| schema.field(column));
         fields.filter(|it| degrees_per_unit(it).is_some()).map(|it| it.name().clone()).collect()
     }
@@ -198,7 +211,8 @@ impl Table {
     fn in_degrees(&self, names: Names) -> PyResult<Self> {
         let stated = names.stated()?;
         let Input { table, names } =
-            guarded(|| Input::stated(self.0.table.clone(), names.into(), stated)).map_err(raise)?;
+            guarded(|| Input::stated(self.0.table.clone(), names.try_into()?, stated))
+                .map_err(raise)?;
         let names = if stated.is_any() { names } else { self.0.names.clone() };
         Ok(Self(Input { table, names }))
     }
@@ -213,7 +227,7 @@ impl Table {
     fn of_arrow(table: client::Table, names: Names) -> PyResult<Self> {
         let table = guarded(|| table.lent().as_noted()?.with_nulls(&names.opening().nulls))
             .map_err(raise)?;
-        Ok(Self(Input { table, names: names.into() }))
+        Ok(Self(Input { table, names: names.try_into().map_err(raise)? }))
     }
 }
 
@@ -238,7 +252,7 @@ impl Feed {
 /// as it has any. A table that is given to a statement need not.
 #[pyfunction]
 pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> Vec<String> {
-    let columns = ColumnNames::from(names).positions(&schema.0);
+    let columns = ColumnNames::try_from(names).unwrap_or_default().positions(&schema.0);
     columns.into_iter().map(|column| schema.0.field(column).name().clone()).collect()
 }
 

@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use skyweave_client::{
-    Call, ColumnNames, Declared, DeclaredMotion, Icrs, Input, Opening, PositionUnit, Stated, Table,
+    Call, ColumnNames, DeclaredMotion, Icrs, Input, Opening, PositionUnit, Stated, Table,
     on_own_thread,
 };
-use skyweave_error::{Result, invalid};
+use skyweave_error::Result;
 
 use super::ReadingOptions;
+use super::astrometry::AstrometryOptions;
 use crate::terminal;
 
 #[derive(clap::Args)]
@@ -31,12 +32,8 @@ pub(crate) struct ColumnOptions {
     /// Give icrs if the positions are ICRS, though the file or their names say otherwise
     #[arg(long)]
     frame: Option<Icrs>,
-    /// The epoch of the positions in Julian years, as a number or a column
-    #[arg(long, value_name = "YEAR")]
-    epoch: Option<Declared>,
-    /// The columns of proper motion, in mas/yr unless they have a unit. EAST includes cos(dec)
-    #[arg(long, value_name = "EAST,NORTH", value_parser = proper_motion, allow_hyphen_values = true)]
-    pm: Option<[Declared; 2]>,
+    #[command(flatten)]
+    astrometry: AstrometryOptions,
     #[command(flatten)]
     pub(crate) reading: ReadingOptions,
     // This lets a file with a few bad rows be used as it is. It is off because rows would be left
@@ -46,18 +43,12 @@ pub(crate) struct ColumnOptions {
     skip_invalid: bool,
 }
 
-pub(super) fn proper_motion(text: &str) -> Result<[Declared; 2]> {
-    let halves = Vec::from_iter(text.split(',').flat_map(str::parse::<Declared>));
-    halves.try_into().map_err(|_| invalid!("give two columns or numbers, as in pmra,pmdec"))
-}
-
 impl ColumnOptions {
     pub(crate) fn is_given(&self) -> bool {
         self.id.is_some()
             || self.ra.is_some()
             || self.dec.is_some()
-            || self.epoch.is_some()
-            || self.pm.is_some()
+            || self.astrometry.is_given()
             || self.stated(Stated::default()).is_any()
             || self.reading.with(Opening::default()) != Opening::default()
     }
@@ -93,13 +84,15 @@ impl ColumnOptions {
     }
 
     /// These names, but for any of id, RA and declination that `own` has.
-    pub(crate) fn names(&self, own: [&Option<String>; 3]) -> ColumnNames {
+    pub(crate) fn names(&self, own: [&Option<String>; 3]) -> Result<ColumnNames> {
         let [id, ra, dec] = own.map(Option::clone);
-        ColumnNames {
+        let mut motion = DeclaredMotion::default();
+        self.astrometry.add_to(&mut motion)?;
+        Ok(ColumnNames {
             id: id.or_else(|| self.id.clone()),
             ra: ra.or_else(|| self.ra.clone()),
             dec: dec.or_else(|| self.dec.clone()),
-            motion: DeclaredMotion { epoch: self.epoch.clone(), pm: self.pm.clone() },
-        }
+            motion,
+        })
     }
 }

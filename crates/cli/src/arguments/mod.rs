@@ -1,5 +1,6 @@
 //! The options that several commands share, each group with what it means.
 
+mod astrometry;
 mod columns;
 mod gateway;
 mod limits;

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroU16;
 
-use skyweave_client::{Answer, AtEpoch, Condition, Find, Join, Keep, Query, Radius, Side, Version};
+use skyweave_client::{
+    Answer, AtEpoch, Condition, Find, Join, Keep, Prior, Query, Radius, Side, Uncertainty, Version,
+};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
 
@@ -14,7 +16,20 @@ use crate::watch::Watch;
 pub(crate) struct QuestionOptions {
     /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg
     #[arg(short, long, value_parser = values::radius, allow_hyphen_values = true)]
-    radius: Radius,
+    #[arg(required_unless_present = "sigma")]
+    radius: Option<Radius>,
+    /// Keep the pairs that are within so many standard deviations, by the errors of both rows
+    #[arg(long, value_name = "K", allow_hyphen_values = true)]
+    sigma: Option<f64>,
+    /// Give each pair a probability, if this share of the left rows have a counterpart on the right
+    #[arg(long, value_name = "SHARE", allow_hyphen_values = true)]
+    completeness: Option<f64>,
+    /// The right rows per square degree, for that [default: measured around each left row]
+    #[arg(long, value_name = "ROWS", requires = "completeness", allow_hyphen_values = true)]
+    density: Option<f64>,
+    /// The order of the HEALPix pixels in which the density is measured
+    #[arg(long, value_name = "ORDER", requires = "completeness", default_value_t = Prior::USUAL_ORDER)]
+    density_order: u8,
     /// Which of a left row's partners count [default: all, or nearest with -k]
     #[arg(long)]
     find: Option<FindChoice>,
@@ -52,6 +67,7 @@ pub(super) enum FindChoice {
     All,
     Nearest,
     Mutual,
+    Best,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -65,6 +81,7 @@ impl FindChoice {
     pub(super) fn with_k(find: Option<Self>, k: Option<NonZeroU16>) -> Result<Find> {
         match (find, k) {
             (None | Some(Self::All), None) => Ok(Find::All),
+            (Some(Self::Best), None) => Ok(Find::Best),
             (Some(Self::Mutual), None) => Ok(Find::Mutual),
             (None | Some(Self::Nearest), k) => Ok(Find::Nearest(k.unwrap_or(NonZeroU16::MIN))),
             _ => Err(invalid!("-k counts nearest partners; use --find nearest, or leave -k out")),
@@ -104,11 +121,12 @@ impl QuestionOptions {
         let sides = self.sides.open(&self.store, output, watch)?;
         let [left, right] = sides.sources.clone();
         let keep = self.keep.into();
-        let join = Join { right, radius: self.radius, find, keep };
+        let join = Join { right, radius: self.radius.unwrap_or(Radius::UNLIMITED), find, keep };
         let (conditions, at) = (self.conditions(), self.at.map(Version));
         let query = Query {
             join: Some(join.clone()),
             at_epoch: self.at_epoch,
+            uncertainty: self.uncertainty(),
             region,
             columns,
             conditions,
@@ -117,6 +135,14 @@ impl QuestionOptions {
         };
         let uploads = sides.files.iter().map(|file| file.input.clone()).collect();
         Ok(Asked { answer: sides.sky.query(query, uploads, watch.call())?, join, sides })
+    }
+
+    pub(crate) fn uncertainty(&self) -> Uncertainty {
+        let &Self { sigma, completeness, density, density_order: order, .. } = self;
+        Uncertainty {
+            sigma,
+            prior: completeness.map(|completeness| Prior { completeness, density, order }),
+        }
     }
 
     pub(crate) fn conditions(&self) -> Vec<Condition> {

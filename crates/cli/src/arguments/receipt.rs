@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 
 use clap::ValueEnum;
-use skyweave_client::{Condition, Keep, Match, MatchList, Radius, Side};
+use skyweave_client::{Condition, Keep, Match, MatchList, Prior, Radius, Side, Uncertainty};
 use skyweave_error::{Result, invalid};
 
 use super::question::{FindChoice, KeepChoice};
@@ -22,7 +22,7 @@ pub(crate) struct ReceiptOptions {
     /// Add these columns to a match's pairs, as in 'optical=right_mag,left_flux'
     #[arg(long, value_name = "NAME=COLUMNS")]
     columns: Vec<String>,
-    /// Which partners count in a match: all, nearest or mutual [default: all, or nearest with -k]
+    /// Which partners count in a match: all, nearest, mutual or best [default: all, or nearest with -k]
     #[arg(long, value_name = "NAME=FIND")]
     find: Vec<String>,
     /// How many of the nearest count in a match [default: 1]
@@ -34,6 +34,18 @@ pub(crate) struct ReceiptOptions {
     /// The epoch of a match: a Julian year, left or right [default: left, if the rows have an --epoch]
     #[arg(long, value_name = "NAME=YEAR")]
     at_epoch: Vec<String>,
+    /// Keep a match's pairs that are within so many standard deviations. It then needs no radius
+    #[arg(long, value_name = "NAME=K")]
+    sigma: Vec<String>,
+    /// Give a match's pairs probabilities, if this share of the rows have a counterpart
+    #[arg(long, value_name = "NAME=SHARE")]
+    completeness: Vec<String>,
+    /// The catalog's rows per square degree, for that [default: measured around each row]
+    #[arg(long, value_name = "NAME=ROWS", requires = "completeness")]
+    density: Vec<String>,
+    /// The order of the HEALPix pixels in which the density is measured [default: 8]
+    #[arg(long, value_name = "NAME=ORDER", requires = "completeness")]
+    density_order: Vec<String>,
     /// Filter each side of a match that has these columns, as in 'optical=mag < 20'
     #[arg(long = "where", value_name = "NAME=SQL")]
     either_where: Vec<String>,
@@ -54,6 +66,10 @@ impl ReceiptOptions {
             ("-k", &self.k),
             ("--keep", &self.keep),
             ("--at-epoch", &self.at_epoch),
+            ("--sigma", &self.sigma),
+            ("--completeness", &self.completeness),
+            ("--density", &self.density),
+            ("--density-order", &self.density_order),
             ("--where", &self.either_where),
             ("--left-where", &self.left_where),
             ("--right-where", &self.right_where),
@@ -76,7 +92,7 @@ impl ReceiptOptions {
     fn plain(&self, text: &str) -> Result<Match> {
         let (names, radius) = match text.split_once('=') {
             Some((names, radius)) => (names, values::radius(radius)),
-            None => (text, self.radius.ok_or_else(|| invalid!("add =RADIUS, or give --radius"))),
+            None => (text, Ok(self.radius.unwrap_or(Radius::UNLIMITED))),
         };
         let radius = radius.map_err(|error| error.within(format_args!("--match {text}")))?;
         let (name, catalog) = names.split_once(':').unwrap_or((names, names));
@@ -92,7 +108,7 @@ impl ReceiptOptions {
     /// `plain` with all that the other options say about it.
     fn complete(&self, plain: &Match) -> Result<Match> {
         let given = |texts| values_for(plain, texts);
-        let find = only("--find", given(&self.find), "all, nearest or mutual", |of| {
+        let find = only("--find", given(&self.find), "all, nearest, mutual or best", |of| {
             FindChoice::from_str(of, true)
         })?;
         let k = only("-k", given(&self.k), "a number from 1 to 65535", str::parse::<NonZeroU16>)?;
@@ -101,6 +117,17 @@ impl ReceiptOptions {
         })?;
         let at_epoch =
             only("--at-epoch", given(&self.at_epoch), "a year, left or right", str::parse)?;
+        let sigma = only("--sigma", given(&self.sigma), "a positive number", str::parse)?;
+        if sigma.is_none() && plain.radius == Radius::UNLIMITED {
+            return Err(invalid!("add =RADIUS, or give --radius"));
+        }
+        let completeness =
+            only("--completeness", given(&self.completeness), "a share up to 1", str::parse)?;
+        let density = only("--density", given(&self.density), "a positive number", str::parse)?;
+        let order =
+            only("--density-order", given(&self.density_order), "one from 0 to 29", str::parse)?;
+        let order = order.unwrap_or(Prior::USUAL_ORDER);
+        let prior = completeness.map(|completeness| Prior { completeness, density, order });
         let columns = given(&self.columns).flat_map(|list| list.split(',')).map(str::trim);
         let sides = [
             (None, &self.either_where),
@@ -114,6 +141,7 @@ impl ReceiptOptions {
             find: FindChoice::with_k(find, k)?,
             keep: keep.map_or(Keep::Matched, Keep::from),
             at_epoch,
+            uncertainty: Uncertainty { sigma, prior },
             columns: columns.filter(|name| !name.is_empty()).map(String::from).collect(),
             conditions: conditions.collect(),
             ..plain.clone()

@@ -5,13 +5,12 @@ use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
 use skyweave_client::{
-    Declared, DeclaredMotion, Icrs, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source,
-    Stated, Table, open_table,
+    Icrs, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source, Stated, Table, open_table,
 };
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
-use super::columns::proper_motion;
+use super::astrometry::{LeftAstrometryOptions, RightAstrometryOptions};
 use super::{ColumnOptions, OutputOptions, StoreOptions};
 use crate::input::InputFile;
 use crate::signals::TemporaryFolder;
@@ -42,12 +41,8 @@ pub(crate) struct SideOptions {
     /// As --frame, for LEFT only
     #[arg(long, value_name = "FRAME")]
     left_frame: Option<Icrs>,
-    /// As --epoch, for LEFT only
-    #[arg(long, value_name = "YEAR")]
-    left_epoch: Option<Declared>,
-    /// As --pm, for LEFT only
-    #[arg(long, value_name = "EAST,NORTH", value_parser = proper_motion, allow_hyphen_values = true)]
-    left_pm: Option<[Declared; 2]>,
+    #[command(flatten)]
+    left_astrometry: LeftAstrometryOptions,
     /// As --hdu, for LEFT only
     #[arg(long, value_name = "TABLE")]
     left_hdu: Option<String>,
@@ -72,12 +67,8 @@ pub(crate) struct SideOptions {
     /// As --frame, for RIGHT only
     #[arg(long, value_name = "FRAME")]
     right_frame: Option<Icrs>,
-    /// As --epoch, for RIGHT only
-    #[arg(long, value_name = "YEAR")]
-    right_epoch: Option<Declared>,
-    /// As --pm, for RIGHT only
-    #[arg(long, value_name = "EAST,NORTH", value_parser = proper_motion, allow_hyphen_values = true)]
-    right_pm: Option<[Declared; 2]>,
+    #[command(flatten)]
+    right_astrometry: RightAstrometryOptions,
     /// As --hdu, for RIGHT only
     #[arg(long, value_name = "TABLE")]
     right_hdu: Option<String>,
@@ -152,10 +143,16 @@ impl SideOptions {
             Side::Left => Stated { unit: self.left_unit, frame: self.left_frame },
             Side::Right => Stated { unit: self.right_unit, frame: self.right_frame },
         };
-        let (epoch, pm) = match side {
-            Side::Left => (self.left_epoch.clone(), self.left_pm.clone()),
-            Side::Right => (self.right_epoch.clone(), self.right_pm.clone()),
+        let mut names = self.both.names(own)?;
+        let (has_astrometry, added) = match side {
+            Side::Left => {
+                (self.left_astrometry.is_given(), self.left_astrometry.add_to(&mut names.motion))
+            }
+            Side::Right => {
+                (self.right_astrometry.is_given(), self.right_astrometry.add_to(&mut names.motion))
+            }
         };
+        added?;
         if let Some(name) = catalog_name(path, sky, watch)? {
             if own.iter().any(|column| column.is_some()) {
                 return Err(invalid!(
@@ -163,9 +160,9 @@ impl SideOptions {
                      leave out --{side}-id, --{side}-ra and --{side}-dec"
                 ));
             }
-            if epoch.is_some() || pm.is_some() {
+            if has_astrometry {
                 return Err(invalid!(
-                    "'{name}' is a catalog; leave out --{side}-epoch and --{side}-pm"
+                    "'{name}' is a catalog, which has its own epochs, motions and errors; leave out those of --{side}"
                 ));
             }
             if stated.is_any() {
@@ -192,9 +189,6 @@ impl SideOptions {
         let table =
             twin.and(opened.take()).map_or_else(|| open_table(path, opening, watch.call()), Ok)?;
         *opened = Some(table.clone());
-        let mut names = self.both.names(own);
-        names.motion =
-            DeclaredMotion { epoch: epoch.or(names.motion.epoch), pm: pm.or(names.motion.pm) };
         let moves_alike = twin.is_none_or(|twin| twin.input.names.motion == names.motion);
         let roles = (names, self.both.stated(stated));
         let (input, _) = self.both.input((path, table), roles, true, watch.call())?;
@@ -202,9 +196,9 @@ impl SideOptions {
         let (id, position) = file.columns();
         // One file with two sets of positions is two tables.
         match twin.map(InputFile::columns).filter(|&(_, twin)| twin == position) {
-            Some(_) if !moves_alike => {
-                Err(invalid!("a self-match has one epoch and one motion; give --epoch and --pm"))
-            }
+            Some(_) if !moves_alike => Err(invalid!(
+                "a self-match has one epoch, motion and error; give them without --left or --right"
+            )),
             Some((twin_id, _)) if twin_id == id => Ok(Source::Upload(0)),
             Some(_) => Err(invalid!("a self-match has one column of ids; name it with --id")),
             None => {

@@ -88,7 +88,7 @@ impl Ingest {
             Some(catalog) => Purpose::Preview(&catalog.layout),
             None => Purpose::Create(Radius::USUAL_MARGIN),
         };
-        let mut names = self.columns.names([&None; 3]);
+        let mut names = self.columns.names([&None; 3])?;
         if let Purpose::Preview(layout) = purpose {
             names = table.roles_in_catalog(names, layout.role_names());
         }

@@ -7,6 +7,7 @@ mod change;
 mod cluster;
 mod cross_match;
 mod export;
+mod group;
 mod history;
 mod ingest;
 mod nodes;
@@ -28,6 +29,7 @@ pub(crate) enum Command {
     Match(cross_match::Match),
     Ingest(ingest::Ingest),
     Search(search::Search),
+    Group(group::Group),
     Sql(sql::Sql),
     Serve(servers::Serve),
     Export(export::Export),
@@ -68,6 +70,7 @@ impl Command {
         match self {
             Self::Match(command) => command.run()?,
             Self::Ingest(command) => command.run()?,
+            Self::Group(command) => command.run()?,
             Self::Search(command) => command.run()?,
             Self::Sql(command) => command.run()?,
             Self::Serve(command) => command.run()?,

@@ -34,6 +34,7 @@ impl Forgery {
         let layout = Intake::new(&schema, &ColumnNames::default(), purpose).unwrap().layout;
         let (catalog, key, fingerprint) = ("optical".into(), "k".into(), Fingerprint::default());
         let brief = Brief {
+            assumed: None,
             visit: Visit {
                 may_evolve: false,
                 catalog,

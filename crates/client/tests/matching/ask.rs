@@ -62,6 +62,7 @@ impl Ask {
         };
         let query = Query {
             at_epoch: None,
+            uncertainty: Default::default(),
             batch: None,
             left,
             join: Some(Join { right, radius, find: self.find, keep: self.keep }),
@@ -95,8 +96,10 @@ impl Ask {
                 right: (!self.is_self).then_some(&right),
                 selected: Some(&selected),
                 borderline: None,
+                astrometry: None,
                 radius_arcsec: self.radius_arcsec,
                 find: match self.find {
+                    Find::Best => unreachable!(),
                     Find::All => reference::Find::All,
                     Find::Nearest(k) => reference::Find::Nearest(k.get().into()),
                     Find::Mutual => reference::Find::Mutual,
@@ -119,7 +122,7 @@ impl Ask {
         for star in left.iter().filter(|star| self.selects(star)) {
             let mut partners = self.neighbours(star, right);
             match self.find {
-                Find::All => {}
+                Find::All | Find::Best => {}
                 Find::Nearest(k) => partners.truncate(k.get().into()),
                 Find::Mutual => {
                     partners.truncate(1);

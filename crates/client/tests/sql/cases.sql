@@ -194,7 +194,7 @@ SELECT a.id, b.id FROM (SELECT ra, dec, max(id) AS id FROM a WHERE mag > 99 GROU
 -- NestedLoopJoinExec
 SELECT a.id, c.id FROM a FULL JOIN c ON separation_arcsec(a~c) <= 1
 
--- NestedLoopJoinExec
+-- within each row's radius; !NestedLoopJoinExec
 SELECT a.id, c.id FROM a JOIN c ON separation_arcsec(a~c) <= a.mag / 10
 
 -- NestedLoopJoinExec

@@ -135,6 +135,11 @@ impl Guarded {
                 self.gateway.latest().await?;
             }
             Question::Statement(_) => {}
+            Question::Groups(grouping) => {
+                for name in &grouping.clone().checked()?.catalogs {
+                    self.check(name, Use::Read(grouping.at)).await?;
+                }
+            }
         }
         Ok(Run { user: self.account(), principal: Some(self.who.clone()), ..run })
     }

@@ -3,6 +3,7 @@
 mod backup;
 mod carrying;
 mod dispatch;
+mod grouping;
 mod guarded;
 mod history;
 mod keys;
@@ -14,6 +15,7 @@ mod query;
 mod restore;
 mod routing;
 mod save;
+mod scouting;
 mod sharing;
 mod size;
 mod sorting;
@@ -321,6 +323,7 @@ impl Service for Gateway {
         let ticket = self.desk.unlisted_ticket(&run);
         let _place = self.desk.admit(&ticket, true).await?;
         match run.question {
+            Question::Groups(grouping) => self.prepare_grouping(grouping, ticket).await,
             Question::Query(query) => self.prepare_query(query, &uploads, &ticket).await,
             Question::Statement(statement) => {
                 self.prepare_statement(statement, &uploads, ticket).await
@@ -353,6 +356,9 @@ impl Service for Gateway {
         let place = ticket.guard(self.desk.admit(&ticket, uploads.is_empty())).await?;
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();
         let (replies, place) = match run.question.clone() {
+            Question::Groups(grouping) => {
+                ticket.guard(self.run_grouping(grouping, run, ticket.clone(), place)).await?
+            }
             Question::Query(query) => {
                 ticket.guard(self.run_query(query, run, uploads, ticket.clone(), place)).await?
             }

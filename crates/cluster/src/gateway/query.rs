@@ -141,6 +141,7 @@ impl Gateway {
                 Source::Upload(number) => uploaded[*number].clone(),
             });
         }
+        Box::pin(self.scout(&mut job)).await?;
         cut_around(missing, &mut job.plan.tiling)?;
         let (job, mut cells) = self.with_cells(job).await?;
         if want == Want::Survey {
@@ -169,7 +170,7 @@ impl Gateway {
     }
 
     /// The job and its cells. Testing those against a costly region takes a turn, and can be stopped.
-    async fn with_cells(&self, job: Job) -> Result<(Job, Vec<Cell>)> {
+    pub(super) async fn with_cells(&self, job: Job) -> Result<(Job, Vec<Cell>)> {
         if !job.plan.task.binding().query.has_costly_region() {
             let cells = job.plan.cells();
             return Ok((job, cells));
@@ -279,7 +280,9 @@ impl Gateway {
         let reach_arcsec =
             radii * query.join.as_ref().map_or(0.0, |join| join.radius.angle().arcsec());
         let widest = state.tiling.fitting_margin(self.settings.tiling.margin);
-        if query.at_epoch.is_some() {
+        if query.at_epoch.is_some()
+            || query.join.as_ref().is_some_and(|join| join.radius == Radius::UNLIMITED)
+        {
             return Ok(widest);
         }
         Radius::from_arcsec(if reach_arcsec <= widest.angle().arcsec() {
@@ -322,7 +325,7 @@ impl Gateway {
             job.uploads.insert(id, rows);
         }
         let mut snapshot = Snapshot { segments: index, ..Snapshot::default() };
-        snapshot.shapes.seen = sorted.seen[..].into();
+        snapshot.shapes.extremes = sorted.seen.extremes.clone();
         Ok(snapshot)
     }
 }

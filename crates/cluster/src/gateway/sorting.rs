@@ -5,9 +5,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::{Chunk, Cuts, Intake, Run, Sharing, seen_in_all};
+use skyweave_batch::{Chunk, Cuts, Intake, Noted, Run, Sharing};
 use skyweave_error::Result;
-use skyweave_ledger::{Fingerprint, Seen, State};
+use skyweave_ledger::{Fingerprint, State};
 use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::{Footprints, Scratch};
@@ -45,7 +45,7 @@ pub(super) struct Incoming {
 pub(super) struct Sorted {
     pub(super) runs: Vec<Run>,
     pub(super) fingerprint: Fingerprint,
-    pub(super) seen: Vec<Seen>,
+    pub(super) seen: Noted,
     pub(super) is_visit: bool,
     pub(super) lane: Lane,
     margin: Radius,
@@ -78,7 +78,7 @@ impl Gateway {
         let fingerprint: Fingerprint = fingerprints.into_iter().sum();
         let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
         let lane = self.workers.lane(is_visit).on_behalf_of(&asker);
-        let seen = seen_in_all(width, runs.iter().map(|run| &run.seen[..]));
+        let seen = Noted::of_all(width, runs.iter().map(|run| &*run.seen));
         Ok(Sorted { runs, fingerprint, seen, is_visit, lane, margin, scratch })
     }
 

@@ -106,7 +106,7 @@ mod tests {
         let (segment, keys) = (SegmentId::LOWEST, EVERY_KEY);
         let left = Slice {
             numbering: None,
-            drift_arcsec: 0,
+            usage: None,
             segment,
             versions,
             shown,

@@ -83,7 +83,7 @@ async fn work_on_anothers_rows() -> Work {
     let segment = stars.segments.iter().next().unwrap();
     let left = Slice {
         numbering: None,
-        drift_arcsec: 0,
+        usage: None,
         places: None,
         segment: segment.id,
         versions: segment.versions,

@@ -165,7 +165,7 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
             as_of: latest,
             target: Target::Existing(owner, latest),
             epoch: state.calendar.now,
-            fit: Some(Fit { judged_at: latest, load: None, catalog: None, lookup }),
+            fit: Some(Fit { judged_at: latest, lookup, ..Fit::default() }),
             key,
             part,
             fingerprint,

@@ -8,7 +8,7 @@ use skyweave_error::Result;
 use super::field::Column;
 use super::flawed;
 use super::xml::{Tag, Xml};
-use crate::frames::OtherFrame;
+use crate::frames::{OtherFrame, mark_epoch};
 
 const LONGEST_ID_BYTES: usize = 200;
 
@@ -19,6 +19,8 @@ pub(super) struct Definitions {
     nulls: HashMap<String, Option<String>>,
     /// The frame of each COOSYS, unless it can be taken for ICRS.
     frames: HashMap<String, Option<OtherFrame>>,
+    /// The epoch of each COOSYS that has one.
+    epochs: HashMap<String, String>,
     /// Leads from the ID of a GROUP, or of a FIELD that a GROUP or a COOSYS lists, towards a COOSYS.
     links: HashMap<String, String>,
     /// Where the GROUP or the COOSYS that is now open leads.
@@ -35,6 +37,8 @@ impl Definitions {
             Tag::Open(b"COOSYS") => {
                 let frame = OtherFrame::new(xml.attribute("system"), xml.attribute("equinox"));
                 self.frames.insert(owned("ID").unwrap_or_default(), frame);
+                self.epochs
+                    .extend(owned("epoch").map(|epoch| (owned("ID").unwrap_or_default(), epoch)));
                 self.enclosing = owned("ID");
             }
             Tag::Open(b"GROUP") => {
@@ -58,8 +62,16 @@ impl Definitions {
     }
 
     fn frame_of(&self, column: &Column) -> Option<&Option<OtherFrame>> {
-        let find =
-            |id: &String| self.frames.get(id).or_else(|| self.frames.get(self.links.get(id)?));
+        self.referred_to(column, &self.frames)
+    }
+
+    /// What `of_each` COOSYS has for the one that `column` refers to.
+    fn referred_to<'a, T>(
+        &self,
+        column: &Column,
+        of_each: &'a HashMap<String, T>,
+    ) -> Option<&'a T> {
+        let find = |id: &String| of_each.get(id).or_else(|| of_each.get(self.links.get(id)?));
         [&column.reference, &column.id].into_iter().flatten().find_map(find)
     }
 
@@ -73,12 +85,20 @@ impl Definitions {
                 })?;
                 null.as_ref().inspect(|word| column.set_null(word));
             }
+            mark_epoch(
+                self.referred_to(column, &self.epochs).map(String::as_str),
+                &mut column.field,
+            );
             if let Some(frame) = self.frame_of(column) {
                 is_any_frame_used = true;
                 frame.as_ref().inspect(|frame| frame.mark(&mut column.field));
             }
         }
         // Older documents have a single COOSYS, and leave it understood that it is the table's.
+        if self.frames.len() == 1 && !is_any_frame_used {
+            let epoch = self.epochs.values().next().map(String::as_str);
+            columns.iter_mut().for_each(|column| mark_epoch(epoch, &mut column.field));
+        }
         if let ([Some(frame)], false) =
             (&Vec::from_iter(self.frames.values())[..], is_any_frame_used)
         {

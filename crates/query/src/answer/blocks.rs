@@ -4,15 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skyweave_error::Result;
-use skyweave_sky::join::{blocks_around, blocks_near};
+use skyweave_sky::join::{blocks_around, blocks_near, blocks_near_outliers};
 use skyweave_sky::{Angle, Points, Region};
 use skyweave_store::{BLOCK_ROWS, Outline};
 
+use crate::reach::Widening;
 use crate::sieve::Sifted;
 use crate::{Segments, Side, Slice, Task};
-
-/// A segment of no more rows than this is read whole, for choosing would save next to nothing.
-const MOST_ROWS_READ_WHOLE: usize = 4 * BLOCK_ROWS;
 
 /// Finding the blocks near one row costs about as much as checking this many rows of a segment.
 const ROWS_PER_PROBE: usize = 64;
@@ -33,7 +31,7 @@ impl Choice {
         segments: &dyn Segments,
     ) -> Result<Option<Self>> {
         let layout = task.layout(side);
-        if layout.is_saved() || slice.rows.end as usize <= MOST_ROWS_READ_WHOLE {
+        if layout.is_saved() || !slice.has_blocks_to_choose() {
             return Ok(None);
         }
         let keys = slice.stored(layout.key(), layout).map(|it| segments.outline(slice.segment, it));
@@ -73,13 +71,20 @@ impl Choice {
         })
     }
 
-    /// The same, more roughly, for any number of rows that are in order.
-    pub(super) fn around(&self, probing: Points<'_>, radius: Angle) -> Option<Blocks> {
-        probing.keys.is_sorted().then(|| {
-            let are_near =
-                blocks_around(probing.keys, radius, &self.keys.least, &self.keys.greatest);
-            Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
-        })
+    /// The same for rows that move or have errors. Those cost more to read, so this is worth working out
+    /// for any number of probing rows, though more roughly.
+    pub(super) fn in_reach(&self, probing: Points<'_>, widening: &Widening) -> Option<Blocks> {
+        let (Outline { least, greatest, .. }, usual) = (&*self.keys, widening.usual);
+        let roughly = || {
+            let around =
+                || Blocks::of(blocks_around(probing.keys, usual, least, greatest).into_iter());
+            probing.keys.is_sorted().then(around)
+        };
+        let near = (usual <= Angle::WIDEST_WINDOW)
+            .then(|| self.near(probing, usual).or_else(roughly))??;
+        let mut are_near = blocks_near_outliers(probing.keys, &widening.outliers, least, greatest);
+        near.0.iter().for_each(|&block| are_near[block as usize] = true);
+        Some(Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted)))
     }
 
     /// Whether reading so many blocks costs less than reading the whole, which copies no plain numbers.

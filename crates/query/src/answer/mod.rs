@@ -1,12 +1,15 @@
 //! Answering units. The same units and segments give the same piece on any node.
 
 mod blocks;
+mod compared;
 mod gathered;
+mod likely;
 mod nearest;
 mod pairs;
 mod partners;
 mod rank;
 mod run;
+mod scouting;
 mod searched;
 
 use std::cell::{Cell, OnceCell};
@@ -16,13 +19,13 @@ use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, filter};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
-use skyweave_sky::join::{MOST_MEASURED, When};
+use skyweave_sky::join::MOST_MEASURED;
 use skyweave_store::{array_bytes, batch_bytes, detach};
 
 use crate::pace::widest_bytes;
 use crate::portion::share_of_cell;
 use crate::task::Output;
-use crate::{AtEpoch, Find, Keep, Piece, Segments, Side, Slice, Task, Unit, slices_of};
+use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit, slices_of};
 use gathered::{Gathered, groups};
 use run::{Run, once};
 use searched::Searched;
@@ -91,11 +94,12 @@ impl Task {
             let left = alike.iter().map(|unit| unit.left.rows.len()).sum::<usize>() as f64;
             let right = alike[0].right.iter().map(|slice| slice.rows.len()).sum::<usize>() as f64;
             let Some(join) = &self.binding().query.join else { return slack * left };
-            let partners = 1.0 + right * share_of_cell(join.radius, alike[0].cell()).min(1.0);
+            let partners = 1.0
+                + right * share_of_cell(self.binding().typical_radius(), alike[0].cell()).min(1.0);
             match join.find {
                 Find::All => (slack * left * partners).max(right.min(counterparts * left)),
                 Find::Nearest(k) => slack * left * partners.max(counterparts).min(k.get().into()),
-                Find::Mutual => slack * left,
+                Find::Mutual | Find::Best => slack * left,
             }
         };
         let rows: f64 = units.chunk_by(Unit::searches_like).map(room_in_rows).sum();
@@ -195,10 +199,19 @@ impl Task {
         if left.selected_rows() == 0 {
             return Ok(Piece::default());
         }
-        let Some(join) = &self.binding().query.join else { return self.search(unit, &left) };
+        let Some(join) = &self.binding().query.join else {
+            return match left.own_radii(self, segments)? {
+                Some(radii) => self.scout(&left, radii),
+                None => self.search(unit, &left),
+            };
+        };
         let job =
             Job { task: self, unit, segments, left, right, rivals, radius: join.radius.angle() };
+        if let Some(prior) = &self.binding().query.uncertainty.prior {
+            return job.likely(join, prior, effort);
+        }
         match join.find {
+            Find::Best => Err(Error::internal("the best partners are wanted with no prior")),
             Find::All if unit.is_for_unmatched => job.nearest(1, Keep::Unmatched, effort),
             Find::All => job.pairs(piece_bytes, effort),
             Find::Nearest(_) if join.keep == Keep::Unmatched => job.nearest(1, join.keep, effort),
@@ -221,7 +234,7 @@ impl Task {
                 Some(selected) => filter(&run.output(column)?, selected).map_err(Error::internal),
                 None => detach(&run.output(column)?),
             };
-            self.batch(run.selected_rows(), column, None)
+            self.batch(run.selected_rows(), column, None, &[])
         })?;
         Ok(piece)
     }
@@ -261,9 +274,13 @@ impl Task {
         rows: usize,
         column: impl Fn(Side, usize) -> Result<ArrayRef>,
         separations: Option<ArrayRef>,
+        scores: &[ArrayRef],
     ) -> Result<RecordBatch> {
         let array = |output: &Output| match *output {
             Output::Column(side, index) => column(side, index),
+            Output::Score(number) => {
+                scores.get(number).cloned().ok_or_else(|| Error::internal("no scores"))
+            }
             Output::Separation => {
                 separations.clone().ok_or_else(|| Error::internal("no separations"))
             }
@@ -284,17 +301,6 @@ struct Job<'a> {
     right: &'a Searched<'a>,
     rivals: &'a Searched<'a>,
     radius: Angle,
-}
-
-impl Job<'_> {
-    /// When the rows are compared, if they move, for a join in which `prober` probes.
-    fn when(&self, prober: Side) -> Option<When> {
-        Some(match self.task.binding().at_epoch()? {
-            AtEpoch::Year(year) => When::Year(year),
-            _ if self.task.binding().gives_epochs(prober) => When::Probing,
-            _ => When::Searched,
-        })
-    }
 }
 
 /// How many steps a piece has taken so far.

@@ -9,8 +9,8 @@ use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_
 use arrow::compute::{interleave, take};
 use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
-use skyweave_sky::join::{Moving, Nearest, Neighbour, RunRow, When};
-use skyweave_sky::{Points, Track};
+use skyweave_sky::Points;
+use skyweave_sky::join::{Classed, Comparison, Nearest, Neighbour, RunRow};
 
 use super::rank::{Id, Identities, Identity};
 use super::run::Run;
@@ -22,17 +22,17 @@ use crate::pace::null_bytes;
 use crate::{Keep, Piece, Side, Slice, Unit};
 
 /// A left row, and its partner if it has one.
-type Row = (usize, Option<Neighbour>);
+pub(super) type Row = (usize, Option<Neighbour>);
 
 /// The runs of one side that are searched for neighbours.
 ///
 /// Ids may be text, which is copied out of its file, and a wide search has many runs. So a run's ids
 /// are read only when one of its rows is in a tie.
-struct Ranked<'a> {
-    runs: Vec<&'a Run<'a>>,
+pub(super) struct Ranked<'a> {
+    pub(super) runs: Vec<&'a Run<'a>>,
     identities: Vec<Identities>,
     /// Why some ids could not be read, which makes the search void.
-    failure: OnceCell<Error>,
+    pub(super) failure: OnceCell<Error>,
 }
 
 /// What a row takes in a piece.
@@ -90,7 +90,9 @@ impl Job<'_> {
         let rest =
             halves(self.left.slice, self.left.in_segment(all_rows.start + done..all_rows.end));
         piece.rest.extend(rest.map(|left| Unit { left, ..self.unit.clone() }));
-        self.task.add_rows(&mut piece, before.len(), || self.gather(before, &right))?;
+        self.task.add_rows(&mut piece, before.len(), || {
+            self.gather(before, &right, &self.sigmas(before.iter().copied(), &right.runs)?)
+        })?;
         Ok(piece)
     }
 
@@ -104,7 +106,12 @@ impl Job<'_> {
     }
 
     /// How many of `rows` fit in a piece, by their bytes and by the columns that they open. The first does.
-    fn count_fitting(&self, rows: &[Row], right: &Ranked<'_>, effort: &Effort) -> Result<usize> {
+    pub(super) fn count_fitting(
+        &self,
+        rows: &[Row],
+        right: &Ranked<'_>,
+        effort: &Effort,
+    ) -> Result<usize> {
         let left = Size::of(&self.left)?;
         let alone = left.beside(self.size_on_the_right(None)?);
         let columns = self.task.columns_built(Side::Right).count();
@@ -163,10 +170,11 @@ impl Job<'_> {
                 let own = identities.of(row);
                 other == own || (is_of_batches && other.0 > own.0)
             };
-            let tracks = |when| self.left.tracks().map(|tracks| (tracks, when));
-            let motion = self.when(Side::Left).map(tracks).transpose()?;
+            let comparison = self.comparison(Side::Left).filter(|_| !right.runs.is_empty());
+            let compared =
+                comparison.zip(comparison.map(|_| self.classed(&self.left)).transpose()?);
             let nearest =
-                self.search(left, motion, is_self_match.then_some(is_barred), right, k)?;
+                self.search(left, compared, is_self_match.then_some(is_barred), right, k)?;
             effort.add_measured(nearest.measured());
             if nearest.has_given_up() {
                 return Ok(None);
@@ -196,6 +204,9 @@ impl Job<'_> {
     ) -> Result<Option<Vec<Row>>> {
         let partners: Vec<RunRow> =
             rows.iter().filter_map(|(_, partner)| Some(partner.as_ref()?.at)).collect();
+        if partners.is_empty() {
+            return Ok(Some(rows));
+        }
         let (mut keys, mut ra_deg, mut dec_deg) = (Vec::new(), Vec::new(), Vec::new());
         for at in &partners {
             let (points, row) = (right.runs[at.run as usize].points(), at.row as usize);
@@ -216,11 +227,12 @@ impl Job<'_> {
                 || (is_for_group && rival.0 != left.of(suitors[partner]).0)
         };
         let is_barred = (is_self_match || is_for_group).then_some(is_barred);
-        let when = self.when(Side::Right);
-        let track = |at: &RunRow| Ok(right.runs[at.run as usize].tracks()?[at.row as usize]);
-        let tracks =
-            when.map(|_| partners.iter().map(track).collect::<Result<Vec<_>>>()).transpose()?;
-        let nearest = self.search(points, tracks.as_deref().zip(when), is_barred, &rivals, 1)?;
+        let comparison = self.comparison(Side::Right);
+        let gathered = comparison
+            .map(|_| self.compared_partners(points, &partners, &right.runs))
+            .transpose()?;
+        let compared = comparison.zip(gathered.as_ref().map(|gathered| gathered.with(points)));
+        let nearest = self.search(points, compared, is_barred, &rivals, 1)?;
         effort.add_measured(nearest.measured());
         if nearest.has_given_up() {
             return Ok(None);
@@ -240,7 +252,7 @@ impl Job<'_> {
     fn search<'p>(
         &self,
         probing: Points<'p>,
-        motion: Option<(&[Track], When)>,
+        compared: Option<(Comparison, Classed<'_>)>,
         is_barred: Option<impl Fn(usize, Identity) -> bool>,
         searched: &'p Ranked<'_>,
         k: usize,
@@ -253,16 +265,15 @@ impl Job<'_> {
             let is_barred = |row, other| {
                 is_barred.as_ref().is_some_and(|is_barred| is_barred(row, identities.of(other)))
             };
-            match motion {
+            match &compared {
                 None => nearest.search(number, run.points(), is_barred),
-                Some((probing, when)) => {
-                    let moving = Moving {
-                        probing,
-                        searched: run.tracks()?,
-                        when,
-                        most_drift: run.slice.drift(),
-                    };
-                    nearest.search_moving(number, run.points(), moving, is_barred);
+                Some((comparison, probing)) => {
+                    nearest.search_by(
+                        *comparison,
+                        number,
+                        [probing, &self.classed(run)?],
+                        is_barred,
+                    );
                 }
             }
         }
@@ -270,7 +281,12 @@ impl Job<'_> {
         searched.failure.get().cloned().map_or(Ok(nearest), Err)
     }
 
-    fn gather(&self, rows: &[Row], right: &Ranked<'_>) -> Result<RecordBatch> {
+    pub(super) fn gather(
+        &self,
+        rows: &[Row],
+        right: &Ranked<'_>,
+        scores: &[ArrayRef],
+    ) -> Result<RecordBatch> {
         let left_rows = UInt32Array::from_iter_values(rows.iter().map(|(row, _)| *row as u32));
         let partners = || rows.iter().map(|(_, partner)| partner.as_ref());
         let separations: Float64Array =
@@ -302,23 +318,23 @@ impl Job<'_> {
             let arrays: Vec<&dyn Array> = arrays.iter().map(AsRef::as_ref).collect();
             interleave(&arrays, &right_rows).map_err(Error::internal)
         };
-        self.task.batch(rows.len(), column, Some(Arc::new(separations)))
+        self.task.batch(rows.len(), column, Some(Arc::new(separations)), scores)
     }
 }
 
 impl<'a> Ranked<'a> {
-    fn of(runs: &'a [Rc<Run<'a>>]) -> Result<Self> {
+    pub(super) fn of(runs: &'a [Rc<Run<'a>>]) -> Result<Self> {
         let runs = Vec::from_iter(runs.iter().map(Rc::as_ref));
         let identities = runs.iter().map(|run| run.identities()).collect::<Result<_>>()?;
         Ok(Self { runs, identities, failure: OnceCell::new() })
     }
 
-    fn identity(&self, at: RunRow) -> Identity {
+    pub(super) fn identity(&self, at: RunRow) -> Identity {
         self.identities[at.run as usize].of(at.row as usize)
     }
 
     /// None after a failure.
-    fn rank(&self, at: RunRow) -> Option<(Id<'a>, Identity)> {
+    pub(super) fn rank(&self, at: RunRow) -> Option<(Id<'a>, Identity)> {
         if self.failure.get().is_some() {
             return None;
         }

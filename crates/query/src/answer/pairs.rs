@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Float64Array, UInt32Array};
 use arrow::compute::take;
 use skyweave_error::{Error, Result};
-use skyweave_sky::join::{Moving, Pairs, pairs_within};
+use skyweave_sky::join::{Pairs, pairs_within};
 
 use super::run::Run;
 use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
@@ -69,6 +69,7 @@ impl Job<'_> {
                 });
             }
             self.task.add_rows(&mut piece, found, || {
+                let scores = self.sigmas_of_pairs(&pairs, right, prober)?;
                 let (probing, searched) =
                     (UInt32Array::from(pairs.probing), UInt32Array::from(pairs.searched));
                 let column = |side, column| {
@@ -80,6 +81,7 @@ impl Job<'_> {
                     found,
                     column,
                     Some(Arc::new(Float64Array::from(pairs.separation_arcsec))),
+                    &scores,
                 )
             })?;
         }
@@ -148,16 +150,20 @@ impl Job<'_> {
         enough: usize,
         wanted: impl Fn(usize, usize) -> bool,
     ) -> Result<Pairs> {
-        let (ours, theirs) = (probing.points(), searched.points());
-        let Some(when) = self.when(prober) else {
-            return Ok(pairs_within(ours, theirs, self.radius, enough, wanted));
+        let Some(comparison) = self.comparison(prober) else {
+            return Ok(pairs_within(
+                probing.points(),
+                searched.points(),
+                self.radius,
+                enough,
+                wanted,
+            ));
         };
-        let moving = Moving {
-            probing: probing.tracks()?,
-            searched: searched.tracks()?,
-            when,
-            most_drift: searched.slice.drift(),
-        };
-        Ok(moving.pairs_within(ours, theirs, self.radius, enough, wanted))
+        Ok(comparison.pairs(
+            [&self.classed(probing)?, &self.classed(searched)?],
+            0..probing.rows.len(),
+            enough,
+            wanted,
+        ))
     }
 }

@@ -31,6 +31,7 @@ impl Job<'_> {
                     let rows = UInt32Array::from(rows[these.clone()].to_vec());
                     take(&run.column(column)?, &rows, None).map_err(Error::internal)
                 }
+                Output::Score(_) => Err(Error::internal("a test reads a score")),
                 Output::Separation => {
                     let separations = pairs.separation_arcsec[these.clone()].to_vec();
                     Ok(Arc::new(Float64Array::from(separations)) as ArrayRef)
@@ -70,8 +71,15 @@ impl Job<'_> {
                     dec_deg: &left.dec_deg[done..],
                     selected: Some(&is_alone[done..]),
                 };
-                let mut pairs = pairs_within(probing, searched, self.radius, enough, |_, _| true);
-                pairs.probing.iter_mut().for_each(|row| *row += done as u32);
+                let mut pairs = if let Some(comparison) = self.comparison(Side::Left) {
+                    let sides = [&self.classed(&self.left)?, &self.classed(run)?];
+                    comparison.pairs(sides, done..partners.len(), enough, |row, _| is_alone[row])
+                } else {
+                    let mut pairs =
+                        pairs_within(probing, searched, self.radius, enough, |_, _| true);
+                    pairs.probing.iter_mut().for_each(|row| *row += done as u32);
+                    Pairs { rows_done: done + pairs.rows_done, ..pairs }
+                };
                 self.test(&mut pairs, run, Side::Left)?;
                 for (pair, &row) in pairs.probing.iter().enumerate() {
                     let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
@@ -79,7 +87,7 @@ impl Job<'_> {
                     partners[row as usize] = Some(Neighbour { separation, at });
                     is_alone[row as usize] = false;
                 }
-                done += pairs.rows_done;
+                done = pairs.rows_done;
                 measured += pairs.measured;
                 effort.add_measured(pairs.measured);
             }

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
-use arrow::util::display::array_value_to_string;
-use skyweave_batch::{as_type, check_track, tracks_of};
+use skyweave_batch::as_type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_sky::{Key, Points, Region, Track, rows_in};
+use skyweave_sky::{Key, Points, Region, rows_in};
 use skyweave_store::array_bytes;
 
 use super::blocks::{Blocks, Choice};
+use super::compared::Compared;
 use super::rank::{Identities, Ranks};
 use crate::filter::Filter;
 use crate::pace::widest_bytes;
@@ -26,7 +26,7 @@ const ROWS_PER_COSTLY_TEST: usize = 4096;
 
 pub(super) struct Run<'a> {
     task: &'a Task,
-    side: Side,
+    pub(super) side: Side,
     pub(super) slice: &'a Slice,
     segments: &'a dyn Segments,
     /// Which blocks of the segment are read, if not all.
@@ -45,7 +45,7 @@ pub(super) struct Run<'a> {
 #[derive(Default)]
 struct Known {
     ranks: OnceCell<Ranks>,
-    tracks: OnceCell<Vec<Track>>,
+    compared: OnceCell<Compared>,
     swappable: OnceCell<Option<Vec<bool>>>,
     output_bytes_per_row: OnceCell<usize>,
     /// The columns that the segment lacks, or has in another type than the query's version.
@@ -268,27 +268,9 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// How each row moves. Columns that were only recognised by their names have not been checked before.
-    pub(super) fn tracks(&self) -> Result<&[Track]> {
-        if self.rows.is_empty() {
-            return Ok(&[]);
-        }
-        let read = || {
-            let layout = self.task.layout(self.side);
-            let tracks = tracks_of(layout, self.rows.len(), |column| self.column(column))?;
-            let needs_epoch = self.task.binding().gives_epochs(self.side);
-            for row in self.points().selected_rows() {
-                if let Err(error) = check_track(tracks[row], needs_epoch, layout) {
-                    let id = array_value_to_string(&self.column(layout.id)?, row)
-                        .map_err(Error::internal)?;
-                    return Err(
-                        error.within(format_args!("the {} row with the id {id}", self.side))
-                    );
-                }
-            }
-            Ok(tracks)
-        };
-        once(&self.known.tracks, read).map(Vec::as_slice)
+    /// Where its rows' motions, errors and classes are kept, once they are known.
+    pub(super) fn compared(&self) -> &OnceCell<Compared> {
+        &self.known.compared
     }
 
     pub(super) fn identities(&self) -> Result<Identities> {

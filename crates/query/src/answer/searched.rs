@@ -5,7 +5,7 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use skyweave_error::Result;
-use skyweave_sky::{Angle, Points, Radius};
+use skyweave_sky::{Angle, Points};
 
 use super::blocks::Choice;
 use super::run::{Run, once};
@@ -39,8 +39,7 @@ impl<'a> Searched<'a> {
         Self { task, side, slices, segments, opened }
     }
 
-    /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`,
-    /// or may be once they have moved.
+    /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`.
     pub(super) fn run_near(
         &self,
         number: usize,
@@ -52,12 +51,12 @@ impl<'a> Searched<'a> {
         let Opened { choice, blocks_asked_for, shared } = &self.opened[number];
         let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
         let load = |blocks| Run::load(task, side, slice, segments, blocks).map(Rc::new);
-        let reach = radius + slice.drift();
-        // A row that moves costs far more to read than one that does not.
-        let roughly = || choice.filter(|_| slice.drift_arcsec > 0)?.around(probing, reach);
+        let near = |choice: &Choice| match slice.widening() {
+            Some(widening) => choice.in_reach(probing, widening),
+            None => choice.near(probing, radius),
+        };
         if let Some(choice) = choice.filter(|_| shared.get().is_none())
-            && reach <= Radius::WIDEST.angle()
-            && let Some(blocks) = choice.near(probing, reach).or_else(roughly)
+            && let Some(blocks) = near(choice)
         {
             blocks_asked_for.set(blocks_asked_for.get() + blocks.0.len());
             if choice.are_few(blocks_asked_for.get()) {

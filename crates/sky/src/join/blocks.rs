@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use super::sweep::Sweep;
 use crate::reach::Reach;
 use crate::window::Window;
 use crate::{Angle, Cell, Key, Points};
@@ -15,9 +16,44 @@ pub fn blocks_near(
     first_keys: &[Key],
     last_keys: &[Key],
 ) -> Vec<bool> {
-    let (reach, mut are_near) = (Reach::new(radius), vec![false; first_keys.len()]);
-    for row in probing.selected_rows() {
-        let _ = reach.windows(probing.keys[row], |window| {
+    if radius > Angle::WIDEST_WINDOW {
+        return vec![true; first_keys.len()];
+    }
+    let reach = Reach::new(radius);
+    let each = probing.selected_rows().map(|row| (probing.keys[row], reach));
+    blocks_within_reach(each, first_keys, last_keys)
+}
+
+/// The same for `outliers`, each of which has a key and two distances of any size. If any of the
+/// `probing` keys is within the first, the rows within the second count.
+pub fn blocks_near_outliers(
+    probing: &[Key],
+    outliers: &[(Key, Angle, Angle)],
+    first_keys: &[Key],
+    last_keys: &[Key],
+) -> Vec<bool> {
+    let (mut sweep, is_sorted) = (Sweep::new(probing), outliers.is_empty() || probing.is_sorted());
+    let is_of_concern = |&&(key, distance, _): &&(Key, Angle, Angle)| {
+        !is_sorted
+            || distance > Angle::WIDEST_WINDOW
+            || sweep.candidates(key, Reach::new(distance), |_| ControlFlow::Break(())).is_break()
+    };
+    let outliers = Vec::from_iter(outliers.iter().filter(is_of_concern));
+    if outliers.iter().any(|(.., radius)| *radius > Angle::WIDEST_WINDOW) {
+        return vec![true; first_keys.len()];
+    }
+    let circles = outliers.into_iter().map(|&(key, _, radius)| (key, Reach::new(radius)));
+    blocks_within_reach(circles, first_keys, last_keys)
+}
+
+fn blocks_within_reach(
+    circles: impl Iterator<Item = (Key, Reach)>,
+    first_keys: &[Key],
+    last_keys: &[Key],
+) -> Vec<bool> {
+    let mut are_near = vec![false; first_keys.len()];
+    for (key, reach) in circles {
+        let _ = reach.windows(key, |window| {
             mark(window, first_keys, last_keys, &mut are_near);
             ControlFlow::Continue(())
         });

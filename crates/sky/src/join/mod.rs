@@ -5,14 +5,17 @@
 //! not to count, the join notices the waste and builds a tree, once the waste has paid for it.
 
 mod blocks;
-mod moving;
+mod classes;
+mod comparison;
 mod nearest;
 mod pairs;
 mod sweep;
 mod tree;
+mod widened;
 
-pub use blocks::{blocks_around, blocks_near};
-pub use moving::{Moving, When};
+pub use blocks::{blocks_around, blocks_near, blocks_near_outliers};
+pub use classes::{Classed, Classes};
+pub use comparison::{Comparison, Leeway, Limit, When};
 pub use nearest::{Nearest, Neighbour, RunRow};
 pub use pairs::{Pairs, pairs_within};
 

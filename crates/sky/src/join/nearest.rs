@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
-use super::{MOST_MEASURED, Moving};
+use super::{Classed, Comparison, MOST_MEASURED};
 use crate::reach::Reach;
 use crate::{Angle, Key, Points, Position};
 
@@ -75,32 +75,25 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         &self.neighbours[row * self.k..][..self.counts[row] as usize]
     }
 
-    /// The same as [`Self::search`] for rows that move. It measures every pair within the radius.
-    pub fn search_moving(
+    /// The same as [`Self::search`] among the pairs that pass a `comparison`, all of which it measures.
+    pub fn search_by(
         &mut self,
+        comparison: Comparison,
         run: u32,
-        searched: Points<'_>,
-        moving: Moving<'_>,
+        sides: [&Classed<'_>; 2],
         is_barred: impl Fn(usize, usize) -> bool,
     ) {
         const PAIRS_AT_ONCE: usize = 1 << 20;
-        let (Points { keys, ra_deg, dec_deg, selected }, mut done) = (self.probing, 0);
-        while done < keys.len() && !self.has_given_up() {
-            let rest = Points {
-                keys: &keys[done..],
-                ra_deg: &ra_deg[done..],
-                dec_deg: &dec_deg[done..],
-                selected: selected.map(|selected| &selected[done..]),
-            };
-            let moving = Moving { probing: &moving.probing[done..], ..moving };
-            let is_wanted = |row, other| !is_barred(done + row, other);
-            let pairs = moving.pairs_within(rest, searched, self.radius, PAIRS_AT_ONCE, is_wanted);
+        let mut done = 0;
+        while done < self.counts.len() && !self.has_given_up() {
+            let is_wanted = |row, other| !is_barred(row, other);
+            let pairs = comparison.pairs(sides, done..self.counts.len(), PAIRS_AT_ONCE, is_wanted);
             for (pair, &row) in pairs.probing.iter().enumerate() {
                 let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
                 let at = RunRow { run, row: pairs.searched[pair] };
-                self.offer(done + row as usize, Neighbour { separation, at });
+                self.offer(row as usize, Neighbour { separation, at });
             }
-            done += pairs.rows_done;
+            done = pairs.rows_done;
             self.measured += pairs.measured;
         }
     }

@@ -33,12 +33,6 @@ pub struct Pairs {
 }
 
 impl Pairs {
-    pub(super) fn push(&mut self, probing: u32, searched: u32, separation_arcsec: f64) {
-        self.probing.push(probing);
-        self.searched.push(searched);
-        self.separation_arcsec.push(separation_arcsec);
-    }
-
     /// Measures the candidates that follow the measured pairs, and keeps those within `radius`.
     fn measure(&mut self, probing: Points<'_>, searched: Points<'_>, radius: Angle) {
         let candidates = self.separation_arcsec.len()..self.probing.len();
@@ -76,6 +70,19 @@ pub fn pairs_within(
     enough: usize,
     wanted: impl Fn(usize, usize) -> bool,
 ) -> Pairs {
+    let measure = |pairs: &mut Pairs| pairs.measure(probing, searched, radius);
+    pairs_among([probing, searched], radius, enough, wanted, measure)
+}
+
+/// The same, but `measure` decides among the candidates, which include all that are within `radius`.
+#[inline(always)]
+pub(super) fn pairs_among(
+    [probing, searched]: [Points<'_>; 2],
+    radius: Angle,
+    enough: usize,
+    wanted: impl Fn(usize, usize) -> bool,
+    measure: impl Fn(&mut Pairs),
+) -> Pairs {
     let reach = Reach::new(radius);
     let mut sweep = Sweep::new(searched.keys);
     let mut tree = None;
@@ -111,7 +118,7 @@ pub fn pairs_within(
                 break;
             }
         }
-        pairs.measure(probing, searched, radius);
+        measure(&mut pairs);
         if pairs.probing.len() >= enough || candidates >= MOST_MEASURED {
             break;
         }

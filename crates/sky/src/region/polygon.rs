@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
 use super::Overlap;
+use crate::position::{Vector, cross, dot};
 use crate::{Angle, Position};
-
-type Vector = [f64; 3];
 
 /// A point this many radians (2e-10") from an edge is on it: rounding could put it on either side.
 const ON_THE_EDGE: f64 = 1e-15;
@@ -206,14 +205,6 @@ fn plus(a: Vector, b: Vector) -> Vector {
 
 fn minus(a: Vector, b: Vector) -> Vector {
     [a[0] - b[0], a[1] - b[1], a[2] - b[2]]
-}
-
-fn dot(a: Vector, b: Vector) -> f64 {
-    a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
-}
-
-fn cross(a: Vector, b: Vector) -> Vector {
-    [a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]]
 }
 
 fn chord(a: Vector, b: Vector) -> f64 {

@@ -205,7 +205,12 @@ impl DisplayAs for CellsExec {
                 };
                 let (left, right, arcsec) =
                     (name(Side::Left), name(Side::Right), matching.radius.angle().arcsec());
-                write!(out, "CellsExec: match {left} with {right} within {arcsec} arcsec, {kind}")?;
+                let limit = if matching.radii.is_empty() {
+                    &format!("{arcsec} arcsec")
+                } else {
+                    "each row's radius"
+                };
+                write!(out, "CellsExec: match {left} with {right} within {limit}, {kind}")?;
             }
         }
         let Survey { cells, nodes, rows } = Survey::of(&self.scan);

@@ -16,8 +16,8 @@ use skyweave_sky::Radius;
 use super::feed::{HAS_POSITION, MOST_FED_BYTES, too_much};
 use super::nearness::{Nearness, sky_call};
 use super::operand::{Operand, Origin, map_columns, substitute};
-use super::regions;
 use super::scan::{Matching, Scan};
+use super::{radii, regions};
 use crate::{Context, estimate};
 
 /// The sides keep the order in which they were written, unless one is this many times larger.
@@ -37,16 +37,26 @@ pub(crate) enum Planning {
 ///
 /// Its `name` must be that of no other match. DataFusion compares tables by their names, and would
 /// compute only one of two subqueries that differed in nothing but the radius.
-pub(crate) fn onto_cells(join: &Join, name: &str, context: &Arc<Context>) -> Result<Planning> {
+pub(crate) fn onto_cells<'a>(
+    join: &'a Join,
+    name: &str,
+    context: &Arc<Context>,
+) -> Result<Planning> {
     let mut terms: Vec<&Expr> = join.filter.iter().flat_map(split_conjunction).collect();
     let inputs = [&*join.left, &*join.right];
     let nearest = (terms.iter().enumerate())
         .filter_map(|(place, term)| Some((place, across(Nearness::of(term)?, inputs)?)))
         .min_by(|(_, one), (_, other)| one.radius.arcsec().total_cmp(&other.radius.arcsec()));
-    let Some((place, nearness)) = nearest else {
+    let by_row = |(place, term): (usize, &&'a Expr)| {
+        let (nearness, radii) = radii::of(term, inputs)?;
+        Some(((place, across(nearness, inputs)?), radii))
+    };
+    let found =
+        nearest.zip(Some([None, None])).or_else(|| terms.iter().enumerate().find_map(by_row));
+    let Some(((place, nearness), radii)) = found else {
         return Ok(if terms.iter().any(|term| measures_distance(term)) {
             Planning::Hindered(
-                "no AND term bounds the distance by a constant; add one, such as 'AND separation_arcsec(...) <= 5'",
+                "no AND term bounds the distance by a constant, or by a radius of each row; add one, such as 'AND separation_arcsec(...) <= 5'",
             )
         } else {
             Planning::Ordinary
@@ -97,9 +107,13 @@ pub(crate) fn onto_cells(join: &Join, name: &str, context: &Arc<Context>) -> Res
     }
 
     let origins = [left, 1 - left].map(|input| operands[input].origin.clone()).to_vec();
-    let matching = Matching { radius, find, keep, tests: tests.clone() };
+    let own = |(input, radius): (usize, Option<Expr>)| {
+        Some(substitute(&radius?, &both, &definitions).map(|radius| (side_of(input), radius)))
+    };
+    let radii = radii.into_iter().enumerate().filter_map(own).collect::<Result<Vec<_>>>()?;
+    let matching = Matching { radius, radii, find, keep, tests: tests.clone() };
     let scan = Scan::new(context, origins, Some(matching)).map_err(carry)?;
-    if scan.test(&tests).is_err() {
+    if scan.test(&tests).is_err() || scan.radii().is_err() {
         return Ok(Planning::Hindered(
             "its condition has a subquery or is too deep for the nodes; simplify it",
         ));

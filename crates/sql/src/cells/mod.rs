@@ -6,6 +6,7 @@ mod leaf;
 mod matching;
 mod nearness;
 mod operand;
+mod radii;
 mod regions;
 mod scan;
 

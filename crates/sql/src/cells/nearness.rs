@@ -53,7 +53,7 @@ impl<'a> Nearness<'a> {
 }
 
 /// The arguments of the separation that `value` is computed from, and how it is.
-fn measure(value: &Expr) -> Option<(&[Expr], Measure)> {
+pub(super) fn measure(value: &Expr) -> Option<(&[Expr], Measure)> {
     match sky_call(value) {
         Some((SkyFunction::SeparationArcsec, arguments)) => {
             return Some((arguments, Box::new(Angle::arcsec)));

@@ -43,6 +43,8 @@ pub(crate) struct Scan {
 #[derive(Clone, Debug)]
 pub(crate) struct Matching {
     pub(crate) radius: Radius,
+    /// The radius of each row of these sides. If there are any, `radius` is only a guess.
+    pub(crate) radii: Vec<(Side, Expr)>,
     pub(crate) find: Find,
     pub(crate) keep: Keep,
     /// What partners must pass besides being near, in terms of the scan's columns.
@@ -102,9 +104,18 @@ impl Scan {
         test(conditions, &self.schema, &self.outputs)
     }
 
+    /// The [radii](Matching::radii) as the nodes compute them.
+    pub(super) fn radii(&self) -> Result<Vec<(Side, Test)>> {
+        let mut all = Vec::new();
+        for (side, radius) in self.matching.iter().flat_map(|matching| &matching.radii) {
+            all.extend(self.test(std::slice::from_ref(radius))?.map(|radius| (*side, radius)));
+        }
+        Ok(all)
+    }
+
     fn binding(&self, outputs: Vec<Output>) -> Result<Binding> {
         let mut query = query(&self.origins, self.matching.as_ref());
-        let mut pushdown = Pushdown { outputs, ..Pushdown::default() };
+        let mut pushdown = Pushdown { outputs, radii: self.radii()?, ..Pushdown::default() };
         for (side, layout) in SIDES.into_iter().zip(&self.layouts) {
             let (region, conditions) = self.conditions(side);
             query.region = query.region.or(region);
@@ -144,9 +155,9 @@ fn query(origins: &[Origin], matching: Option<&Matching>) -> Query {
         Origin::Catalog(name, _) => Source::Catalog(name.clone()),
         Origin::Fed(_) => Source::Upload(feeds(&origins[..side as usize]).count()),
     };
-    let join = |&Matching { radius, find, keep, .. }| Join {
+    let join = |&Matching { radius, ref radii, find, keep, .. }| Join {
         right: source(Side::Right),
-        radius,
+        radius: if radii.is_empty() { radius } else { Radius::UNLIMITED },
         find,
         keep,
     };

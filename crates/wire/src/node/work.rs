@@ -192,7 +192,7 @@ mod tests {
             Slice {
                 places: None,
                 numbering: None,
-                drift_arcsec: 0,
+                usage: None,
                 segment,
                 versions,
                 shown,

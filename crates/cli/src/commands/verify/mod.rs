@@ -1,11 +1,12 @@
 //! `skyweave verify`: judging an answer by a reference that shares no geometry with the engine.
 
 mod rows;
+mod stars;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use skyweave_client::{Find, Join, Keep, on_own_thread};
+use skyweave_client::{AtEpoch, Find, Join, Keep, on_own_thread};
 use skyweave_error::{Result, invalid};
 use skyweave_reference::{self as reference, Question};
 
@@ -14,7 +15,7 @@ use crate::{exit, terminal};
 
 const EXAMPLES: &str = "\
 The reference holds both sides in memory. It cannot check a --moc or a --where.
-The exit code is 1 if any pair is missing, extra, repeated or at the wrong separation.
+The exit code is 1 if any pair is missing, extra, repeated, or has a wrong separation or probability.
 
 Examples:
   skyweave verify gaia.parquet targets.csv pairs.parquet --radius 1
@@ -47,13 +48,8 @@ impl Verify {
                  filter the rows into a file, and verify that"
             ));
         }
-        if self.question.at_epoch.is_some() {
-            return Err(skyweave_error::invalid!(
-                "verify cannot check proper motion yet; leave --at-epoch out"
-            ));
-        }
         let asked = self.question.ask(Vec::new(), &OutputOptions::default(), &watch)?;
-        let claims = match &self.pairs {
+        let (claims, scores) = match &self.pairs {
             Some(path) => rows::claims_in_file(path, asked.answer.schema(), &watch)?,
             None => rows::claims(
                 asked.answer.rows(watch.call_with_bar("matching")),
@@ -62,8 +58,11 @@ impl Verify {
             .map_err(|error| asked.blame(error))?,
         };
         let [left, right] = &asked.sides.sources;
-        let right = (left != right).then(|| rows::sources(right, &asked, &watch)).transpose()?;
-        let left = rows::sources(left, &asked, &watch)?;
+        let (at_epoch, uncertainty) = (self.question.at_epoch, self.question.uncertainty());
+        let has_stars = at_epoch.is_some() || uncertainty.uses_errors();
+        let read = |side| rows::sources(side, has_stars, &asked, &watch);
+        let (right, right_stars) = (left != right).then(|| read(right)).transpose()?.unzip();
+        let (left, left_stars) = read(left)?;
         let (join, claimed) = (asked.join.clone(), claims.len() as u64);
         let report = on_own_thread("reference", watch.call(), move || {
             let place = |region: reference::Region| -> (Vec<_>, Vec<_>) {
@@ -74,13 +73,30 @@ impl Verify {
                 left.iter().map(of_row).unzip()
             };
             let (selected, borderline) = region.map(place).unzip();
+            let sides = [&left[..], right.as_deref().unwrap_or(&left)];
+            let densities =
+                uncertainty.prior.map(|prior| stars::densities(&prior, sides)).transpose()?;
+            let astrometry = reference::Astrometry {
+                stars: [&left_stars, right_stars.as_deref().unwrap_or(&left_stars)],
+                epoch: at_epoch.map(|at_epoch| match at_epoch {
+                    AtEpoch::Year(year) => reference::Epoch::Year(year),
+                    AtEpoch::Left => reference::Epoch::Left,
+                    AtEpoch::Right => reference::Epoch::Right,
+                }),
+                sigma: uncertainty.sigma,
+                prior: uncertainty.prior.map(|prior| prior.completeness).zip(densities.as_deref()),
+            };
             let question = Question {
+                astrometry: has_stars.then_some(astrometry),
                 right: right.as_deref(),
                 selected: selected.as_deref(),
                 borderline: borderline.as_deref(),
                 ..translate(&join, &left)
             };
-            Ok(question.check(&claims))
+            Ok(reference::Report {
+                wrong_scores: question.check_scores(&claims, &scores),
+                ..question.check(&claims)
+            })
         })?;
         terminal::print(&report)?;
         watch.summarize(format_args!("checked {}", terminal::rows(claimed)));
@@ -91,6 +107,7 @@ impl Verify {
 fn translate<'a>(join: &Join, left: &'a [reference::Source]) -> Question<'a> {
     let find = match join.find {
         Find::All => reference::Find::All,
+        Find::Best => reference::Find::Best,
         Find::Nearest(k) => reference::Find::Nearest(k.get().into()),
         Find::Mutual => reference::Find::Mutual,
     };

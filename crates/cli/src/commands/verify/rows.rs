@@ -1,5 +1,6 @@
 //! Reading rows as the reference's plain values, past the engine's checks and geometry.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
@@ -8,41 +9,64 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef, UInt
 use arrow::error::ArrowError;
 use skyweave_client::{Query, Source, on_own_thread, open_table};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_reference::{self as reference, Claim, Id};
+use skyweave_reference::{self as reference, Claim, Id, Scores, Star};
 
+use super::stars;
 use crate::arguments::Asked;
 use crate::input::InputFile;
 use crate::watch::Watch;
 
+/// The rows of a side, and a star for each if it was asked for.
+type Rows = (Vec<reference::Source>, Vec<Star>);
+
+/// A claim for each row of an answer, and its scores if the answer has any.
+type Claims = (Vec<Claim>, Vec<Scores>);
+
+const SCORES: [&str; 3] = ["sep_sigma", "p_match", "p_any"];
+
 /// Every row of one side of a match.
 pub(super) fn sources(
     side: &Source,
+    has_stars: bool,
     asked: &Asked,
     watch: &Watch,
-) -> Result<Vec<reference::Source>> {
+) -> Result<Rows> {
     let name = match side {
-        Source::Upload(index) => return sources_in_file(&asked.sides.files[*index], watch),
+        Source::Upload(index) => {
+            return sources_in_file(&asked.sides.files[*index], has_stars, watch);
+        }
         Source::Catalog(name) => name,
     };
     let layout = asked.sides.sky.layout_at(name, asked.answer.version(), watch.call())?;
     layout.check_has_positions(name)?;
     let [id, ra, dec] = layout.role_names().unwrap_or_default();
-    let columns = [id, ra, dec].map(String::from).into();
+    let more = layout.motion_names().into_values().filter(|_| has_stars);
+    let columns = [id, ra, dec].into_iter().chain(more).map(String::from).collect();
     let whole = Query { columns, at: Some(asked.answer.version()), ..Query::search(side.clone()) };
     let answer = asked.sides.sky.query(whole, Vec::new(), watch.call())?;
     let id = Some((id, layout.schema.field(layout.id).data_type()));
     let locate = |row| format!("row {row} of '{name}'");
-    read_sources(answer.rows(watch.call_with_bar("searching")), id, [ra, dec], locate)
+    let stars = |rows: &_| has_stars.then(|| stars::of(rows, &layout, &HashMap::new()));
+    read_sources(answer.rows(watch.call_with_bar("searching")), id, [ra, dec], stars, locate)
 }
 
-fn sources_in_file(file: &InputFile, watch: &Watch) -> Result<Vec<reference::Source>> {
-    let (layout, (id, position)) = (file.layout(), file.columns());
-    let table = file.input.table.select(&id.into_iter().chain(position).collect::<Vec<_>>())?;
+fn sources_in_file(file: &InputFile, has_stars: bool, watch: &Watch) -> Result<Rows> {
+    let (layout, (id, position), constants) =
+        (file.layout().clone(), file.columns(), file.constants());
+    let (schema, mut columns) =
+        (file.input.table.schema(), Vec::from_iter(id.into_iter().chain(position)));
+    for name in layout.motion_names().into_values() {
+        if has_stars && schema.index_of(name).is_ok() && !columns.contains(&name) {
+            columns.push(name);
+        }
+    }
+    let table = file.input.table.select(&columns)?;
     let id = id.map(|id| (id.to_owned(), layout.schema.field(layout.id).data_type().clone()));
     let [ra, dec] = position.map(String::from);
     on_own_thread("reference", watch.call(), move || {
         let id = id.as_ref().map(|(name, kind)| (name.as_str(), kind));
-        read_sources(table.read()?, id, [&ra, &dec], |row| table.locate(row))
+        let stars = |rows: &_| has_stars.then(|| stars::of(rows, &layout, &constants));
+        read_sources(table.read()?, id, [&ra, &dec], stars, |row| table.locate(row))
     })
 }
 
@@ -51,9 +75,10 @@ fn read_sources(
     batches: impl Iterator<Item = Result<RecordBatch>>,
     id: Option<(&str, &DataType)>,
     [ra, dec]: [&str; 2],
+    stars_of: impl Fn(&RecordBatch) -> Option<Result<Vec<Star>>>,
     locate: impl Fn(u64) -> String,
-) -> Result<Vec<reference::Source>> {
-    let mut sources = Vec::new();
+) -> Result<Rows> {
+    let (mut sources, mut stars) = (Vec::new(), Vec::new());
     for batch in batches {
         let batch = batch?;
         let ids = match id {
@@ -63,6 +88,7 @@ fn read_sources(
                 .take(batch.num_rows())
                 .collect(),
         };
+        stars.extend(stars_of(&batch).transpose()?.unwrap_or_default());
         let (ras, decs) = (numbers(&batch, ra)?, numbers(&batch, dec)?);
         for row in ids.into_iter().zip(ras.iter().zip(&decs)) {
             sources.push(match row {
@@ -76,17 +102,22 @@ fn read_sources(
             });
         }
     }
-    Ok(sources)
+    Ok((sources, stars))
 }
 
-pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> Result<Vec<Claim>> {
+pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> Result<Claims> {
     let mut columns = vec!["left_id", "right_id"];
     // Among ids that look like numbers, CSV would take `NA` for a null and `1.50` for 1.5.
     let is_text =
         |name: &&str| answer.field_with_name(name).is_ok_and(|id| !id.data_type().is_integer());
     let text_ids: Vec<_> = columns.iter().copied().filter(is_text).collect();
     let table = open_table(path, Default::default(), watch.call())?.with_text_in(&text_ids)?;
-    columns.extend(table.schema().index_of("sep_arcsec").map(|_| "sep_arcsec"));
+    columns.extend(
+        ["sep_arcsec"]
+            .into_iter()
+            .chain(SCORES)
+            .filter(|name| table.schema().index_of(name).is_ok()),
+    );
     let read = move || claims(table.select(&columns)?.read()?, &answer);
     on_own_thread("reference", watch.call(), read).map_err(|error| error.within(path.display()))
 }
@@ -95,8 +126,8 @@ pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> R
 pub(super) fn claims(
     batches: impl Iterator<Item = Result<RecordBatch>>,
     answer: &Schema,
-) -> Result<Vec<Claim>> {
-    let mut claims = Vec::new();
+) -> Result<Claims> {
+    let (mut claims, mut scores) = (Vec::new(), Vec::new());
     for batch in batches {
         let batch = batch?;
         let ids_in = |name| {
@@ -110,6 +141,14 @@ pub(super) fn claims(
                 .clone(),
             None => Float64Array::new_null(batch.num_rows()),
         };
+        let [sigma, p_match, p_any] = SCORES
+            .map(|name| batch.column_by_name(name).map(|_| numbers(&batch, name)).transpose());
+        let given_scores = [sigma?, p_match?, p_any?];
+        for row in (0..batch.num_rows()).filter(|_| given_scores.iter().any(Option::is_some)) {
+            let value =
+                |all: &Float64Array| if all.is_valid(row) { all.value(row) } else { f64::NAN };
+            scores.push(given_scores.each_ref().map(|all| all.as_ref().map(value)));
+        }
         let pairs = ids_in("left_id")?.into_iter().zip(ids_in("right_id")?);
         for ((left_id, right_id), sep_arcsec) in pairs.zip(&separations) {
             let left_id = left_id
@@ -120,7 +159,7 @@ pub(super) fn claims(
             claims.push(Claim { left_id, right_id, sep_arcsec });
         }
     }
-    Ok(claims)
+    Ok((claims, scores))
 }
 
 fn ids(batch: &RecordBatch, name: &str, kind: &DataType) -> Result<Vec<Option<Id>>> {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use skyweave_batch::Noted;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Group, Replacement, Seen, Segment, State, Target, Version,
+    Commit, Entry, Fingerprint, Fit, Group, Replacement, Segment, State, Target, Version,
     WriteError, columns_changed, not_looked_up,
 };
 use skyweave_protocol::{Ingest, Objects};
@@ -72,7 +73,7 @@ pub(super) fn replaced_by(ingest: &Ingest) -> Vec<String> {
 }
 
 /// How `commit` fits the columns that `state` has.
-fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Result<Fit> {
+fn fit_in(state: &State, commit: &Commit, seen: &Noted, may_evolve: bool) -> Result<Fit> {
     let Commit { catalog, key, part, as_of, .. } = commit;
     state.check_attempt(catalog, key, *part, *as_of)?;
     state.catalogs.check_name(catalog, false)?;
@@ -81,7 +82,7 @@ fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Re
         state.catalogs.get(catalog).map_or(Ok(None), |of| state.catalogs.lookup(of, &keys))?;
     if state.catalogs.earlier(catalog, key, *part)?.is_some() {
         // Another attempt got there first, so this one can only be told whether it is the same.
-        return Ok(Fit { judged_at: state.version(), load: None, catalog: None, lookup });
+        return Ok(Fit { judged_at: state.version(), lookup, ..Fit::default() });
     }
     Ok(Fit { lookup, ..skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)? })
 }
@@ -93,12 +94,7 @@ pub(super) fn needs_another_fit(refusal: &Error, catalog: &str) -> bool {
 
 impl Gateway {
     /// How `commit`, whose columns have `seen` such values, fits those of its catalog.
-    pub(super) async fn fit(
-        &self,
-        commit: &Commit,
-        seen: &[Seen],
-        may_evolve: bool,
-    ) -> Result<Fit> {
+    pub(super) async fn fit(&self, commit: &Commit, seen: &Noted, may_evolve: bool) -> Result<Fit> {
         let fit = async |state| {
             let batch = (&commit.catalog[..], &commit.key[..], &commit.replaces[..]);
             fit_in(&self.keys.recall_batch(state, batch).await?, commit, seen, may_evolve)
@@ -119,7 +115,7 @@ impl Gateway {
         &self,
         staging: &Arc<Staging>,
         mut commit: Commit,
-        seen: &[Seen],
+        seen: &Noted,
         may_evolve: bool,
     ) -> Result<Stored> {
         let (rows, mut fittings) = (commit.fingerprint.rows, 1);

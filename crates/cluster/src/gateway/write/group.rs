@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::UInt64Type;
+use skyweave_batch::Noted;
 use skyweave_batch::{Run, log_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Commit, Entry, Footprint, Group, Layout, Seen, Segment, Shape, State, Target, Verdicts,
-    Version, columns_changed,
+    Commit, Entry, Footprint, Group, Layout, Segment, Shape, State, Target, Verdicts, Version,
+    columns_changed,
 };
 use skyweave_protocol::{Ingest, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
@@ -62,7 +63,7 @@ impl Gateway {
     pub(super) async fn commit_in_group(
         self: &Arc<Self>,
         (ingest, target): (&Ingest, &Target),
-        (sorted, seen): (&Sorted, &[Seen]),
+        (sorted, seen): (&Sorted, &Noted),
         layout: &Arc<Layout>,
         stopwatch: &mut Stopwatch,
     ) -> Result<Option<Stored>> {

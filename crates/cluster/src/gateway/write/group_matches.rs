@@ -131,6 +131,10 @@ impl Gateway {
     async fn try_matching_group(&self, mut group: GroupMatches, state: &State) -> Result<()> {
         let mut all = std::mem::take(&mut group.wanted);
         all.retain(|(wanted, _)| wanted.catalog != group.catalog || !group.has_retraction);
+        // Each batch sees another number of rows in its own catalog, and so another density.
+        all.retain(|(of, _)| {
+            of.catalog != group.catalog || of.uncertainty.counted_order().is_none()
+        });
         all.sort_by_key(|(_, askers)| Reverse(askers.len()));
         all.truncate(MOST_MATCHES);
         let (ticket, _lease) = (self.desk.issue_for_receipt(), self.roster.lease(state));

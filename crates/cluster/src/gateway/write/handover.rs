@@ -54,8 +54,10 @@ impl Gateway {
         drop(credit);
         arrival.stopwatch.lap("commit");
 
+        let is_as_assumed = super::assuming::holds(&brief, &seen, &stored.state);
         let stands = |voucher: &Voucher| {
             voucher.is_matched
+                && is_as_assumed
                 && is_undisturbed(&stored.state, &brief, stored.version, &voucher.segments)
         };
         let standing: Vec<_> = vouchers.iter().map(stands).collect();
@@ -118,7 +120,8 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
     let is_same = |Match { catalog: name, radius, .. }: &Match| {
         let Ok(right) = state.catalogs.at(name, version) else { return false };
         let mut near = segments.iter().flat_map(|of| {
-            let tail = right.segments.tail_near(of.cell, radius.angle());
+            let tail =
+                right.segments.tail_near(of.cell, radius.angle().min(right.layout.margin.angle()));
             right.segments.cut_overlapping(of.cell).chain(tail)
         });
         right.created <= brief.planned

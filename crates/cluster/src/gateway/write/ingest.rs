@@ -20,7 +20,7 @@ use crate::gateway::sorting::{Incoming, Sorted};
 use crate::turns::Asker;
 
 /// The rows of a part take the places from its index times this. No part has a trillion rows.
-pub(super) const PLACES_PER_PART: u64 = 1 << 40;
+pub(super) const PLACES_PER_PART: u64 = skyweave_ledger::Part::PLACES;
 
 const MOST_PARTS: u32 = 1 << 20;
 
@@ -117,7 +117,7 @@ impl Gateway {
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         stopwatch.lap("sort");
         let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
-        let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
+        let seen = sorted.seen.without(undeclared);
         let grouped = self.commit_in_group((ingest, &target), (&sorted, &seen), &layout, stopwatch);
         if let Some(stored) = grouped.await? {
             return Ok(stored);

@@ -7,6 +7,7 @@
 //! A batch that asks for lasting objects goes through [`association`], whatever its size.
 
 mod association;
+mod assuming;
 mod commit;
 mod copies;
 mod eras;

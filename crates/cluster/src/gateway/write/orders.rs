@@ -13,6 +13,7 @@ use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::StagingId;
 
+use super::assuming;
 use super::copies::first_choice;
 use super::ingest::check_batch;
 use super::stand_ins::StandIns;
@@ -123,7 +124,7 @@ impl Gateway {
             return Ok(Route::default());
         }
 
-        let rights = matched_on_nodes(state, catalog, &visit)?;
+        let rights = matched_on_nodes(state, catalog, &visit, &tasks, &cuts)?;
         let headings = rights.iter().flatten().map(|right| heading_bytes(&right.layout.schema));
         if headings.sum::<usize>() > MOST_HEADING_BYTES {
             return Ok(Route::default());
@@ -136,6 +137,7 @@ impl Gateway {
             cells: cuts.iter().map(|&(cell, ..)| cell).collect(),
             layout: catalog.layout.clone(),
             planned: state.version(),
+            assumed: assuming::assumed_of(catalog),
             matched: rights.iter().map(|right| Some((*right)?.layout.clone())).collect(),
         };
         let mut tiling = state.tiling.clone();
@@ -195,19 +197,22 @@ fn matched_on_nodes<'a>(
     state: &'a State,
     own: &Catalog,
     visit: &Visit,
+    tasks: &[Arc<Task>],
+    cuts: &[(Cell, u32, u32)],
 ) -> Result<Vec<Option<&'a Catalog>>> {
-    let right = |Match { catalog: name, radius, find, at_epoch, .. }: &Match| {
+    let right = |(wanted @ Match { catalog: name, radius, find, .. }, task): (&Match, _)| {
         let right = state.catalogs.at(name, state.version())?;
         right.check_has_positions()?;
+        if *name != visit.catalog && assuming::is_widened(wanted, [&own.layout, &right.layout]) {
+            let cells = cuts.iter().map(|&(cell, ..)| cell);
+            return Ok(assuming::is_local(task, [own, right], cells, state).then_some(right));
+        }
         let is_local = *name != visit.catalog && radius.angle() <= right.layout.margin.angle();
         let has_rivals =
             *find != Find::Mutual || radius.angle() + radius.angle() <= own.layout.margin.angle();
-        // How far rows move depends on the epochs and speeds of the visit, which no gateway has seen.
-        let is_still =
-            at_epoch.or(own.layout.motion.epoch_of_receipt(right.layout.motion)).is_none();
-        Ok((is_local && has_rivals && is_still).then_some(right))
+        Ok((is_local && has_rivals).then_some(right))
     };
-    visit.matches.iter().map(right).collect()
+    visit.matches.iter().zip(tasks).map(right).collect()
 }
 
 /// An order for each group, with the units that match its segments with `rights`.
@@ -220,7 +225,8 @@ fn orders(
     is_suspect: impl Fn(NodeId) -> bool + Copy,
 ) -> Result<impl Iterator<Item = Order>> {
     let segments = groups.values().flatten().cloned().collect();
-    let left = Snapshot { segments, ..Snapshot::default() };
+    let mut left = Snapshot { segments, ..Snapshot::default() };
+    left.shapes.extremes = brief.assumed.clone();
     let plan = |(task, right): (_, Option<&Catalog>)| {
         let sources = vec![left.clone(), right?.at(brief.planned)];
         Some(Plan { task, tiling: tiling.clone(), sources })

@@ -99,8 +99,10 @@ impl Finding {
             let (job, cells) = self.job(number)?;
             let matching = if job.plan.wide_radius().is_none() {
                 Some(Matching::new(job, &cells, Arc::default()))
+            } else if self.settled.get(number).is_some_and(|settled| !settled.is_empty()) {
+                None
             } else {
-                // No cell of a wide match is settled, so all of them have the same left rows.
+                // No cell of these wide matches is settled, so all of them have the same left rows.
                 let left = match lefts.entry(job.plan.task.columns_carried()) {
                     Entry::Occupied(known) => known.into_mut(),
                     Entry::Vacant(new) => {

@@ -1,0 +1,202 @@
+//! A unit's pairs with their probabilities. Each depends on all the candidates of its left row.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array};
+use skyweave_error::Result;
+use skyweave_sky::join::{MOST_MEASURED, Neighbour, RunRow};
+use skyweave_sky::{Angle, Cell, Prior, rows_in};
+
+use super::nearest::{Ranked, Row};
+use super::{Effort, Job, halves};
+use crate::{Find, Join, Keep, Piece, Side, Slice, Unit, Usage};
+
+/// A piece weighs about this many candidates, or else all those of one left row.
+const CANDIDATES_PER_PIECE: usize = 1 << 18;
+
+struct Candidate {
+    row: u32,
+    partner: Neighbour,
+    sigma: f64,
+    log_likelihood: f64,
+}
+
+/// Rows of the answer, and the `sep_sigma`, `p_match` and `p_any` of each.
+#[derive(Default)]
+struct Weighed {
+    rows: Vec<Row>,
+    scores: Vec<[f64; 3]>,
+}
+
+impl Job<'_> {
+    /// The answer for as many left rows as fit.
+    pub(super) fn likely(&self, join: &Join, prior: &Prior, effort: &Effort) -> Result<Piece> {
+        let searched = self.right.slices.iter().take_while(|slice| slice.widening().is_some());
+        let run = |number| self.right.run_near(number, self.left.points(), self.radius);
+        let runs = (0..searched.count()).map(run).collect::<Result<Vec<_>>>()?;
+        let right = Ranked::of(&runs)?;
+        let (candidates, mut rows_done) = self.candidates(&right, effort)?;
+        let Weighed { rows, scores } = self.weigh((&candidates, rows_done), join, prior, &right)?;
+
+        let sent = match self.left.slice.usage.as_deref() {
+            Some(&Usage::Resumed { pairs_sent }) => rows.len().min(pairs_sent),
+            _ => 0,
+        };
+        let end = sent + self.count_fitting(&rows[sent..], &right, effort)?;
+        let (mut rest, first) = (Vec::new(), self.left.rows.start);
+        if let Some(&(row, _)) = rows.get(end) {
+            // The piece ends among the pairs of this row, so the next weighs them all again.
+            let pairs_sent = end - rows.partition_point(|(other, _)| *other < row);
+            let only = self.left.in_segment(first + row..first + row + 1);
+            let (rows, usage) =
+                (only.start as u32..only.end as u32, Some(Usage::Resumed { pairs_sent }.into()));
+            rest.push(Slice { rows, usage, ..self.left.slice.clone() });
+            rows_done = row + 1;
+        }
+        rest.extend(halves(
+            self.left.slice,
+            self.left.in_segment(first + rows_done..self.left.rows.end),
+        ));
+        let rest = rest.into_iter().map(|left| Unit { left, ..self.unit.clone() }).collect();
+
+        let (mut piece, rows, scores) =
+            (Piece { rest, ..Piece::default() }, &rows[sent..end], &scores[sent..end]);
+        // A row with no partner has only the last of these, which is 0.
+        let column = |number: usize| {
+            let each = rows.iter().zip(scores).map(|((_, partner), scores)| {
+                (partner.is_some() || number + 1 == scores.len()).then_some(scores[number])
+            });
+            Arc::new(Float64Array::from_iter(each)) as ArrayRef
+        };
+        self.task.add_rows(&mut piece, rows.len(), || {
+            self.gather(rows, &right, &[0, 1, 2].map(column))
+        })?;
+        Ok(piece)
+    }
+
+    /// All the candidates of the first left rows, by row and then from the likeliest. It also gives how
+    /// many rows those are.
+    fn candidates(&self, right: &Ranked<'_>, effort: &Effort) -> Result<(Vec<Candidate>, usize)> {
+        let (mut all, mut rows_done, mut measured) =
+            (Vec::<Candidate>::new(), self.left.rows.len(), 0);
+        let Some(comparison) = self.comparison(Side::Left) else { return Ok((all, rows_done)) };
+        let own = self.task.is_self_match().then(|| self.left.identities()).transpose()?;
+        let is_of_batches = self.task.binding().is_of_batches;
+        for (run, searched) in (0..).zip(&right.runs) {
+            let sides = [&self.classed(&self.left)?, &self.classed(searched)?];
+            let is_wanted = |row: usize, other: usize| {
+                own.as_ref().is_none_or(|own| {
+                    let (own, other) =
+                        (own.of(row), right.identity(RunRow { run, row: other as u32 }));
+                    other != own && !(is_of_batches && other.0 > own.0)
+                })
+            };
+            let mut done = 0;
+            while done < rows_done {
+                self.segments.check_wanted()?;
+                let mut pairs =
+                    comparison.pairs(sides, done..rows_done, CANDIDATES_PER_PIECE, is_wanted);
+                self.test(&mut pairs, searched, Side::Left)?;
+                all.extend(pairs.probing.iter().enumerate().map(|(pair, &row)| {
+                    let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
+                    let at = RunRow { run, row: pairs.searched[pair] };
+                    let agreement = comparison.agreement(sides, [row, at.row], separation);
+                    let (sigma, log_likelihood) = (agreement.sigma, agreement.log_likelihood());
+                    Candidate { row, partner: Neighbour { separation, at }, sigma, log_likelihood }
+                }));
+                (done, measured) = (pairs.rows_done, measured + pairs.measured);
+                if all.len() >= CANDIDATES_PER_PIECE {
+                    all.sort_by_key(|candidate| candidate.row);
+                    rows_done = 1 + all[CANDIDATES_PER_PIECE - 1].row as usize;
+                }
+                if measured > MOST_MEASURED {
+                    rows_done = rows_done.min(done);
+                }
+                all.retain(|candidate| (candidate.row as usize) < rows_done);
+            }
+        }
+        effort.add_measured(measured);
+        let place = |Candidate { partner: Neighbour { at, .. }, .. }: &Candidate| (at.run, at.row);
+        all.sort_by(|a, b| {
+            let by_likelihood =
+                || b.log_likelihood.total_cmp(&a.log_likelihood).then(place(a).cmp(&place(b)));
+            a.row.cmp(&b.row).then_with(by_likelihood)
+        });
+        Ok((all, rows_done))
+    }
+
+    /// The answer for the first `rows` left rows, which have these `candidates`.
+    fn weigh(
+        &self,
+        (mut candidates, rows): (&[Candidate], usize),
+        join: &Join,
+        prior: &Prior,
+        right: &Ranked<'_>,
+    ) -> Result<Weighed> {
+        let (left, mut weighed, mut chances) = (self.left.points(), Weighed::default(), Vec::new());
+        let counts = if candidates.is_empty() { Vec::new() } else { self.rows_in_pixels(rows)? };
+        let mut counts = &counts[..];
+        for row in left.selected_rows().take_while(|&row| row < rows) {
+            let count =
+                candidates.iter().take_while(|candidate| candidate.row as usize == row).count();
+            let own = candidates.split_off(..count).unwrap_or_default();
+            if own.is_empty() && join.keep != Keep::Matched {
+                weighed.push((row, None), [0.0; 3]);
+            }
+            if own.is_empty() || !matches!(join.keep, Keep::Matched | Keep::Left) {
+                continue;
+            }
+            while counts.first().is_some_and(|(pixel, _)| pixel.keys().end <= left.keys[row]) {
+                counts = &counts[1..];
+            }
+            chances.clear();
+            chances.extend(own.iter().map(|candidate| candidate.log_likelihood));
+            let p_any = prior.weigh(&mut chances, counts.first().map_or(0, |(_, rows)| *rows));
+            let mut each = own.iter().zip(&chances);
+            if join.find == Find::Best {
+                let tied = (0..own.len())
+                    .take_while(|&place| own[place].log_likelihood == own[0].log_likelihood);
+                let rank = |place: usize| right.rank(own[place].partner.at);
+                let best = tied.min_by(|&a, &b| rank(a).cmp(&rank(b))).unwrap_or_default();
+                each = own[best..=best].iter().zip(&chances[best..]);
+            }
+            for (candidate, &p_match) in each {
+                weighed.push((row, Some(candidate.partner)), [candidate.sigma, p_match, p_any]);
+            }
+        }
+        right.failure.get().cloned().map_or(Ok(weighed), Err)
+    }
+
+    /// Each pixel that has any of the first `rows` left rows, in order, with its number of right rows.
+    fn rows_in_pixels(&self, rows: usize) -> Result<Vec<(Cell, u64)>> {
+        let Some(order) = self.task.binding().query.uncertainty.counted_order() else {
+            return Ok(Vec::new());
+        };
+        let (left, known) = (self.left.points(), self.widening()?.rows_counted);
+        let each = left.selected_rows().take_while(|&row| row < rows);
+        let mut counts =
+            Vec::from_iter(each.map(|row| (Cell::containing(left.keys[row], order), known)));
+        counts.dedup();
+        let width = counts
+            .first()
+            .map_or_else(Angle::default, |(pixel, _)| pixel.radius() + pixel.radius());
+        for (number, slice) in self.right.slices.iter().enumerate() {
+            if slice.usage.as_deref() == Some(&Usage::Counted) {
+                let run = self.right.run_near(number, left, width)?;
+                let points = run.points();
+                for (pixel, count) in &mut counts {
+                    let inside = rows_in(points.keys, pixel.keys());
+                    *count += inside.filter(|&row| points.is_selected(row)).count() as u64;
+                }
+            }
+        }
+        Ok(counts)
+    }
+}
+
+impl Weighed {
+    fn push(&mut self, row: Row, scores: [f64; 3]) {
+        self.rows.push(row);
+        self.scores.push(scores);
+    }
+}

@@ -1,0 +1,129 @@
+//! A join whose radius depends on its rows.
+//!
+//! The limit on the distance is bounded by a sum of two radii, each of which needs only one row. For
+//! example, `3 * sqrt(a.e * a.e + b.e * b.e)` is at most `3 * |a.e|` plus `3 * |b.e|`. The match finds the
+//! pairs within that sum, and the condition as it was written then decides among them.
+
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::functions::math::expr_fn::{abs, sqrt};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, cast, lit, when};
+use skyweave_query::{SkyFunction, as_written};
+use skyweave_sky::Angle;
+
+use super::nearness::{Nearness, measure, number, sky_call};
+
+/// The number of pairs is guessed as if the radius were this.
+const TYPICAL_RADIUS: Angle = Angle::from_arcsec(1.0);
+
+/// A limit that mixes the two sides more deeply than this is not taken apart.
+const DEEPEST: usize = 16;
+
+/// The nearness that `condition` implies, and the radius in arcseconds of a row of each of the `inputs`.
+pub(super) fn of<'a>(
+    condition: &'a Expr,
+    inputs: [&LogicalPlan; 2],
+) -> Option<(Nearness<'a>, [Option<Expr>; 2])> {
+    let (arguments, limit, arcsec_per_unit) = match (sky_call(condition), condition) {
+        (Some((SkyFunction::InCone, arguments)), _) => (&arguments[..4], &arguments[4], 3600.0),
+        (_, Expr::BinaryExpr(BinaryExpr { left, op, right })) => {
+            let (measured, limit) = match op {
+                Operator::Lt | Operator::LtEq => (left, right),
+                Operator::Gt | Operator::GtEq => (right, left),
+                _ => return None,
+            };
+            let (arguments, measure) = measure(as_written(measured))?;
+            (arguments, &**limit, 1.0 / measure(Angle::from_arcsec(1.0)))
+        }
+        _ => return None,
+    };
+    let bound = Bound::of(limit, inputs, DEEPEST)
+        .filter(|_| arcsec_per_unit.is_normal() && !limit.is_volatile())?;
+    let Bound { mut radii, constant } = bound.times(arcsec_per_unit);
+    let first = radii.iter_mut().flatten().next()?;
+    *first = first.clone() + lit(constant);
+    let positions = [&arguments[..2], &arguments[2..]];
+    Some((Nearness { positions, radius: TYPICAL_RADIUS, is_exact: false }, radii))
+}
+
+/// The size of some value is at most the sum of these. None of them is null or negative.
+#[derive(Default)]
+struct Bound {
+    radii: [Option<Expr>; 2],
+    constant: f64,
+}
+
+impl Bound {
+    fn of(value: &Expr, inputs: [&LogicalPlan; 2], depth: usize) -> Option<Self> {
+        let value = as_written(value);
+        if let Some(constant) = number(value) {
+            return Some(Self { constant: constant.abs(), ..Self::default() });
+        }
+        let columns = value.column_refs();
+        let has_all =
+            |input: &&LogicalPlan| columns.iter().all(|column| input.schema().has_column(column));
+        if let Some(input) = inputs.iter().position(has_all) {
+            let mut bound = Self::default();
+            bound.radii[input] = Some(size_of(value).ok()?);
+            return Some(bound);
+        }
+        let part = |value: &Expr| Self::of(value, inputs, depth.checked_sub(1)?);
+        match value {
+            Expr::Alias(alias) => part(&alias.expr),
+            Expr::Cast(converted) if converted.field.data_type().is_floating() => {
+                part(&converted.expr)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                match (op, factor(left), factor(right)) {
+                    (Operator::Plus | Operator::Minus, ..) => Some(part(left)?.plus(part(right)?)),
+                    (Operator::Multiply, Some(factor), _) => Some(part(right)?.times(factor)),
+                    (Operator::Multiply, _, Some(factor)) => Some(part(left)?.times(factor)),
+                    (Operator::Divide, _, Some(divisor)) if divisor > 0.0 => {
+                        Some(part(left)?.times(1.0 / divisor))
+                    }
+                    _ => None,
+                }
+            }
+            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+                // The root of a sum is at most the sum of the roots.
+                ("sqrt", [square]) => {
+                    let Self { radii, constant } = part(square)?;
+                    Some(Self {
+                        radii: radii.map(|radius| radius.map(sqrt)),
+                        constant: constant.sqrt(),
+                    })
+                }
+                ("abs" | "greatest" | "least", values) => values
+                    .iter()
+                    .try_fold(Self::default(), |sum, value| Some(sum.plus(part(value)?))),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        let ([left, right], [more_left, more_right]) = (self.radii, other.radii);
+        let sum = |parts: [Option<Expr>; 2]| parts.into_iter().flatten().reduce(|a, b| a + b);
+        Self {
+            radii: [[left, more_left], [right, more_right]].map(sum),
+            constant: self.constant + other.constant,
+        }
+    }
+
+    fn times(self, factor: f64) -> Self {
+        let radii = self.radii.map(|radius| radius.map(|radius| radius * lit(factor)));
+        Self { radii, constant: self.constant * factor }
+    }
+}
+
+/// The size of a finite constant, of any type of number.
+fn factor(value: &Expr) -> Option<f64> {
+    number(&lit(value.as_literal()?.cast_to(&DataType::Float64).ok()?)).map(f64::abs)
+}
+
+/// The absolute value of `value`, or 0 if that is null.
+fn size_of(value: &Expr) -> Result<Expr> {
+    when(value.clone().is_not_null(), abs(cast(value.clone(), DataType::Float64)))
+        .otherwise(lit(0.0))
+}

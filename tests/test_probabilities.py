@@ -1,0 +1,190 @@
+"""Probabilities follow their formula, whatever the cells, and are right as often as they say."""
+
+import subprocess
+
+import numpy as np
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from astropy.coordinates import Latitude, Longitude
+from cdshealpix import lonlat_to_healpix
+
+import skyweave
+from skyweave import InvalidInput, Match, Prior
+from tests.local_cluster import BINARY
+from tests.moving_skies import found, separations, stars
+from tests.vague_skies import AXES, CIRCLES, declaring, known_sky, places, sigmas, with_errors
+
+LEFT = with_errors(stars(1, 602, fast=[10_400] * 3)[:-2], vague=[30, 200])
+RIGHT = with_errors(stars(2, 4002, fast=[10_400] * 3)[:-2], vague=[3600, 40])
+
+
+def probabilities(left, right, forms, prior, sigma, shown=True):
+    """`p_match` of every pair at 2016, with NaN for those that are no candidates."""
+    distances, areas = sigmas(left, right, forms, 2016.0)
+    ours, theirs = (
+        lonlat_to_healpix(
+            Longitude(side["ra"].to_numpy(), "deg"),
+            Latitude(side["dec"].to_numpy(), "deg"),
+            prior.order,
+        )
+        for side in (left, right)
+    )
+    counts = ((ours[:, None] == theirs) & shown).sum(axis=1, keepdims=True)
+    density = prior.density or (counts + 1) / (360**2 / np.pi / 12 / 4**prior.order)
+    is_candidate = (distances <= sigma) & shown & (separations(left, right, 2016.0) > 0)
+    share = prior.completeness
+    weights = share * np.exp(-(distances**2) / 2) / (2 * np.pi * areas * density / 3600**2)
+    weights[~is_candidate] = np.nan
+    return weights / (1 - share + np.nansum(weights, axis=1, keepdims=True))
+
+
+def check(pairs, chances, find="all", keep="matched"):
+    is_wanted = ~np.isnan(chances)
+    alone = np.flatnonzero(~is_wanted.any(axis=1)) if keep != "matched" else []
+    if find == "best":
+        is_wanted &= chances == np.nan_to_num(chances).max(axis=1, keepdims=True)
+    whole, *rows = places(pairs)
+    assert len(found(pairs)) == len(alone) + len(whole) > 0
+    assert len(whole) == (0 if keep == "unmatched" else is_wanted.sum())
+    assert is_wanted[tuple(rows)].all()
+    np.testing.assert_allclose(whole["p_match"], chances[tuple(rows)], 1e-5)
+    every = np.nansum(chances, axis=1)[pairs["left_id"].to_numpy() % 1_000_000]
+    np.testing.assert_allclose(pairs["p_any"], every, 1e-5)
+
+
+@pytest.fixture(scope="module")
+def catalogs(sky):
+    sky.ingest("likely_left", LEFT, **declaring(CIRCLES))
+    for key, part in {"a": RIGHT[:3000], "void": RIGHT[:500], "b": RIGHT[3000:]}.items():
+        sky.ingest("likely_right", part, key=key, **declaring(AXES))
+    sky.retract("likely_right", "void")
+    yield "likely_left", "likely_right"
+    sky.drop("likely_left")
+    sky.drop("likely_right")
+
+
+@pytest.mark.parametrize(
+    "prior", [Prior(0.9), Prior(0.5, order=1), Prior(0.7, order=15), Prior(1, 1e5)], ids=str
+)
+@pytest.mark.parametrize("where", [None, "right.rho > 0"])
+def test_probabilities_are_those_of_the_formula(sky, name, catalogs, prior, where):
+    shown = RIGHT["rho"].to_numpy() > 0 if where else True
+    chances = probabilities(LEFT, RIGHT, (CIRCLES, AXES), prior, 2, shown)
+    asked = {"sigma": 2, "at_epoch": 2016, "prior": prior, "where": where}
+    for kind in [{}, {"find": "best"}, {"keep": "left"}, {"find": "best", "keep": "unmatched"}]:
+        pairs = sky.match(*catalogs, **asked, **kind)
+        check(pairs.to_arrow(), chances, **kind)
+        assert pairs.count() == len(pairs.to_arrow())
+    uploads = sky.match(LEFT, RIGHT, **asked, **declaring(CIRCLES), **declaring(AXES, "right_"))
+    check(uploads.to_arrow(), chances)
+    receipt = sky.ingest(name, LEFT, **declaring(CIRCLES), match={catalogs[1]: Match(**asked)})
+    order = [("left_id", "ascending"), ("right_id", "ascending")]
+    assert receipt.matches[catalogs[1]].sort_by(order).equals(uploads.to_arrow().sort_by(order))
+
+
+def test_in_a_self_match_each_row_weighs_all_the_others(sky, catalogs):
+    pairs = sky.match(catalogs[0], catalogs[0], sigma=4, at_epoch=2016, prior=Prior(0.2))
+    check(pairs.to_arrow(), probabilities(LEFT, LEFT, [CIRCLES] * 2, Prior(0.2), 4))
+
+
+def test_a_tie_goes_to_the_smaller_id_and_far_candidates_do_not_round_to_nothing():
+    right = {"id": [9, 3, 5], "ra": [10.0] * 3, "dec": [0.002, -0.002, 0.002]}
+    left = {"ra": [10.0], "dec": [0.0]}
+    best = skyweave.match(
+        left, right, 10, prior=Prior(1), find="best", error=0.01, right_error=0.01
+    )
+    (row,) = best.to_arrow().to_pylist()
+    assert (row["right_id"], row["p_match"], row["p_any"]) == (3, 1 / 3, 1)
+
+
+@pytest.mark.parametrize(("rows", "others"), [(2, 500_000), (1500, 700)])
+def test_an_answer_of_many_pieces_has_each_pair_once(rows, others):
+    rng = np.random.default_rng(0)
+    left, right = (
+        {"ra": rng.uniform(9, 11, n), "dec": rng.uniform(-1, 1, n)} for n in (rows, others)
+    )
+    pairs = skyweave.match(
+        left, right, sigma=5, prior=Prior(1), error=3600, right_error=1
+    ).to_arrow()
+    numbers = pairs["left_id"].to_numpy() * others + pairs["right_id"].to_numpy()
+    assert np.array_equal(np.sort(numbers), np.arange(rows * others))
+    assert pc.sum(pairs["p_match"]).as_py() == pytest.approx(rows)
+
+
+@pytest.mark.parametrize("density", [20_000, 800_000])
+def test_of_the_pairs_given_some_probability_that_share_is_true(density):
+    left, right = known_sky(density, 200_000, 40_000, completeness=0.7)
+    pairs = skyweave.match(
+        left, right, sigma=6, prior=Prior(0.7, density), error="e", right_error="e"
+    )
+    pairs = pairs.to_arrow()
+    chances = pairs["p_match"].to_numpy()
+    is_true = pairs["left_id"].to_numpy() == pairs["right_id"].to_numpy()
+    for least in np.arange(0, 1, 0.2):
+        some = (least <= chances) & (chances < least + 0.2)
+        assert some.sum() > 500
+        assert is_true[some].mean() == pytest.approx(chances[some].mean(), abs=0.03)
+
+
+@pytest.mark.parametrize(
+    ("asked", "message"),
+    [
+        (lambda: {"find": "best"}, "needs a prior"),
+        (lambda: {"find": "mutual", "prior": Prior(0.9)}, "find 'all' or 'best'"),
+        (lambda: {"prior": 0.9}, "give a skyweave.Prior"),
+        (lambda: {"prior": Prior(90)}, "completeness"),
+        (lambda: {"prior": Prior(0.9, density=0)}, "density"),
+        (lambda: {"prior": Prior(0.9, order=30)}, "order"),
+    ],
+)
+def test_a_prior_that_makes_no_sense_is_refused(asked, message):
+    with pytest.raises(InvalidInput, match=message):
+        skyweave.match(LEFT, RIGHT, 1, error=1, right_error=1, **asked())
+
+
+def test_the_commands_give_the_same_probabilities(tmp_path):
+    pq.write_table(LEFT, tmp_path / "left.parquet")
+    pq.write_table(RIGHT, tmp_path / "right.parquet")
+    both = "--epoch t --pm east,north --error a"
+    for words in [
+        f"ingest r right.parquet --store sky {both}",
+        f"match left.parquet right.parquet {both} --sigma 3 --at-epoch 2016 -o a.parquet "
+        "--completeness 0.8 --density-order 9 --find best",
+        f"ingest night left.parquet --store sky {both} --match r --sigma r=3 --at-epoch r=2016 "
+        "--completeness r=0.8 --density-order r=9 --find r=best -o pairs",
+    ]:
+        subprocess.run([BINARY, *words.split()], cwd=tmp_path, check=True)
+    chances = probabilities(LEFT, RIGHT, [CIRCLES] * 2, Prior(0.8, order=9), 3)
+    for file in ("a.parquet", "pairs/r.parquet"):
+        check(pq.read_table(tmp_path / file), chances, "best")
+
+
+@pytest.mark.parametrize(
+    ("asked", "spoiled"),
+    [
+        ("-r 3 --at-epoch 2040 --find mutual", "sep_arcsec"),
+        ("--sigma 3 --at-epoch right --keep left", "sep_sigma"),
+        ("--sigma 3 -r 20 --at-epoch left --completeness 0.8 --find best", "p_match"),
+        ("-r 5 --completeness 0.8 --density 1e6", "p_any"),
+    ],
+)
+def test_verify_accepts_the_answer_and_finds_one_wrong_number(tmp_path, asked, spoiled):
+    def run(words):
+        return subprocess.run(
+            [BINARY, *words.split()], cwd=tmp_path, capture_output=True, text=True, check=False
+        )
+
+    pq.write_table(LEFT, tmp_path / "left.parquet")
+    with skyweave.open(tmp_path / "sky") as sky:
+        sky.ingest("r", RIGHT, **declaring(AXES))
+    question = f"{asked} --store sky --epoch t --pm east,north --ellipse a,0.1,angle left.parquet r"
+    assert run(f"match {question} -o good.parquet").returncode == 0
+    assert run(f"verify {question}").stdout.startswith("correct")
+    pairs = pq.read_table(tmp_path / "good.parquet").sort_by("right_id").to_pandas()
+    pairs.loc[0, spoiled] += 0.001
+    pairs[:-1].to_parquet(tmp_path / "bad.parquet")
+    verdict = run(f"verify {question} bad.parquet")
+    assert verdict.returncode == 1
+    assert "\n1 missing" in verdict.stdout
+    assert "\n1 with a wrong" in verdict.stdout
