@@ -101,6 +101,23 @@ def test_an_imported_collection_is_matched_without_being_stored(sky, imported):
     brute_force.assert_same(pairs, brute_force.match(LEFT, RIGHT, 3))
 
 
+@pytest.mark.parametrize("options", [{}, {"find": "mutual", "keep": "both"}])
+def test_a_match_in_a_region_reads_only_the_partitions_near_it(sky, stored, tmp_path, options):
+    catalog = stored(pa.concat_tables([all_sky(1, 3000, first_id=1000), crowds(1)]))
+    sky.export(catalog, folder := tmp_path / "hats", rows_per_partition=100)
+    # Four partitions meet at the pole, and the region lies in just one of them.
+    ask = {"radius": 5, "region": skyweave.Box(1, 89, 89, 89.9999), **options}
+    others = crowds(2)
+    found = [sky.match(*pair, **ask) for pair in [(folder, others), (others, folder)]]
+    partitions = list(folder.glob("catalog/dataset/Norder=*/*/*.parquet"))
+    southern = [each for each in partitions if max(pq.read_table(each)["dec"].to_pylist()) < 0]
+    assert southern
+    for partition in southern:
+        partition.unlink()
+    for result, pair in zip(found, [(catalog, others), (others, catalog)], strict=True):
+        assert id_pairs(result.to_arrow()) == id_pairs(sky.match(*pair, **ask).to_arrow()) != {}
+
+
 def test_the_index_is_kept_if_it_is_to_be_the_id(sky, name, imported):
     sky.ingest(name, imported, id="_healpix_29")
     assert sky.search(name).schema.names == ["_healpix_29", *DISGUISED.column_names]

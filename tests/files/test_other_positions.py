@@ -79,11 +79,27 @@ def test_a_tables_only_position_is_found_under_its_own_names(names):
         "delta_ra,delta_dec",
         "alpha,delta",
         "a_ra,a_dec,b_ra,b_dec",
+        "field_ra,field_dec",
+        "RA_PNT,DEC_PNT",
+        "brick_ra,brick_dec",
+        "raNom,decNom",
+        "bcg_ra,bcg_dec",
     ],
 )
 def test_no_position_is_guessed_where_there_is_a_doubt(names):
     with pytest.raises(InvalidInput, match="set ra to"):
         count({name: [1.0] for name in names.split(",")})
+
+
+def test_the_centre_of_a_field_is_a_position_only_if_it_is_named():
+    centres = Table({"obs_ra": PLACES.ra.deg, "obs_dec": PLACES.dec.deg})
+    assert count(centres) == 3
+    centres["obs_ra"].description = "RA of the field centre"
+    nested = {"host": [{"ra": place.ra.deg, "dec": place.dec.deg} for place in PLACES]}
+    for table, prefix in [(centres, "obs_"), (nested, "host.")]:
+        with pytest.raises(InvalidInput, match="no column 'ra'"):
+            count(table)
+        assert count(table, ra=prefix + "ra", dec=prefix + "dec") == 3
 
 
 def test_a_later_batch_keeps_to_its_catalogs_position(tmp_path):

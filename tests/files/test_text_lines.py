@@ -121,8 +121,17 @@ def test_a_commented_line_is_left_out_as_astropy_does(read, name, head, mark, fo
     assert read(name, text).to_pydict() == {"name": ["vega", "deneb"], "mag": [0.5, 1.5]}
 
 
-def test_in_a_csv_a_hash_starts_a_name_but_comments_out_a_number(read):
-    assert read("a.csv", "a,b\n1,5\n#2,x\n# 3,7\n#N/A,8\n").to_pydict() == {
+@pytest.mark.parametrize("first", ["#12", "#A12", "####"])
+@pytest.mark.parametrize("mark", ",;|\t")
+def test_under_numbers_a_hash_that_may_start_a_row_is_refused(read, first, mark):
+    with pytest.raises(InvalidInput, match=r"line 3 of .* may be a comment or a row"):
+        read("a.csv", f"a,b\n11,5\n{first},6\n13,7\n".replace(",", mark))
+    assert len(read("a.csv", f'a,b\n11,5\n"{first}",6\n'.replace(",", mark))) == 2
+
+
+def test_in_a_csv_a_hash_starts_a_name_and_a_hash_and_a_space_start_a_comment(read):
+    assert read("a.dat", "a b\n1 5\n#2 6\n").to_pydict() == {"a": [1], "b": [5]}
+    assert read("a.csv", "a,b\n1,5\n#faint,x\n# 3,7\n#N/A,8\n").to_pydict() == {
         "a": [1, None],
         "b": [5, 8],
     }
@@ -133,14 +142,14 @@ def test_in_a_csv_a_hash_starts_a_name_but_comments_out_a_number(read):
 
 
 def test_comments_with_quotes_do_not_upset_the_blocks_of_a_large_file(read):
-    rows = "".join(f'{n},"a\n#b"\n#{n},"open\n#{n},c\n' for n in range(200_000))
+    rows = "".join(f'{n},"a\n#b"\n#{n},"open\n# {n},c\n' for n in range(200_000))
     found = read("a.csv", f"n,note\n{rows}")
     assert sorted(found["n"].to_pylist()) == list(range(200_000))
     assert found["note"].unique().to_pylist() == ["a\n#b"]
 
 
 def test_a_bad_row_is_named_by_its_line_whatever_was_left_out(load, tmp_path):
-    (tmp_path / "a.csv").write_text("id,ra,dec\n,deg,deg\n1,1,1\n#2,2,2\n3,3,99\n")
+    (tmp_path / "a.csv").write_text("id,ra,dec\n,deg,deg\n1,1,1\n# 2,2,2\n3,3,99\n")
     with pytest.raises(InvalidInput, match="line 5 of"):
         load(tmp_path / "a.csv")
 

@@ -25,6 +25,9 @@ const LEAST_ROWS_TO_JUDGE: u64 = 100;
 /// A field that is this tall and only 24 degrees wide is more likely to be the sky in hours.
 const LEAST_HEIGHT_DEG: f64 = 40.0;
 
+/// The key of a field's metadata that marks text in which a file had numbers too. It gives one word.
+pub const NUMBERS_AND_WORDS: &str = "numbers_and_words";
+
 /// The key of a field's metadata that marks half of a position that has no unit. It names the unit
 /// from which the other half was converted.
 pub const OTHER_HALF_IN: &str = "other_half_in";

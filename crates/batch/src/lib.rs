@@ -39,7 +39,7 @@ pub use audit::Audit;
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{Declared, DeclaredMotion, EPOCH_OF_FILE};
-pub use doubts::{OTHER_HALF_IN, check_degrees, check_position};
+pub use doubts::{NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position};
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};
 pub use frames::{OTHER_FRAME, check_frame, check_implied_frame, implied_frame, says_icrs};

@@ -96,6 +96,10 @@ impl Answer {
         if has_other_ids {
             return Self::prepare(sky, question, uploads, call);
         }
+        if let Question::Query(query) = &question {
+            let near = |(number, input): (usize, Input)| input.near_region_of(query, number);
+            uploads = uploads.into_iter().enumerate().map(near).collect();
+        }
         if let Question::Query(query) = &question
             && !query.conditions.is_empty()
         {

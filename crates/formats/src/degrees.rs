@@ -1,5 +1,6 @@
 //! Converts the positions of a file from another unit of angle to degrees, as they are read.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
@@ -100,6 +101,11 @@ impl Source for InDegrees {
     fn with_text_in(&self, names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
         let wrap = |source| Ok(Arc::new(Self::new(source, &self.columns, self.stated)?) as _);
         Some(self.source.with_text_in(names)?.and_then(wrap))
+    }
+
+    fn only_files(&self, is_wanted: &dyn Fn(&Path) -> bool) -> Option<Arc<dyn Source>> {
+        let fewer = Self::new(self.source.only_files(is_wanted)?, &self.columns, self.stated);
+        Some(Arc::new(fewer.ok()?))
     }
 
     fn doubt_about(&self, name: &str) -> Option<Doubt> {

@@ -1,6 +1,7 @@
 //! What a table needs from the place where its rows are, and the places that aren't files.
 
 use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchReader};
@@ -24,6 +25,8 @@ pub(crate) enum Doubt {
     Plus,
     /// A few of them are no numbers, so it is refused unless it is asked for as text.
     Strays,
+    /// Many are words, so it is text, which is not put in order unless it is asked for as text.
+    Mixed,
 }
 
 pub(crate) trait Source: Send + Sync {
@@ -54,6 +57,11 @@ pub(crate) trait Source: Send + Sync {
 
     /// The same rows with these columns as they are spelt, if their types were only guessed.
     fn with_text_in(&self, _names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
+        None
+    }
+
+    /// The rows of only some of its files, if it can leave the others out.
+    fn only_files(&self, _is_wanted: &dyn Fn(&Path) -> bool) -> Option<Arc<dyn Source>> {
         None
     }
 

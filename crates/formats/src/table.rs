@@ -11,11 +11,12 @@ use arrow::datatypes::{FieldRef, SchemaRef};
 use parking_lot::Mutex;
 use skyweave_batch::Stated;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::Cell;
 
 use crate::batch::{Batches, bounded};
 use crate::degrees::InDegrees;
 use crate::derived::{Derived, Kept, Rule};
-use crate::hats::HatsCatalog;
+use crate::hats::{HatsCatalog, cell_of_partition};
 use crate::input::InputFile;
 use crate::notes::AsNoted;
 use crate::one_order::InOneOrder;
@@ -266,6 +267,12 @@ impl Table {
             source: Arc::new(Kept { source, needs, keep: Arc::new(keep), rows }),
             ..self.clone()
         })
+    }
+
+    /// The same HATS catalog, which may leave out each partition whose cell is not wanted.
+    pub fn only_partitions(&self, is_wanted: impl Fn(Cell) -> bool) -> Self {
+        let fewer = self.source.only_files(&|path| cell_of_partition(path).is_none_or(&is_wanted));
+        fewer.map_or_else(|| self.clone(), |source| Self { source, ..self.clone() })
     }
 
     /// The same rows in an order that depends only on their values.

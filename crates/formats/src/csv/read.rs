@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
+use skyweave_batch::NUMBERS_AND_WORDS;
 use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
@@ -27,7 +28,8 @@ pub(crate) struct Files {
     types: Vec<DataType>,
     /// The types that earlier releases found, if they read the files in another way.
     earlier_types: Option<Vec<DataType>>,
-    /// The columns that look like numbers and may yet be text, each with why it is refused if it is.
+    /// The columns that look like numbers and may yet be text, each with why it is refused, or
+    /// with one of its words if it is only marked.
     doubts: Doubts,
     /// Why the rows cannot be read. That waits until they are asked for, because an earlier release
     /// may have stored them, and they must then still get their receipt.
@@ -134,11 +136,17 @@ impl Files {
         let doubt = |column: usize| {
             let (fit, kind) = (fits[column], &types[column]);
             // VizieR writes nothing but numbers in a column of them.
-            let has_strays = !is_label(&names[column])
-                && !sheets[0].is_vizier
-                && censuses[column].is_of_numbers(has_unit(column) || fit.shows_numbers());
+            let may_be_numbers = !is_label(&names[column]) && !sheets[0].is_vizier;
+            let (census, shows_amounts) =
+                (&censuses[column], has_unit(column) || fit.shows_numbers());
+            let has_strays = may_be_numbers && census.is_of_numbers(shows_amounts);
             if has_strays && strays[column].is_some() {
                 Some((Doubt::Strays, strays[column].clone()))
+            } else if may_be_numbers
+                && kind.is_string()
+                && let Some(word) = census.word_among_numbers(shows_amounts)
+            {
+                Some((Doubt::Mixed, Some(word)))
             } else if fit.is_padded() && kind.is_numeric() {
                 Some((Doubt::Zeros, None))
             } else {
@@ -168,8 +176,12 @@ impl Files {
             let stored = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
             let mut columns = recipe::Column::all_stored(&stored);
             for column in &mut columns {
-                if let Some((_, Some(refusal))) = doubts.get(column.field.name()) {
-                    column.recipe = recipe::Recipe::Refused(refusal.clone());
+                match doubts.get(column.field.name()).cloned() {
+                    Some((Doubt::Mixed, Some(word))) => {
+                        column.field.metadata_mut().insert(NUMBERS_AND_WORDS.into(), word);
+                    }
+                    Some((_, Some(refusal))) => column.recipe = recipe::Recipe::Refused(refusal),
+                    _ => {}
                 }
             }
             FileColumns::new(&part.sheet.file, stored, columns)

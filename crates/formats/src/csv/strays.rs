@@ -1,11 +1,12 @@
 //! Notices a column of numbers that a few values such as `n.d.` or `1,200` have turned into text.
 //!
 //! As text it would sort `9.5` after `100`, and nobody would be told. So it is refused if it is used.
+//! If the words are as many as the numbers, it is only marked, and a query refuses to put it in order.
 
 use super::values::is_placeholder;
 use crate::input::InputFile;
 
-/// A block's column is plainly text once its words lead by this many, and is not counted further.
+/// A block's column is mostly words once they lead by this many. Only a first number counts after that.
 const DECISIVE_LEAD: u64 = 1000;
 
 /// What the values of one column are like.
@@ -27,13 +28,16 @@ impl Census {
             self.numbers += u64::from(field.ends_with(|last: char| last.is_ascii_digit()));
             return;
         } else if field.is_empty()
-            || self.words > self.numbers + DECISIVE_LEAD
+            || (self.words > self.numbers + DECISIVE_LEAD && self.numbers > 0)
             || is_placeholder(field)
         {
             return;
         } else if field.parse::<f64>().is_ok() {
             self.numbers += 1;
             self.is_unlike_codes |= field.contains(['.', '-']);
+            return;
+        }
+        if self.words > DECISIVE_LEAD && self.numbers == 0 {
             return;
         }
         let bare = field.trim_matches(|mark| "<>=~≤≥:?*%() ".contains(mark));
@@ -59,6 +63,12 @@ impl Census {
             "holds numbers, but line {line} of {file} has `{stray}`; write that as a plain number, \
              or set null to it if it means a missing value, or set as_text to the column's name"
         ))
+    }
+
+    /// One of its words, if the column has any numbers that are not codes.
+    pub(super) fn word_among_numbers(&self, shows_amounts: bool) -> Option<String> {
+        let is_mixed = self.numbers > 0 && (self.is_unlike_codes || shows_amounts);
+        self.first_stray.as_ref().filter(|_| is_mixed).map(|(_, word)| word.clone())
     }
 
     /// Whether the column is mostly numbers, given whether anything else `shows_amounts`.

@@ -22,6 +22,8 @@ pub(super) struct Survey {
     first_hashed_line: Option<u64>,
     /// The first of those lines that [looks like a row](looks_like_a_row).
     rowlike_line: Option<u64>,
+    /// The first of those that has no space after its `#`, and so may be a row even among numbers.
+    named_line: Option<u64>,
     /// The first line with a `#` that looks like a comment, and yet may be a row. It has a space
     /// after its `#`, or nothing in its other fields, or a quote that it does not close.
     doubtful_line: Option<u64>,
@@ -49,6 +51,9 @@ impl Survey {
                 survey.first_hashed_line.get_or_insert_with(line);
                 if looks_like_a_row(fields) {
                     survey.rowlike_line.get_or_insert_with(line);
+                    if !fields[0].trim_start_matches('#').starts_with(' ') {
+                        survey.named_line.get_or_insert_with(line);
+                    }
                 }
                 let is_padded =
                     fields.len() > 1 && fields[1..].iter().all(|field| field.is_empty());
@@ -94,6 +99,7 @@ impl Survey {
         self.censuses.resize(next.censuses.len(), Census::default());
         zip(&mut self.censuses, &next.censuses).for_each(|(census, more)| census.merge(more));
         self.rowlike_line = self.rowlike_line.or(next.rowlike_line);
+        self.named_line = self.named_line.or(next.named_line);
         self.blocks.extend(next.blocks);
         self.first_hashed_line = self.first_hashed_line.or(next.first_hashed_line);
         self.doubtful_line = self.doubtful_line.or(next.doubtful_line);
@@ -104,11 +110,14 @@ impl Survey {
     /// table's other rows have in this file's `first` column.
     ///
     /// astropy takes them for rows in a CSV, where a name may be `#12`. In a TSV it writes such rows
-    /// too, but reads them as comments, so they may be either. Among numbers such a line has been
-    /// commented out, and if all are such, they are the table.
+    /// too, but reads them as comments, so they may be either. Among numbers, `#12` may be a name
+    /// or a row that has been commented out. It is the latter between spaces, as NumPy and SExtractor
+    /// have it. If all lines are such, they are the table.
     pub(super) fn keeps_hashed(&self, sheet: &Sheet, first: Fit) -> Result<bool, Error> {
         if first.is_typed() {
-            return Ok(false);
+            let line =
+                self.named_line.filter(|_| sheet.layout.delimiter != b' ' && !sheet.is_vizier);
+            return line.map_or(Ok(false), |line| Err(flawed(&sheet.file, line, COMMENT_OR_ROW)));
         } else if sheet.layout.delimiter.is_ascii_whitespace() && first.has_text() {
             return self
                 .rowlike_line

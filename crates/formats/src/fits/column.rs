@@ -111,12 +111,25 @@ impl Column {
 
     pub(super) fn decode<'row>(
         &self,
-        rows: impl Iterator<Item = &'row [u8]>,
+        mut rows: impl Iterator<Item = &'row [u8]>,
         heap: Option<&Heap>,
         file: &InputFile,
     ) -> Result<ArrayRef> {
         let (mut values, mut array) = (Packed::default(), Vec::new());
         let fixed_bits = if self.shape.varies { 0 } else { self.shape.lengths.iter().product() };
+        if !self.shape.varies
+            && !self.shape.is_string()
+            && self.letter != 'X'
+            && !matches!(self.scaling, Scaling::Linear { .. })
+        {
+            // Nearly every column of numbers has one of these widths, and leaves no row for the loop.
+            match self.bytes {
+                2 => values.bytes = side_by_side::<2>(&mut rows, self.start),
+                4 => values.bytes = side_by_side::<4>(&mut rows, self.start),
+                8 => values.bytes = side_by_side::<8>(&mut rows, self.start),
+                _ => {}
+            }
+        }
         for row in rows {
             let (mut bytes, mut bits) = (&row[self.start..][..self.bytes], fixed_bits);
             if let Some(heap) = heap.filter(|_| self.is_in_heap()) {
@@ -174,6 +187,15 @@ impl Column {
         let name = self.field.name();
         invalid!("{file} has arrays in `{name}` that are too large or outside it; leave that out")
     }
+}
+
+/// The `WIDTH` bytes at `start` of each of the `rows`.
+fn side_by_side<'row, const WIDTH: usize>(
+    rows: impl Iterator<Item = &'row [u8]>,
+    start: usize,
+) -> Vec<u8> {
+    let value = |row: &[u8]| row[start..].as_chunks::<WIDTH>().0[0];
+    Vec::from_iter(rows.map(value)).into_flattened()
 }
 
 /// The lengths that TDIM gives, if they make up `repeat`.

@@ -9,7 +9,7 @@ mod sorted;
 mod write;
 
 pub use read::HatsCatalog;
-pub(crate) use read::describes_copies;
+pub(crate) use read::{cell_of_partition, describes_copies};
 pub use write::{HatsCollection, RowsByCell};
 
 /// The column of keys.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use skyweave_error::{Result, invalid};
+use skyweave_sky::Cell;
 
 use super::properties::{self, Properties};
 use super::{
@@ -158,6 +159,15 @@ impl HatsCatalog {
             _ => Ok(source),
         }
     }
+}
+
+/// The cell that a partition's `path` names, as `Norder=3/Dir=0/Npix=17.parquet` does.
+pub(crate) fn cell_of_partition(path: &Path) -> Option<Cell> {
+    let number = |key: &str| {
+        let value = path.iter().rev().find_map(|name| name.to_str()?.strip_prefix(key))?;
+        value.split('.').next()?.parse::<u64>().ok()
+    };
+    Cell::new(number("Norder=")?.try_into().ok()?, number("Npix=")?).ok()
 }
 
 fn is_remote(path: &Path) -> bool {

@@ -26,8 +26,8 @@ impl Packed {
             ($arrow:ty, $native:ty, $is_valid:expr) => {{
                 let chunks = self.bytes.as_chunks().0.iter();
                 let values: Vec<_> = chunks.map(|bytes| <$native>::from_be_bytes(*bytes)).collect();
-                let nulls: NullBuffer = values.iter().map($is_valid).collect();
-                let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
+                let has_nulls = !values.iter().all($is_valid);
+                let nulls = has_nulls.then(|| values.iter().map($is_valid).collect());
                 Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls))
             }};
             ($arrow:ty, $native:ty) => {

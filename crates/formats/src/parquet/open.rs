@@ -1,5 +1,6 @@
 //! Reads the footers of Parquet files and finds the schema that they share.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -105,6 +106,12 @@ impl Source for Files {
 
     fn files(&self) -> &[FileColumns] {
         &self.columns
+    }
+
+    fn only_files(&self, is_wanted: &dyn Fn(&Path) -> bool) -> Option<Arc<dyn Source>> {
+        let files = self.parts.iter().cloned().zip(self.columns.iter().cloned());
+        let (parts, columns) = files.filter(|(part, _)| is_wanted(&part.file.path)).unzip();
+        Some(Arc::new(Self { schema: self.schema(), parts, columns }))
     }
 
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {

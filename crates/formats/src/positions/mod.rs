@@ -67,12 +67,15 @@ impl Table {
         }
         let (mut table, schema) = (self.clone(), self.schema());
         let usual = names.positions(&schema);
+        let is_rows_own =
+            |name: &String| schema.field_with_name(name).is_ok_and(own_names::is_rows_own);
         if names.ra.is_none() && names.dec.is_none() && usual.len() < 2 {
             if let Some(rules) = sexagesimal::from_parts(&schema).filter(|_| usual.is_empty()) {
                 table = table.deriving(rules.map(|rule| (None, rule)).into())?;
                 table.has_parsed_position = true;
-            } else if let Some(pair) =
-                own_names::only_pair(&schema, &usual).or_else(|| nested::position(&schema))
+            } else if let Some(pair) = own_names::only_pair(&schema, &usual)
+                .filter(|pair| pair.iter().all(is_rows_own))
+                .or_else(|| nested::position(&schema))
             {
                 [names.ra, names.dec] = pair.map(Some);
             }

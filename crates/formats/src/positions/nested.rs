@@ -8,25 +8,28 @@ use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use skyweave_batch::ColumnNames;
 use skyweave_error::Error;
 
+use super::own_names::{mean_own, words_in};
 use crate::derived::Rule;
 
 /// What ZTF and Rubin call the detection that an alert is about. Its object has a position too.
 const DETECTIONS: [&str; 2] = ["candidate", "diaSource"];
 
-/// The paths of the position in an alert's detection, or in the only structure that has one.
+/// The paths of the position in an alert's detection, or in the only structure that has one, if
+/// its name shows that this is the row's own.
 pub(super) fn position(schema: &Schema) -> Option<[String; 2]> {
     let position_in = |outer: &FieldRef| {
         let DataType::Struct(members) = outer.data_type() else { return None };
         let found = ColumnNames::default().positions(&Schema::new(members.clone()));
         let path = |at: usize| format!("{}.{}", outer.name(), members[at].name());
         let pair: [usize; 2] = found.try_into().ok()?;
-        Some((DETECTIONS.contains(&outer.name().as_str()), pair.map(path)))
+        Some((outer.name().clone(), pair.map(path)))
     };
     let mut found: Vec<_> = schema.fields().iter().filter_map(position_in).collect();
     if found.len() > 1 {
-        found.retain(|(is_detection, _)| *is_detection);
+        found.retain(|(name, _)| DETECTIONS.contains(&name.as_str()));
     }
-    found.pop().filter(|_| found.is_empty()).map(|(_, pair)| pair)
+    let (name, pair) = found.pop().filter(|_| found.is_empty())?;
+    mean_own(&words_in(&name)).then_some(pair)
 }
 
 /// Copies the field at `path` into a column of that name, unless there is such a column already.

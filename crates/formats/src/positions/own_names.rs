@@ -21,6 +21,37 @@ const OTHER_MEANINGS: &str = "e d n u f q v err error errors unc uncertainty sig
     visit pointing boresight tel telescope cen center centre host cluster group parent neighbor \
     neighbour nearest ref sun moon";
 
+/// Words that leave a pair its row's own position: what the row is, how the position was measured or is
+/// written, and which survey or band it is from.
+const OWN_MEANINGS: &str = "s obj object objects src source star stars gal galaxy qso target targ \
+    tgt cand candidate det detection alert transient event sn dia fiber fibre plug spec phot photo \
+    cat catalog catalogue coord coords pos position sky world astrom main best final mean avg ave \
+    average median med weighted stack coadd peak psf fit model win centroid corrected input in orig \
+    obs observed j b icrs fk eq equ ep epoch deg degs degree degrees decimal h hr hrs hour hours \
+    rad radian radians sex sexagesimal str string dr edr opt optical ir nir radio xray uv g r i z \
+    gaia hip hipparcos tyc tycho sdss boss wise allwise catwise unwise mass tmass twomass ps \
+    panstarrs des desi decals ls legacy hsc kids lsst ztf atlas tic tess kic kepler epic galex \
+    lamost apogee galah rave gama ukidss vista vhs vvv nvss first vlass lotss xmm chandra rosat \
+    erosita ero swift fermi spitzer hst jwst euclid simbad ned ucac usno";
+
+/// Whether a column of the [only pair](only_pair) is known to be its row's position. Under any other
+/// name it may be that of a field or a host, in a table that has none of its own.
+pub(super) fn is_rows_own(field: &Field) -> bool {
+    let described = words_in(field.metadata().get("description").map_or("", String::as_str));
+    let says = |list: &str| list.split(' ').any(|word| described.iter().any(|it| it == word));
+    let is_of_a_field = says("pointing boresight")
+        || (says("field tile plate exposure image") && says("center centre"));
+    let is_declared = field.metadata().contains_key("ucd");
+    !is_of_a_field && axis_of(field).is_some_and(|(_, rest)| is_declared || mean_own(&rest))
+}
+
+/// Whether a position that has these `words` in its name is known to be its row's own.
+pub(super) fn mean_own(words: &[String]) -> bool {
+    words.iter().all(|word| {
+        word.starts_with(char::is_numeric) || OWN_MEANINGS.split(' ').any(|listed| listed == word)
+    })
+}
+
 /// The names of the table's only position, if any columns with `usual` names are part of it.
 pub(super) fn only_pair(schema: &Schema, usual: &[usize]) -> Option<[String; 2]> {
     // If a table marks main positions and yet none was found, the caller must choose among those.
@@ -60,7 +91,7 @@ fn axis_of(field: &Field) -> Option<(usize, Vec<String>)> {
 }
 
 /// The words of a name, in lower case. A capital after a small letter starts one, as a digit does.
-fn words_in(name: &str) -> Vec<String> {
+pub(super) fn words_in(name: &str) -> Vec<String> {
     let (mut spaced, mut last) = (String::new(), ' ');
     for letter in name.replace("R.A", "RA").chars() {
         if (letter.is_uppercase() && last.is_lowercase())
