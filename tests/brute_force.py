@@ -16,12 +16,17 @@ def separations_arcsec(left, right):
     return 3600 * np.degrees(2 * np.arcsin(np.minimum(chords / 2, 1)))
 
 
-def match(left, right, radius, find="all", k=1, keep="matched"):
-    """`(left_id, right_id, sep_arcsec)` rows. The same table on both sides is a self-match."""
+def match(left, right, radius, find="all", k=1, keep="matched", passing=None):
+    """`(left_id, right_id, sep_arcsec)` rows. The same table on both sides is a self-match.
+
+    `passing` says, for each left row and each right row, whether they may be a pair.
+    """
     left_ids, right_ids = left["id"].to_pylist(), right["id"].to_pylist()
     apart = separations_arcsec(left, right)
     if left is right:
         np.fill_diagonal(apart, np.inf)
+    if passing is not None:
+        apart[~passing] = np.inf
 
     def nearest_first(distances, ids):
         near = np.flatnonzero(distances <= radius)
@@ -37,7 +42,9 @@ def match(left, right, radius, find="all", k=1, keep="matched"):
         if not partners and keep != "matched":
             rows.append((left_id, None, None))
         if left is right and find == "all" and keep == "matched":
-            partners = [j for j in partners if (left_id, i) < (right_ids[j], j)]
+            partners = [
+                j for j in partners if (left_id, i) < (right_ids[j], j) or np.isinf(apart[j, i])
+            ]
         if keep != "unmatched":
             rows += [(left_id, right_ids[j], apart[i, j]) for j in partners]
     return rows

@@ -52,7 +52,7 @@ def test_ingest_refuses(sky, stars, name, argument, value):
     cases(
         ("left", [None, 7]),
         ("right", [None, [STARS]]),
-        ("radius", [*BAD_RADII, {"a": 1}]),
+        ("radius", [*BAD_RADII[1:], {"a": 1}]),
         ("region", [(1, 2, 3), "3/10"]),
         ("find", ["best", None, ["all"]]),
         ("k", [0, 65_536, 1.0, True]),

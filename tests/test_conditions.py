@@ -105,8 +105,7 @@ def test_a_side_is_not_taken_for_a_struct_of_the_same_name(sky, stored):
     assert ids("right.mag < 20") == [1]
     assert ids("left.right.mag < 20") == ids({"left": "right.mag < 20"}) == [2]
     assert ids("right.flag = 1") == [2]
-    with pytest.raises(skyweave.InvalidInput):
-        ids("right.mag < left.id")
+    assert ids("right.mag < left.id + 15") == [1]
 
 
 def test_a_name_that_means_another_column_in_the_answer_is_refused(sky, stored):

@@ -62,11 +62,9 @@ def nested(depth):
 
 
 REFUSALS = {
-    "SELECT band FROM a INTERSECT ALL SELECT band FROM c": "leave out the ALL",
-    "SELECT band FROM a EXCEPT ALL SELECT band FROM c": "leave out the ALL",
+    "SELECT id FROM a EXCEPT ALL SELECT mag FROM c": "CAST one",
     "SELECT id FROM a FULL JOIN b USING (id)": "write 'ON",
     "SELECT id FROM a NATURAL RIGHT JOIN b": "write 'ON",
-    "SELECT * FROM b LEFT JOIN a USING (id)": "write 'ON",
     "SELECT n FROM a RIGHT JOIN b USING (n) WHERE n > 2": "write 'ON",
     "SELECT 1 FROM a JOIN b USING (n) JOIN c ON c.id = a.id WHERE n > 2": "Ambiguous",
     """SELECT id FROM c WHERE EXISTS (

@@ -150,3 +150,33 @@ SELECT band FROM a GROUP BY band HAVING max(id) IN (SELECT max(id) FROM a)
 -- Two matches that differ only in their radius are two tables.
 SELECT (SELECT count(*) FROM a JOIN b ON distance(a.ra, a.dec, b.ra, b.dec) <= 0.005) AS near,
   (SELECT count(*) FROM a JOIN b ON distance(a.ra, a.dec, b.ra, b.dec) <= 0.105) AS far
+
+-- A left join's shared column is the left table's, even where the right has no row.
+SELECT * FROM b LEFT JOIN a USING (id)
+
+SELECT id, a.id, a.* FROM b LEFT JOIN a USING (id) WHERE id > 20
+
+SELECT * FROM c LEFT JOIN b USING (id) LEFT JOIN a USING (id) ORDER BY id LIMIT 7
+
+SELECT n, count(a.n) FROM c LEFT OUTER JOIN a USING (n, band) GROUP BY n HAVING n > 1
+
+SELECT * FROM (SELECT id, n FROM c) NATURAL LEFT JOIN (SELECT id, mag FROM b)
+
+SELECT id FROM c LEFT JOIN (SELECT id FROM b) b USING (id) WHERE b.id IS NULL
+
+SELECT * FROM a LEFT JOIN (c LEFT JOIN b USING (id)) USING (id)
+
+-- With ALL, each copy of a row counts.
+SELECT band FROM a EXCEPT ALL SELECT band FROM c
+
+SELECT band FROM a INTERSECT ALL SELECT band FROM b
+
+SELECT n, band FROM a EXCEPT ALL SELECT n, band FROM a WHERE id < 30
+
+SELECT n FROM a EXCEPT ALL SELECT id FROM b EXCEPT ALL SELECT n FROM c
+
+SELECT DISTINCT mag FROM a INTERSECT ALL SELECT mag FROM b
+
+SELECT band FROM a EXCEPT ALL (SELECT band FROM b INTERSECT ALL SELECT band FROM c) ORDER BY band LIMIT 20
+
+SELECT count(*) FROM (SELECT dec FROM a EXCEPT ALL SELECT dec FROM b) AS q

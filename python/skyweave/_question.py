@@ -40,13 +40,13 @@ class Pairing(NamedTuple):
             raise wrong("k", k, f"leave it out with find={find!r}, or set find='nearest'")
         if not isinstance(prior, Prior | None):
             raise wrong("prior", prior, "give a skyweave.Prior, such as Prior(completeness=0.9)")
-        is_unlimited = radius is None and sigma is not None
+        is_unlimited = radius is None and (sigma is not None or find == "nearest")
         return cls(
             right,
             None if is_unlimited else _arguments.radius_arcsec("radius", radius),
             find,
             1 if k is None else _arguments.integer("k", k, 1, 65_535),
-            _arguments.choice("keep", keep, "matched", "left", "unmatched"),
+            _arguments.choice("keep", keep, "matched", "left", "unmatched", "both"),
             _motion.at_epoch(at_epoch),
             None if sigma is None else _motion.positive("sigma", sigma, "give a number above 0"),
             prior and (prior.completeness, prior.density, prior.order),

@@ -25,7 +25,8 @@ class Match:
         columns: More columns: `"right_mag"`, `"left_flux"`, `"mag"` for each side that has it,
             `"*"` for all, or `{"left": [...], "right": [...]}`.
         where: A condition in SQL that filters rows before they are matched, or
-            `{"left": "...", "right": "..."}`. All the batch's rows are still stored.
+            `{"left": "...", "right": "..."}`. All the batch's rows are still stored. A term that
+            needs both sides, such as `left.mag < right.mag - 1`, is tested on each pair.
         at_epoch: The epoch to which rows are moved, as in `Sky.match`. If the batch was given an
             `epoch`, it is `"left"` by default.
         sigma: Keeps the pairs that are within so many standard deviations, as in `Sky.match`.

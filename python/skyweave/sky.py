@@ -368,7 +368,7 @@ class Sky:
         region: Region | None = None,
         find: Literal["all", "nearest", "mutual", "best"] = "all",
         k: int | None = None,
-        keep: Literal["matched", "left", "unmatched"] = "matched",
+        keep: Literal["matched", "left", "unmatched", "both"] = "matched",
         columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None,
         where: str | Mapping[str, str] | None = None,
         at_epoch: Any = None,
@@ -421,12 +421,16 @@ class Sky:
                 if it has a `/` or a table's extension. A table with no ids has its rows numbered.
                 With the same on both sides, no row is paired with itself. A pandas index that is
                 not just the rows' numbers comes back too, as `left_index` or under its own name.
-            region: Selects left rows only.
+            radius: Arcseconds, or an astropy angle. With `find="nearest"` it may be left out, to
+                find the nearest at any distance. The right side may then have 50 million rows.
+            region: Selects left rows only, and the lone right rows of `keep="both"`.
             find: `"all"`, the `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
                 In a self-match, `"all"` gives each pair once, with the smaller id on the left.
             keep: Which left rows appear: the `"matched"`, every one (`"left"`), or the
                 `"unmatched"`. One with no partner has nulls on the right. With `"left"`, each row
                 comes with all its partners, so a self-match then has each pair both ways round.
+                `"both"` is a full outer match: it adds each right row that has no partner, with
+                nulls on the left. It goes with `find="all"` or `"mutual"`.
             columns: More columns: `"left_mag"`, `"right_mag"`, `"mag"` for each side that has it,
                 `"*"` for all, or `{"left": [...], "right": [...]}`.
             where: Filters rows before matching, by comparisons, arithmetic and common functions.
@@ -434,6 +438,8 @@ class Sky:
                 `{"left": "...", "right": "..."}`. If it lets a pair of a self-match through only
                 with the larger id on the left, the pair comes that way round. If the left
                 table has its own `right_mag`, write `right.mag` or `left.right_mag`.
+                A term that needs both sides or `sep_arcsec`, such as `left.g - right.k < 2`, is
+                tested on each pair, and `find` chooses among the pairs that pass.
             at_epoch: Moves the rows by their proper motions before they are compared. Give a Julian
                 year, or `"left"` or `"right"` for the epoch of that row of each pair. A row with no
                 motion stays where it is. Regions and columns still have the stored positions.

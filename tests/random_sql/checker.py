@@ -20,8 +20,8 @@ TIMEOUT_S = 120
 # The refusals that docs/sql.md announces, and the feature that earns each.
 DOCUMENTED = {
     "a partial answer to this statement": "allow_partial",
-    "there is no INTERSECT ALL or EXCEPT ALL": "counted set operation",
-    "an outer join cannot be NATURAL or have USING": "outer join with USING",
+    "the sides of an INTERSECT ALL or EXCEPT ALL": "counted set operation",
+    "a RIGHT or FULL join cannot be NATURAL or have USING": "outer join with USING",
     "an angle is computed by dividing two integers": "a radius that depends on the row",
     "terms when written out": "choices within choices",
     "because both are integers": "a quotient of constants",

@@ -20,6 +20,7 @@ impl Input {
         let is_column = |id: &String| self.table.schema().fields().find(id).is_some();
         if !is_filed_so
             || !self.names.id.as_ref().is_some_and(is_column)
+            || query.at_epoch.is_some()
             || join.radius == Radius::UNLIMITED
         {
             return self;

@@ -87,6 +87,11 @@ pub enum Keep {
     Left,
     /// Those without.
     Unmatched,
+    /// Every left row, and also each right row with no partner, which has nulls on the left.
+    Both,
+    /// The part of [`Keep::Both`] that finds those right rows, which are this match's left rows. Its
+    /// columns and conditions name the sides as the caller did. Only a gateway asks for this.
+    Exchanged,
 }
 
 /// One of the two sides of a match.
@@ -110,5 +115,6 @@ pub struct Condition {
     /// The condition. A column is called `mag`, or `left_mag` or `right_mag` to pick a side.
     pub sql: String,
     /// The side to filter. If none, each `AND` term filters every side that has its columns.
+    /// A term that needs both sides, or `sep_arcsec`, is a test that each pair must pass.
     pub side: Option<Side>,
 }

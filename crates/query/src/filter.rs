@@ -1,12 +1,15 @@
-//! Conditions in SQL, compiled by DataFusion into a test for each side's rows.
+//! Conditions in SQL, compiled by DataFusion into a test for each side's rows or for pairs.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
-use datafusion::common::{DFSchema, DataFusionError, exec_err};
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use datafusion::common::tree_node::{
+    Transformed, TransformedResult, TreeNode, TreeNodeRecursion, TreeNodeRewriter,
+};
+use datafusion::common::{DFSchema, DataFusionError, TableReference, exec_err};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
@@ -24,7 +27,11 @@ use crate::coercion::settle;
 use crate::fractions::as_in_conditions;
 use crate::pace::Cost;
 use crate::sieve::Sieve;
-use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
+use crate::task::separation_field;
+use crate::{
+    Condition, Output, Segments, Side, Test, carry, check_orders_no_mixture, exactly, explain,
+    grammar,
+};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: Lazy<SessionState> = Lazy::new(|| {
@@ -33,11 +40,13 @@ static SESSION: Lazy<SessionState> = Lazy::new(|| {
     SessionStateBuilder::new().with_config(config).with_default_features().build()
 });
 
-/// One `AND` term of a condition, on one side's columns.
+/// One `AND` term of a condition, on one side's columns, or all the terms that need both sides.
 #[derive(Debug)]
 pub(crate) struct Filter {
     /// The columns of a segment that [`Filter::narrow`] needs, in order.
     pub(crate) columns: Vec<usize>,
+    /// The same with their sides, and with the separation if a test of pairs uses it.
+    pub(crate) inputs: Vec<Output>,
     /// As the caller wrote it, unless it is part of a statement.
     sql: Option<String>,
     schema: SchemaRef,
@@ -50,12 +59,15 @@ impl Filter {
         self.sieve.get_or_init(|| Sieve::of(&*self.test, &self.schema))
     }
 
-    /// The filters that `condition` puts on each of `sides`.
+    /// The filters that `condition` puts on each of `sides`. A term that no one side of a match can
+    /// answer is added to `on_pairs`.
     pub(crate) fn compile(
         condition: &Condition,
         sides: &[(Side, &Layout)],
+        on_pairs: &mut Vec<Sql>,
         stop: &CancellationToken,
     ) -> Result<Vec<(Side, Self)>> {
+        let may_test_pairs = sides.len() > 1 && condition.side.is_none();
         let terms = terms_of(condition)?;
         let check = |part: &Sql| {
             let name = match part {
@@ -83,6 +95,10 @@ impl Filter {
             }
             let named = sides.clone().filter(|(side, _)| names_side(&term, *side));
             if fitting.is_empty() || named.count() > 1 {
+                if may_test_pairs {
+                    on_pairs.push(term);
+                    continue;
+                }
                 let columns =
                     sides.map(|(side, layout)| format!("{side}: {}", layout.column_names()));
                 return Err(invalid!(
@@ -90,21 +106,54 @@ impl Filter {
                     columns.collect::<Vec<_>>().join("; ")
                 ));
             }
+            // Whoever writes `mag - right_mag` means the left side's `mag`.
+            if may_test_pairs && fitting.iter().any(|(_, filter)| filter.has_a_column_twice()) {
+                return Err(invalid!(
+                    "the condition '{term}' has two names for one column; put the side before each name, as in 'left.mag - right.mag'"
+                ));
+            }
             filters.append(&mut fitting);
         }
         Ok(filters)
     }
 
+    fn has_a_column_twice(&self) -> bool {
+        BTreeSet::from_iter(&self.columns).len() < self.columns.len()
+    }
+
+    /// One test for all the `terms` that [`Filter::compile`] has left, if there are any.
+    pub(crate) fn on_pairs(
+        terms: Vec<Sql>,
+        sides: &[(Side, &Layout)],
+        stop: &CancellationToken,
+    ) -> Result<Option<Self>> {
+        let both = |left, right| {
+            let [left, right] = [left, right].map(|term| Box::new(Sql::Nested(Box::new(term))));
+            Sql::BinaryOp { left, op: BinaryOperator::And, right }
+        };
+        let Some(all) = terms.into_iter().reduce(both) else { return Ok(None) };
+        let mut names = Vec::from_iter(sides.iter().flat_map(|&(side, of)| names_in(side, of)));
+        let separation = separation_field();
+        if names.iter().all(|(_, field)| field.name() != separation.name()) {
+            names.push((Output::Separation, separation));
+        }
+        let unknown = || {
+            let columns = sides.iter().map(|(side, of)| format!("{side}: {}", of.column_names()));
+            invalid!(
+                "the condition '{all}' names a column that neither side has, or that both have; write each as in 'left.mag' ({})",
+                Vec::from_iter(columns).join("; ")
+            )
+        };
+        Self::over(&all, names, stop)?.ok_or_else(unknown).map(Some)
+    }
+
     /// The filter that a gateway made from a statement.
     pub(crate) fn decode(test: &Test, layouts: &[Arc<Layout>]) -> Result<Self> {
         let schema = Output::schema(&test.inputs, layouts)?;
-        let columns = test.inputs.iter().filter_map(|input| match input {
-            Output::Column(_, column) => Some(*column),
-            Output::Separation | Output::Score(_) => None,
-        });
         Ok(Self {
             sieve: OnceLock::new(),
-            columns: columns.collect(),
+            columns: columns_among(&test.inputs),
+            inputs: test.inputs.clone(),
             sql: None,
             test: test.decode(&schema)?,
             schema,
@@ -118,20 +167,25 @@ impl Filter {
         layout: &Layout,
         stop: &CancellationToken,
     ) -> Result<Option<Self>> {
+        Self::over(term, names_in(side, layout), stop)
+    }
+
+    /// The filter for `term`, or none if one of its columns is not just one of `names`.
+    fn over(
+        term: &Sql,
+        mut names: Vec<(Output, Field)>,
+        stop: &CancellationToken,
+    ) -> Result<Option<Self>> {
         let sql = term.to_string();
         let unusable = |cause: DataFusionError| unusable(&sql, &cause);
-        let fields = layout.schema.fields().iter().enumerate();
-        let prefixed = fields.clone().map(|(column, field)| {
-            (column, field.as_ref().clone().with_name(format!("{side}_{}", field.name())))
-        });
-        let mut names: Vec<_> =
-            fields.map(|(column, field)| (column, field.as_ref().clone())).collect();
-        let taken = columns_by_name(&layout.schema);
-        names.extend(prefixed.filter(|(_, field)| !taken.contains_key(field.name().as_str())));
+        let qualified = |(input, field): &(Output, Field)| match input {
+            Output::Column(side, _) => {
+                (Some(TableReference::bare(side.to_string())), field.clone().into())
+            }
+            _ => (None, field.clone().into()),
+        };
         let schema_of = |names: &[_]| {
-            let fields: Vec<_> =
-                names.iter().map(|(_, field): &(usize, Field)| field.clone()).collect();
-            DFSchema::try_from_qualified_schema(side.to_string(), &Schema::new(fields))
+            DFSchema::new_with_metadata(names.iter().map(qualified).collect(), Default::default())
                 .map_err(unusable)
         };
 
@@ -154,18 +208,28 @@ impl Filter {
             ));
         }
         let used = logical.column_refs();
-        names.retain(|(_, field)| used.iter().any(|column| column.name() == field.name()));
+        names.retain(|named| {
+            let mut namesakes = used.iter().filter(|column| column.name() == named.1.name());
+            namesakes
+                .any(|column| column.relation.is_none() || column.relation == qualified(named).0)
+        });
         let schema = schema_of(&names)?;
+        if used.iter().any(|column| schema.qualified_field_from_column(column).is_err()) {
+            return Ok(None);
+        }
+        let check = |part: &Expr| check_orders_no_mixture(part, &schema).map_err(carry);
+        logical.apply(|part| check(part).map(|()| TreeNodeRecursion::Continue)).map_err(explain)?;
         let test = executable(logical, &schema, stop).map_err(unusable)?;
         if test.data_type(schema.inner()).map_err(unusable)? != DataType::Boolean {
             return Err(invalid!(
                 "the condition '{sql}' is not true or false; write a comparison, like 'mag < 20'"
             ));
         }
-        let columns = names.iter().map(|(column, _)| *column).collect();
+        let inputs = Vec::from_iter(names.iter().map(|(input, _)| *input));
         Ok(Some(Self {
             sieve: OnceLock::new(),
-            columns,
+            columns: columns_among(&inputs),
+            inputs,
             schema: schema.inner().clone(),
             test,
             sql: Some(sql),
@@ -222,6 +286,26 @@ impl Filter {
         }
         Ok(())
     }
+}
+
+/// Each column of a side under its own name, and then as in `left_mag` unless that name is taken.
+fn names_in(side: Side, layout: &Layout) -> Vec<(Output, Field)> {
+    let fields = layout.schema.fields().iter().enumerate();
+    let own = fields.map(|(column, field)| (Output::Column(side, column), Field::clone(field)));
+    let prefixed = own.clone().map(|(input, field)| {
+        let name = format!("{side}_{}", field.name());
+        (input, field.with_name(name))
+    });
+    let taken = columns_by_name(&layout.schema);
+    own.chain(prefixed.filter(|(_, field)| !taken.contains_key(field.name().as_str()))).collect()
+}
+
+fn columns_among(inputs: &[Output]) -> Vec<usize> {
+    let column = |input: &Output| match input {
+        Output::Column(_, column) => Some(*column),
+        _ => None,
+    };
+    inputs.iter().filter_map(column).collect()
 }
 
 /// The terms that `condition` joins with `AND`, in their order.

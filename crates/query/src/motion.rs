@@ -83,11 +83,6 @@ impl Binding {
     pub(crate) fn check_errors(&self) -> Result<()> {
         let Some(join) = &self.query.join else { return Ok(()) };
         self.query.uncertainty.check(join.find)?;
-        if self.typical_radius() == Radius::UNLIMITED {
-            return Err(invalid!(
-                "the match has no radius; give one from 0 to 3600 arcseconds, or give sigma"
-            ));
-        }
         let lacking = || self.sides().into_iter().find(|(_, layout)| !layout.motion.has_errors());
         match self.query.uncertainty.uses_errors().then(lacking).flatten() {
             Some((side, _)) => Err(invalid!(

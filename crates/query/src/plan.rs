@@ -60,10 +60,14 @@ impl Plan {
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
             let (radius, reach) = (join.radius.angle(), self.reach());
-            right = match &reach {
-                Some(reach) => self.widened_right(reach, cell),
-                None if is_spread => self.at_home(cell),
-                None => self.within(radius, cell, Side::Right),
+            right = match (&reach, join.find) {
+                (Some(reach), _) => self.widened_right(reach, cell),
+                _ if is_spread => self.at_home(cell),
+                (_, Find::Nearest(k)) if self.task.binding().has_no_radius() => {
+                    let segments = self.nearest_segments(cell, k.get());
+                    self.slices(Side::Right, segments.into_iter(), home_keys)
+                }
+                _ => self.within(radius, cell, Side::Right),
             };
             if join.find == Find::Mutual {
                 rivals = match &reach {
@@ -76,7 +80,7 @@ impl Plan {
                 (_, Keep::Matched) if right.is_empty() => &[],
                 _ if self.task.binding().query.uncertainty.prior.is_some() => &[false],
                 (Find::All, Keep::Left) => &[false, true],
-                (Find::All, Keep::Unmatched) => &[true],
+                (Find::All, Keep::Unmatched | Keep::Exchanged) => &[true],
                 _ => &[false],
             };
         }
@@ -126,8 +130,7 @@ impl Plan {
         // The cell's own segments go first, for they have most of the nearest neighbours.
         segments.sort_unstable_by_key(|segment| (!segment.cell.contains(cell), segment.id));
         segments.dedup_by_key(|segment| segment.id);
-        let keys = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
-        self.slices(side, segments.into_iter().chain(tail), keys)
+        self.slices(side, segments.into_iter().chain(tail), home_keys)
     }
 
     /// A slice of each segment that may have rows in the side's snapshot.
@@ -162,4 +165,9 @@ impl Plan {
         };
         segments.filter_map(slice).collect()
     }
+}
+
+/// The keys that select a segment's rows without its margin.
+fn home_keys(segment: &Segment) -> Range<Key> {
+    if segment.log.is_some() { EVERY_KEY } else { segment.cell.keys() }
 }

@@ -157,7 +157,8 @@ impl Plan {
     /// What is left of `allowed` once one core has done all of it, unless that is too little or the
     /// cells are too many, or the region too costly, to tell quickly.
     pub fn time_left_of(&self, allowed: Duration, members: &Members) -> Option<Duration> {
-        if self.task.binding().query.has_costly_region() {
+        let binding = self.task.binding();
+        if binding.query.has_costly_region() || binding.keeps_both() || binding.has_no_radius() {
             return None;
         }
         let mut cells = self.each_cell(|_| false);

@@ -70,7 +70,9 @@ impl Plan {
         (*is_of_batches || matches!(query.left, Source::Upload(_)))
             && matches!(join.right, Source::Catalog(_))
             // A probability needs all of a row's candidates in one place.
- && query.uncertainty.prior.is_none()
+            && query.uncertainty.prior.is_none()
+            && join.keep != Keep::Exchanged
+            && !self.task.binding().has_no_radius()
             // A statement works on each piece before any two could meet.
             && (pushdown.is_none() || join.is_every_pair())
     }

@@ -75,6 +75,20 @@ impl Binding {
         [Side::Left, Side::Right].into_iter().zip(self.layouts.iter().map(AsRef::as_ref)).collect()
     }
 
+    /// Each side as the caller names it, with its layout.
+    fn named_sides(&self) -> Vec<(Side, &Layout)> {
+        let with_layout = |side| Some((side, &**self.layouts.get(self.holding(side) as usize)?));
+        [Side::Left, Side::Right].into_iter().filter_map(with_layout).collect()
+    }
+
+    /// `output`, which names a side as the caller does, with the side that holds those rows.
+    fn held(&self, output: Output) -> Output {
+        match output {
+            Output::Column(side, column) => Output::Column(self.holding(side), column),
+            other => other,
+        }
+    }
+
     /// The columns that are only for the gateway, and follow those that were asked for.
     pub(crate) fn bookkeeping(&self) -> Vec<Output> {
         let identity = |side: Side| {
@@ -160,7 +174,7 @@ impl Output {
     }
 }
 
-fn separation_field() -> Field {
+pub(crate) fn separation_field() -> Field {
     let metadata = [("unit", "arcsec"), ("ucd", "pos.angDistance")];
     let metadata = metadata.map(|(key, value)| (key.to_owned(), value.to_owned()));
     Field::new("sep_arcsec", DataType::Float64, true).with_metadata(metadata.into())
@@ -200,11 +214,15 @@ impl Task {
             return Self::assemble(binding, filters, pair_test.transpose()?.map(Arc::new));
         }
         check_size(&query.conditions)?;
-        let mut filters = Vec::new();
+        let (sides, mut filters, mut on_pairs) = (binding.named_sides(), Vec::new(), Vec::new());
         for condition in &query.conditions {
-            filters.extend(Filter::compile(condition, &binding.sides(), stop)?);
+            let compiled = Filter::compile(condition, &sides, &mut on_pairs, stop)?;
+            filters.extend(compiled.into_iter().map(|(side, of)| (binding.holding(side), of)));
         }
-        Self::assemble(binding, filters.into(), None)
+        let mut pair_test = Filter::on_pairs(on_pairs, &sides, stop)?;
+        let inputs = pair_test.iter_mut().flat_map(|test| &mut test.inputs);
+        inputs.for_each(|input| *input = binding.held(*input));
+        Self::assemble(binding, filters.into(), pair_test.map(Arc::new))
     }
 
     fn assemble(
@@ -212,13 +230,18 @@ impl Task {
         filters: Arc<[(Side, Filter)]>,
         pair_test: Option<Arc<Filter>>,
     ) -> Result<Self> {
+        binding.check_outer()?;
+        binding.check_unlimited(pair_test.is_some())?;
         let (mut outputs, mut fields): (Vec<_>, Vec<_>) = match &binding.pushdown {
             Some(Pushdown { outputs, .. }) => {
                 (outputs.clone(), Output::schema(outputs, &binding.layouts)?.fields().to_vec())
             }
             None => {
-                let chosen = choose_columns(&binding.query, &binding.sides())?;
-                chosen.into_iter().map(|(output, field)| (output, Arc::new(field))).unzip()
+                let chosen = choose_columns(&binding.query, &binding.named_sides())?;
+                chosen
+                    .into_iter()
+                    .map(|(output, field)| (binding.held(output), Arc::new(field)))
+                    .unzip()
             }
         };
         for output in binding.bookkeeping() {
@@ -316,7 +339,9 @@ impl Task {
         // A self-match asks whether a left row could be on the right too.
         let filters =
             self.filters.iter().filter(|(of, _)| *of == Side::Left || self.has_one_source());
-        let filtered = filters.flat_map(|(_, filter)| filter.columns.iter().copied());
+        let both_ways = self.pair_test.as_deref().filter(|_| self.is_self_match());
+        let filters = filters.map(|(_, filter)| filter).chain(both_ways);
+        let filtered = filters.flat_map(|filter| filter.columns.iter().copied());
         let all = [id, ra, dec].into_iter().chain(filtered).chain(self.columns_built(Side::Left));
         BTreeSet::from_iter(all.chain(self.binding.motion_columns(Side::Left)))
             .into_iter()
@@ -349,8 +374,7 @@ impl Task {
     }
 
     pub(crate) fn pair_inputs(&self) -> &[Output] {
-        let test = self.binding.pushdown.as_ref().and_then(|pushdown| pushdown.pair_test.as_ref());
-        test.map_or(&[], |test| &test.inputs)
+        self.pair_test.as_ref().map_or(&[], |test| &test.inputs)
     }
 
     /// The columns of a side that are copied for each pair, to be tested or sent.

@@ -151,8 +151,8 @@ pub(crate) fn with_rules(
         },
         keep: match keep {
             Keep::Matched => reference::Keep::Matched,
-            Keep::Left => reference::Keep::Left,
-            Keep::Unmatched => reference::Keep::Unmatched,
+            Keep::Left | Keep::Both => reference::Keep::Left,
+            Keep::Unmatched | Keep::Exchanged => reference::Keep::Unmatched,
         },
         ..search
     }

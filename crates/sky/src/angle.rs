@@ -87,7 +87,7 @@ impl Radius {
     /// The margin of a new catalog, unless its store is told otherwise.
     pub const USUAL_MARGIN: Self = Self(Angle::from_arcsec(10.0));
 
-    /// Takes in the whole sky. Only a match that has some other limit may have this radius.
+    /// Takes in the whole sky. Only a match that has some other limit, or finds the nearest, may have this radius.
     pub const UNLIMITED: Self = Self(Angle::from_arcsec(648_000.001));
 
     /// No other radius is wider.

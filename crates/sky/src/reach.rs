@@ -29,6 +29,9 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
+    /// The windows of a greater distance must not be used.
+    pub(crate) const WIDEST: Angle = Angle::from_degrees(3.0);
+
     #[inline]
     pub(crate) fn new(distance: Angle) -> Self {
         let steps = distance.radians() * f64::from(1_u32 << Cell::DEEPEST_ORDER);

@@ -171,7 +171,7 @@ fn partners(scan: &Scan, cell: Cell, left_rows: f64, right: Option<&Catalog>) ->
         (Find::All, Keep::Matched) => partners,
         (Find::All, Keep::Left) => partners.max(1.0),
         (_, Keep::Matched) => partners.min(1.0),
-        (_, Keep::Unmatched) => (-partners).exp(),
-        (_, Keep::Left) => 1.0,
+        (_, Keep::Unmatched | Keep::Exchanged) => (-partners).exp(),
+        (_, Keep::Left | Keep::Both) => 1.0,
     }
 }

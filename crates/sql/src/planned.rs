@@ -209,11 +209,13 @@ fn analyse(
     guard::check_weight(&plan)?;
     exact::check_unions_line_up(&plan)?;
     guard::check_types(&plan)?;
+    guard::check_mixtures(&plan)?;
     guard::check_frames(&plan)?;
     if may_group_by_constants {
         guard::check_keys_use_the_row(&plan)?;
     }
     checkpoint().map_err(carry)?;
+    let plan = exact::count_copies(plan)?;
     let plan = match language {
         Language::Sql => plan,
         Language::Adql => adql::double_backslashes(plan)?,

@@ -22,9 +22,10 @@ use crate::listing::listing;
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
 
-/// None of these makes a value much larger than it is given, or depends on chance or the clock.
+/// None of these makes a value much larger than it is given, or depends on the clock. Only ADQL
+/// may call `random`.
 const SCALARS: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees \
-    exp floor isnan iszero ln log log10 log2 nanvl pi power radians round signum sin sinh sqrt tan \
+    exp floor isnan iszero ln log log10 log2 nanvl pi power radians random round signum sin sinh sqrt tan \
     tanh trunc coalesce greatest least nullif btrim character_length contains ends_with left \
     lower ltrim right rtrim split_part starts_with strpos substr upper date_part date_trunc";
 
@@ -139,6 +140,7 @@ pub(crate) fn find_function(
         _ => {
             let known =
                 FUNCTIONS.scalars.iter().map(|of| of.name()).filter(|of| !HIDDEN.contains(of));
+            let known = known.filter(|&name| name != "random");
             let known = known.chain(FUNCTIONS.aggregates.iter().map(|of| of.name()));
             let known = known.chain(FUNCTIONS.windows.iter().map(|of| of.name()));
             let name = format!("{name:.80}").to_lowercase();

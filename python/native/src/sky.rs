@@ -370,6 +370,7 @@ impl Pairing {
         };
         let keep = match self.keep.as_str() {
             "left" => Keep::Left,
+            "both" => Keep::Both,
             "unmatched" => Keep::Unmatched,
             _ => Keep::Matched,
         };

@@ -14,9 +14,9 @@ use crate::watch::Watch;
 
 #[derive(clap::Args)]
 pub(crate) struct QuestionOptions {
-    /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg
+    /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg. Only
+    /// --find nearest can do without one
     #[arg(short, long, value_parser = values::radius, allow_hyphen_values = true)]
-    #[arg(required_unless_present = "sigma")]
     radius: Option<Radius>,
     /// Keep the pairs that are within so many standard deviations, by the errors of both rows
     #[arg(long, value_name = "K", allow_hyphen_values = true)]
@@ -36,13 +36,15 @@ pub(crate) struct QuestionOptions {
     /// How many of the nearest [default: 1]
     #[arg(short, long)]
     k: Option<NonZeroU16>,
-    /// Which left rows appear. With 'left', a self-match has each pair both ways round
+    /// Which left rows appear. With 'left', a self-match has each pair both ways round. 'both'
+    /// also adds the right rows that have no partner
     #[arg(long, default_value = "matched")]
     keep: KeepChoice,
     /// Move the rows by their proper motions to this Julian year, or to the 'left' or 'right' row's epoch
     #[arg(long, value_name = "YEAR")]
     pub(crate) at_epoch: Option<AtEpoch>,
-    /// Filter each side that has these columns before matching, as in 'mag < 20'
+    /// Filter each side that has these columns before matching, as in 'mag < 20', or test each
+    /// pair, as in 'left.mag - right.mag < 2'
     #[arg(long = "where", value_name = "SQL", allow_hyphen_values = true)]
     either_where: Vec<String>,
     /// Filter LEFT before matching
@@ -75,6 +77,7 @@ pub(super) enum KeepChoice {
     Matched,
     Left,
     Unmatched,
+    Both,
 }
 
 impl FindChoice {
@@ -95,6 +98,7 @@ impl From<KeepChoice> for Keep {
             KeepChoice::Matched => Self::Matched,
             KeepChoice::Left => Self::Left,
             KeepChoice::Unmatched => Self::Unmatched,
+            KeepChoice::Both => Self::Both,
         }
     }
 }
@@ -116,12 +120,16 @@ impl QuestionOptions {
     ) -> Result<Asked> {
         // These fail in no time, whereas opening a CSV file reads all of it.
         let (find, region) = (FindChoice::with_k(self.find, self.k)?, self.region.for_engine()?);
+        let unlimited = (matches!(find, Find::Nearest(_)) || self.sigma.is_some()).then_some(Radius::UNLIMITED);
+        let radius = self.radius.or(unlimited).ok_or_else(|| {
+            invalid!("the match has no radius; give --radius or --sigma, or --find nearest for any distance")
+        })?;
         output.file().map(Format::of).transpose()?;
 
         let sides = self.sides.open(&self.store, output, watch)?;
         let [left, right] = sides.sources.clone();
         let keep = self.keep.into();
-        let join = Join { right, radius: self.radius.unwrap_or(Radius::UNLIMITED), find, keep };
+        let join = Join { right, radius, find, keep };
         let (conditions, at) = (self.conditions(), self.at.map(Version));
         let query = Query {
             join: Some(join.clone()),
@@ -143,6 +151,10 @@ impl QuestionOptions {
             sigma,
             prior: completeness.map(|completeness| Prior { completeness, density, order }),
         }
+    }
+
+    pub(crate) fn has_limit(&self) -> bool {
+        self.radius.is_some() || self.sigma.is_some()
     }
 
     pub(crate) fn conditions(&self) -> Vec<Condition> {

@@ -106,8 +106,8 @@ impl Ask {
                 },
                 keep: match self.keep {
                     Keep::Matched => reference::Keep::Matched,
-                    Keep::Left => reference::Keep::Left,
-                    Keep::Unmatched => reference::Keep::Unmatched,
+                    Keep::Left | Keep::Both => reference::Keep::Left,
+                    Keep::Unmatched | Keep::Exchanged => reference::Keep::Unmatched,
                 },
                 method: Method::BruteForce,
             };

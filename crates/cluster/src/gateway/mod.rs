@@ -9,6 +9,7 @@ mod history;
 mod keys;
 mod lateness;
 pub(crate) mod membership;
+mod outer;
 mod overview;
 mod piece_copies;
 mod query;

@@ -10,7 +10,7 @@ use skyweave_batch::{Intake, Purpose, columns_by_name};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Batch, Catalog, Holders, Layout, SegmentIndex, Snapshot, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
-use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
+use skyweave_query::{Binding, Find, Keep, Plan, Query, Side, Source, Task};
 use skyweave_sky::{Cell, Key, Radius, Region, Tiling};
 use skyweave_store::StagingId;
 use tokio_util::sync::CancellationToken;
@@ -143,25 +143,32 @@ impl Gateway {
         }
         Box::pin(self.scout(&mut job)).await?;
         cut_around(missing, &mut job.plan.tiling)?;
-        let (job, mut cells) = self.with_cells(job).await?;
+        job.plan.check_size()?;
+        let mut parts = Vec::new();
+        for job in self.in_parts(job, want).await? {
+            parts.push(self.with_cells(job).await?);
+        }
         if want == Want::Survey {
+            let (job, cells) = parts.remove(0);
             let missing = self.survey(&job, cells).await?;
             let reply = Reply { missing, progress: 1.0, ..Reply::default() };
             return Ok(stream::once(ready(Ok(reply))).boxed());
         }
-        cells.retain(|cell| {
+        let is_wanted = |cell: &Cell| {
             let next = missing.get(missing.partition_point(|keys| keys.end <= cell.keys().start));
             next.is_none_or(|keys| !keys.contains(&cell.keys().start))
-        });
+        };
+        parts.iter_mut().for_each(|(_, cells)| cells.retain(is_wanted));
         stopwatch.lap("plan");
-        let (span, cell_count) = (tracing::Span::current(), cells.len());
+        let span = tracing::Span::current();
+        let cell_count: usize = parts.iter().map(|(_, cells)| cells.len()).sum();
         let log = stream::once(async move {
             stopwatch.lap("answer");
             let timings = stopwatch.finish("skyweave_query_seconds");
             tracing::info!(parent: &span, version = version.0, cells = cell_count, %timings, "answered");
         });
-        let schema = job.plan.task.schema().clone();
-        let answer = |saving| self.carry_out(job.storing_for(saving), cells);
+        let schema = task.schema().clone();
+        let answer = |saving| self.carry_out_parts(parts, saving);
         let replies = match save {
             Some(save) => self.save(save, &schema, ticket, |of| Ok(answer(Some(of)))).await?,
             None => answer(None),
@@ -273,6 +280,7 @@ impl Gateway {
     /// It has none if that is wider than a new catalog's would be.
     fn upload_margin(&self, query: &Query, number: usize, state: &State) -> Result<Radius> {
         let radii = match &query.join {
+            Some(join) if join.keep == Keep::Both => 1.0 + f64::from(join.find == Find::Mutual),
             Some(join) if join.find == Find::Mutual && query.left == Source::Upload(number) => 2.0,
             Some(join) if join.right == Source::Upload(number) => 1.0,
             _ => return Ok(Radius::ZERO),

@@ -10,7 +10,7 @@ use arrow::compute::{interleave, take};
 use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
 use skyweave_sky::Points;
-use skyweave_sky::join::{Classed, Comparison, Nearest, Neighbour, RunRow};
+use skyweave_sky::join::{Classed, Comparison, Nearest, Neighbour, Pairs, RunRow};
 
 use super::rank::{Id, Identities, Identity};
 use super::run::Run;
@@ -159,7 +159,7 @@ impl Job<'_> {
     fn partners(&self, right: &Ranked<'_>, k: usize, effort: &Effort) -> Result<Option<Vec<Row>>> {
         let (left, identities) = (self.left.points(), self.left.identities()?);
         let mut rows: Vec<Row> = Vec::new();
-        if self.task.pair_test.is_some() {
+        if self.task.pair_test.is_some() && self.task.binding().pushdown.is_some() {
             // A statement asks only whether a row has a partner, and not which is the nearest.
             let Some(partners) = self.any_partners(&right.runs, effort)? else { return Ok(None) };
             rows.extend(left.selected_rows().map(|row| (row, partners[row])));
@@ -170,11 +170,15 @@ impl Job<'_> {
                 let own = identities.of(row);
                 other == own || (is_of_batches && other.0 > own.0)
             };
+            let passing = |run: &Run<'_>, pairs: &Pairs| {
+                let rows = [&pairs.probing[..], &pairs.searched];
+                self.passing([&self.left, run], rows, &pairs.separation_arcsec)
+            };
             let comparison = self.comparison(Side::Left).filter(|_| !right.runs.is_empty());
             let compared =
                 comparison.zip(comparison.map(|_| self.classed(&self.left)).transpose()?);
             let nearest =
-                self.search(left, compared, is_self_match.then_some(is_barred), right, k)?;
+                self.search(left, compared, is_self_match.then_some(is_barred), passing, right, k)?;
             effort.add_measured(nearest.measured());
             if nearest.has_given_up() {
                 return Ok(None);
@@ -227,12 +231,15 @@ impl Job<'_> {
                 || (is_for_group && rival.0 != left.of(suitors[partner]).0)
         };
         let is_barred = (is_self_match || is_for_group).then_some(is_barred);
+        let passing = |run: &Run<'_>, pairs: &Pairs| {
+            self.passing_with_rivals((&right.runs, &partners), run, pairs)
+        };
         let comparison = self.comparison(Side::Right);
         let gathered = comparison
             .map(|_| self.compared_partners(points, &partners, &right.runs))
             .transpose()?;
         let compared = comparison.zip(gathered.as_ref().map(|gathered| gathered.with(points)));
-        let nearest = self.search(points, compared, is_barred, &rivals, 1)?;
+        let nearest = self.search(points, compared, is_barred, passing, &rivals, 1)?;
         effort.add_measured(nearest.measured());
         if nearest.has_given_up() {
             return Ok(None);
@@ -254,6 +261,7 @@ impl Job<'_> {
         probing: Points<'p>,
         compared: Option<(Comparison, Classed<'_>)>,
         is_barred: Option<impl Fn(usize, Identity) -> bool>,
+        passing: impl Fn(&Run<'_>, &Pairs) -> Result<Vec<bool>>,
         searched: &'p Ranked<'_>,
         k: usize,
     ) -> Result<Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering>> {
@@ -265,16 +273,14 @@ impl Job<'_> {
             let is_barred = |row, other| {
                 is_barred.as_ref().is_some_and(|is_barred| is_barred(row, identities.of(other)))
             };
-            match &compared {
-                None => nearest.search(number, run.points(), is_barred),
-                Some((comparison, probing)) => {
-                    nearest.search_by(
-                        *comparison,
-                        number,
-                        [probing, &self.classed(run)?],
-                        is_barred,
-                    );
-                }
+            if compared.is_none() && self.task.pair_test.is_none() {
+                nearest.search(number, run.points(), is_barred);
+            } else {
+                let classed = compared.as_ref().map(|_| self.classed(run)).transpose()?;
+                let both = compared.as_ref().zip(classed.as_ref());
+                let compared = both.map(|((comparison, ours), theirs)| (*comparison, [ours, theirs]));
+                let passing = |pairs: &Pairs| passing(run, pairs);
+                nearest.search_pairs(number, run.points(), compared, is_barred, passing)?;
             }
         }
         nearest.finish();

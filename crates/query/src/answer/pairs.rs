@@ -108,8 +108,10 @@ impl Job<'_> {
                 (left_ranks.identity(left_row).0, right_ranks.identity(right_row).0);
             (is_of_batches && left != right).then_some(right < left)
         };
-        // Every left row must appear on the left, so each gets all its partners.
-        if self.task.binding().query.join.as_ref().is_some_and(|join| join.keep == Keep::Left) {
+        // Every left row must appear on the left, so each gets all its partners. A test of pairs must
+        // see each both ways round too.
+        let join = self.task.binding().query.join.as_ref();
+        if join.is_some_and(|join| join.keep == Keep::Left) || self.task.pair_test.is_some() {
             return self.join_if(right, prober, enough, |left_row, right_row| {
                 by_age(left_row, right_row).unwrap_or_else(|| {
                     left_ranks.identity(left_row) != right_ranks.identity(right_row)

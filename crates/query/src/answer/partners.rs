@@ -1,4 +1,4 @@
-//! Partners that must pass a statement's test on both rows, besides being near.
+//! Partners that must pass a test on both rows, besides being near.
 
 use std::sync::Arc;
 
@@ -10,39 +10,110 @@ use skyweave_sky::{Angle, Points};
 
 use super::run::Run;
 use super::{BYTES_PER_PAIR, Effort, Job, PIECE_BYTES};
-use crate::{Output, Side};
+use crate::{Keep, Output, Side};
 
 impl Job<'_> {
     /// Drops the pairs that fail the task's test, if it has one.
     pub(super) fn test(&self, pairs: &mut Pairs, right: &Run<'_>, prober: Side) -> Result<()> {
-        let Some(test) = self.task.pair_test.as_ref().filter(|_| !pairs.probing.is_empty()) else {
+        if self.task.pair_test.is_none() || pairs.probing.is_empty() {
             return Ok(());
+        }
+        let mut rows = [&pairs.probing[..], &pairs.searched];
+        rows.rotate_left(prober as usize);
+        let mut passed = self.passing([&self.left, right], rows, &pairs.separation_arcsec)?;
+        let query = &self.task.binding().query;
+        let wants_both_ways = query.uncertainty.prior.is_some()
+            || query.join.as_ref().is_some_and(|join| join.keep == Keep::Left);
+        if self.task.is_self_match() && !wants_both_ways {
+            self.drop_repeats(right, rows, &pairs.separation_arcsec, &mut passed)?;
+        }
+        retain(&mut pairs.probing, &passed);
+        retain(&mut pairs.searched, &passed);
+        retain(&mut pairs.separation_arcsec, &passed);
+        Ok(())
+    }
+
+    /// Whether each pair of a left and a right run's `rows` passes the test.
+    pub(super) fn passing(
+        &self,
+        runs: [&Run<'_>; 2],
+        rows: [&[u32]; 2],
+        separations: &[f64],
+    ) -> Result<Vec<bool>> {
+        let mut passed = vec![true; separations.len()];
+        let Some(test) = self.task.pair_test.as_ref().filter(|_| !passed.is_empty()) else {
+            return Ok(passed);
         };
         let pair_bytes =
-            BYTES_PER_PAIR + self.left.widest_output_bytes()? + right.widest_output_bytes()?;
-        let (mut passed, step) =
-            (vec![true; pairs.probing.len()], PIECE_BYTES.div_ceil(pair_bytes));
+            BYTES_PER_PAIR + runs[0].widest_output_bytes()? + runs[1].widest_output_bytes()?;
+        let step = PIECE_BYTES.div_ceil(pair_bytes);
         for (start, passed) in (0..).step_by(step).zip(passed.chunks_mut(step)) {
             let these = start..start + passed.len();
             let column = |input: &Output| match *input {
                 Output::Column(side, column) => {
-                    let run = if side == Side::Left { &self.left } else { right };
-                    let rows = if side == prober { &pairs.probing } else { &pairs.searched };
-                    let rows = UInt32Array::from(rows[these.clone()].to_vec());
-                    take(&run.column(column)?, &rows, None).map_err(Error::internal)
+                    let rows = UInt32Array::from(rows[side as usize][these.clone()].to_vec());
+                    take(&runs[side as usize].column(column)?, &rows, None).map_err(Error::internal)
                 }
                 Output::Score(_) => Err(Error::internal("a test reads a score")),
                 Output::Separation => {
-                    let separations = pairs.separation_arcsec[these.clone()].to_vec();
+                    let separations = separations[these.clone()].to_vec();
                     Ok(Arc::new(Float64Array::from(separations)) as ArrayRef)
                 }
             };
             let columns = self.task.pair_inputs().iter().map(column).collect::<Result<_>>()?;
             test.narrow(columns, None, passed, self.segments)?;
         }
-        retain(&mut pairs.probing, &passed);
-        retain(&mut pairs.searched, &passed);
-        retain(&mut pairs.separation_arcsec, &passed);
+        Ok(passed)
+    }
+
+    /// The same for `pairs` of some right rows, which are `partners` in several runs, with `rivals`.
+    pub(super) fn passing_with_rivals(
+        &self,
+        (right, partners): (&[&Run<'_>], &[RunRow]),
+        rivals: &Run<'_>,
+        pairs: &Pairs,
+    ) -> Result<Vec<bool>> {
+        let partner = |pair: usize| partners[pairs.probing[pair] as usize];
+        let mut order = Vec::from_iter(0..pairs.probing.len());
+        order.sort_unstable_by_key(|&pair| partner(pair).run);
+        let mut passed = vec![false; order.len()];
+        for some in order.chunk_by(|&a, &b| partner(a).run == partner(b).run) {
+            let left_rows = Vec::from_iter(some.iter().map(|&pair| pairs.searched[pair]));
+            let right_rows = Vec::from_iter(some.iter().map(|&pair| partner(pair).row));
+            let separations = Vec::from_iter(some.iter().map(|&of| pairs.separation_arcsec[of]));
+            let runs = [rivals, right[partner(some[0]).run as usize]];
+            let verdicts = self.passing(runs, [&left_rows, &right_rows], &separations)?;
+            some.iter().zip(verdicts).for_each(|(&pair, verdict)| passed[pair] = verdict);
+        }
+        Ok(passed)
+    }
+
+    /// A self-match meets each pair both ways round. If it passes both ways, only the one with the
+    /// smaller id on the left is kept.
+    fn drop_repeats(
+        &self,
+        right: &Run<'_>,
+        [left_rows, right_rows]: [&[u32]; 2],
+        separations: &[f64],
+        passed: &mut [bool],
+    ) -> Result<()> {
+        let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
+        let (may_be_right, may_be_left) = (self.left.swappable()?, right.swappable()?);
+        let is_of_batches = self.task.binding().is_of_batches;
+        let may_repeat = |&pair: &usize| {
+            let (left, right) = (left_rows[pair] as usize, right_rows[pair] as usize);
+            passed[pair]
+                && left_ranks.of(left) > right_ranks.of(right)
+                && (!is_of_batches || left_ranks.identity(left).0 == right_ranks.identity(right).0)
+                && may_be_right.is_none_or(|passing| passing[left])
+                && may_be_left.is_none_or(|passing| passing[right])
+        };
+        let doubted = Vec::from_iter((0..passed.len()).filter(may_repeat));
+        let [left_rows, right_rows] =
+            [left_rows, right_rows].map(|rows| Vec::from_iter(doubted.iter().map(|&of| rows[of])));
+        let separations = Vec::from_iter(doubted.iter().map(|&pair| separations[pair]));
+        let turned = self.passing([right, &self.left], [&right_rows, &left_rows], &separations)?;
+        doubted.into_iter().zip(turned).for_each(|(pair, is_repeat)| passed[pair] = !is_repeat);
         Ok(())
     }
 

@@ -5,9 +5,12 @@ use std::ops::ControlFlow;
 
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
-use super::{Classed, Comparison, MOST_MEASURED};
+use super::{Classed, Comparison, MOST_MEASURED, Pairs, pairs_within};
 use crate::reach::Reach;
-use crate::{Angle, Key, Points, Position};
+use crate::{Angle, Cell, Key, Points, Position};
+
+/// These pairs take 16 MiB.
+const PAIRS_AT_ONCE: usize = 1 << 20;
 
 /// A row of one of the runs that were searched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,29 +78,6 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         &self.neighbours[row * self.k..][..self.counts[row] as usize]
     }
 
-    /// The same as [`Self::search`] among the pairs that pass a `comparison`, all of which it measures.
-    pub fn search_by(
-        &mut self,
-        comparison: Comparison,
-        run: u32,
-        sides: [&Classed<'_>; 2],
-        is_barred: impl Fn(usize, usize) -> bool,
-    ) {
-        const PAIRS_AT_ONCE: usize = 1 << 20;
-        let mut done = 0;
-        while done < self.counts.len() && !self.has_given_up() {
-            let is_wanted = |row, other| !is_barred(row, other);
-            let pairs = comparison.pairs(sides, done..self.counts.len(), PAIRS_AT_ONCE, is_wanted);
-            for (pair, &row) in pairs.probing.iter().enumerate() {
-                let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
-                let at = RunRow { run, row: pairs.searched[pair] };
-                self.offer(row as usize, Neighbour { separation, at });
-            }
-            done = pairs.rows_done;
-            self.measured += pairs.measured;
-        }
-    }
-
     /// Searches one more run. `is_barred` tells whether a probing row must pass over a row of the run,
     /// as it must over itself.
     pub fn search(
@@ -124,6 +104,14 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
             let separation =
                 |other: usize| probing.position(row).separation(searched.position(other));
             let mut limit = self.limit(row);
+            if limit > Reach::WIDEST {
+                if may_be_within(limit, probing.position(row), searched.keys) {
+                    let order = |a, b| (self.break_tie)(at(a), at(b));
+                    let tree = tree.get_or_insert_with(|| Tree::new(searched, order));
+                    self.descend(tree, run, row, limit, is_eligible);
+                }
+                continue;
+            }
             let reach = if limit < self.radius { Reach::new(limit) } else { full_reach };
 
             let mut is_gathered = gather(&mut sweep, key, reach, few, &mut candidates);
@@ -177,6 +165,44 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         }
     }
 
+    /// The same among only the pairs that pass any comparison, and that `passing` then accepts. This
+    /// measures all of them.
+    pub fn search_pairs<Failure>(
+        &mut self,
+        run: u32,
+        searched: Points<'_>,
+        compared: Option<(Comparison, [&Classed<'_>; 2])>,
+        is_barred: impl Fn(usize, usize) -> bool,
+        passing: impl Fn(&Pairs) -> Result<Vec<bool>, Failure>,
+    ) -> Result<(), Failure> {
+        let (Points { keys, ra_deg, dec_deg, selected }, mut done) = (self.probing, 0);
+        while done < keys.len() && !self.has_given_up() {
+            let pairs = if let Some((comparison, sides)) = compared {
+                let is_wanted = |row, other| !is_barred(row, other);
+                comparison.pairs(sides, done..keys.len(), PAIRS_AT_ONCE, is_wanted)
+            } else {
+                let rest = Points {
+                    keys: &keys[done..],
+                    ra_deg: &ra_deg[done..],
+                    dec_deg: &dec_deg[done..],
+                    selected: selected.map(|selected| &selected[done..]),
+                };
+                let is_wanted = |row, other| !is_barred(done + row, other);
+                let mut pairs = pairs_within(rest, searched, self.radius, PAIRS_AT_ONCE, is_wanted);
+                pairs.probing.iter_mut().for_each(|row| *row += done as u32);
+                Pairs { rows_done: done + pairs.rows_done, ..pairs }
+            };
+            for (pair, _) in passing(&pairs)?.iter().enumerate().filter(|(_, passes)| **passes) {
+                let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
+                let at = RunRow { run, row: pairs.searched[pair] };
+                self.offer(pairs.probing[pair] as usize, Neighbour { separation, at });
+            }
+            done = pairs.rows_done;
+            self.measured += pairs.measured;
+        }
+        Ok(())
+    }
+
     /// Offers `row` the eligible rows of a run's tree that are within `limit`.
     fn descend(
         &mut self,
@@ -227,6 +253,15 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         self.measured += self.k.ilog2() as usize;
         true
     }
+}
+
+/// False only if none of the sorted `keys` is within `limit` of `position`.
+#[cold]
+fn may_be_within(limit: Angle, position: Position, keys: &[Key]) -> bool {
+    let Some((&first, &last)) = keys.first().zip(keys.last()) else { return false };
+    let around = Cell::point(first).ancestors().filter(|cell| cell.keys().contains(&last));
+    let smallest = around.max_by_key(|cell| cell.order());
+    smallest.is_none_or(|cell| position.separation(cell.centre()) <= limit + cell.radius())
 }
 
 fn is_nearer(a: Neighbour, b: Neighbour, break_tie: &impl Fn(RunRow, RunRow) -> Ordering) -> bool {

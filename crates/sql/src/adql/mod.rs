@@ -51,7 +51,14 @@ impl Rewriting {
         }
         geometry::rewrite(value)?;
         let Some(name) = called(value) else { return Ok(()) };
-        if let Some((_, ours)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
+        if name == "rand" {
+            if !take_arguments(value)?.is_empty() {
+                return Err(invalid!(
+                    "RAND takes no seed, because rows come in no fixed order; for a sample that can be repeated, write 'MOD(id, 100) = 0'"
+                ));
+            }
+            *value = call("random", []);
+        } else if let Some((_, ours)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
             *value = call(ours, take_arguments(value)?);
         }
         Ok(())

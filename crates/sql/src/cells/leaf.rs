@@ -200,8 +200,8 @@ impl DisplayAs for CellsExec {
                     (Find::All, Keep::Matched) => "pairs",
                     (Find::All, _) => "pairs and unmatched rows",
                     (_, Keep::Matched) => "matched rows",
-                    (_, Keep::Unmatched) => "unmatched rows",
-                    (_, Keep::Left) => "marked rows",
+                    (_, Keep::Unmatched | Keep::Exchanged) => "unmatched rows",
+                    (_, Keep::Left | Keep::Both) => "marked rows",
                 };
                 let (left, right, arcsec) =
                     (name(Side::Left), name(Side::Right), matching.radius.angle().arcsec());

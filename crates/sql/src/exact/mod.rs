@@ -1,6 +1,7 @@
 //! Rules that keep values and their order right where DataFusion's own would not.
 
 mod alike;
+mod counted;
 mod decoys;
 mod defaults;
 mod distinct;
@@ -33,6 +34,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
 pub(crate) use alike::{name_subqueries_apart, show_usual_names};
+pub(crate) use counted::count_copies;
 use distinct::GroupDistinct;
 pub(crate) use fence::fence_off;
 use filters::PushFilters;

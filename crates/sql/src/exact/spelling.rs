@@ -462,6 +462,7 @@ impl Speller<'_> {
         let mut left = self.table(&mut tables.relation)?;
         for join in &mut tables.joins {
             let mut right = self.table(&mut join.relation)?;
+            let is_left_join = matches!(join.join_operator, J::Left(_) | J::LeftOuter(_));
             let (constraint, keeps_left, keeps_right) = match &mut join.join_operator {
                 J::LeftSemi(it) | J::LeftAnti(it) => (it, true, false),
                 J::RightSemi(it) | J::RightAnti(it) => (it, false, true),
@@ -479,6 +480,12 @@ impl Speller<'_> {
                 self.within(both, |speller| speller.clause(condition))?;
             } else {
                 let shared = self.shared(constraint, &left, &right)?;
+                // DataFusion would make a cross join of it.
+                if is_left_join && shared.iter().next().is_none() {
+                    return Err(invalid!(
+                        "the tables of a NATURAL LEFT JOIN share no column; write 'ON a.id = b.id'"
+                    ));
+                }
                 self.rename_to_share(&shared, &mut join.relation, &mut right)?;
                 left.shared.extend(shared.iter());
                 let is_alone = right.relations.len() == 1;

@@ -2,11 +2,12 @@
 //! only what it is known to get right.
 //!
 //! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
-//! `width`, `allowed`, `order`, `copies`), and the plan before it is optimised (`weight`, `types`,
+//! `width`, `allowed`, `chance`, `order`, `copies`), and the plan before it is optimised (`weight`, `types`,
 //! `frames`, `groups`, `quotients`). Whatever gets past all that is stopped while it is optimised
 //! (`passes`).
 
 mod allowed;
+mod chance;
 mod copies;
 mod dialect;
 mod frames;
@@ -28,5 +29,5 @@ pub(crate) use passes::optimise_within_bounds;
 pub(crate) use quotients::check_quotients;
 pub(crate) use text::parse;
 pub use text::{check_length, tokens};
-pub(crate) use types::check_types;
+pub(crate) use types::{check_mixtures, check_types};
 pub(crate) use weight::check_weight;

@@ -12,6 +12,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_query::{Language, check_comment_ends};
 
 use super::allowed::check_forms;
+use super::chance::check_chance;
 use super::dialect::{Metered, is_bare};
 use super::order::check_limits_keep_their_order;
 use super::size::check_size;
@@ -73,6 +74,7 @@ pub(crate) fn parse(
     exact::name_with_tables_apart(&mut statement);
     check_size(&statement, tables)?;
     check_forms(&statement)?;
+    check_chance(&statement, language)?;
     check_limits_keep_their_order(&statement).map(|()| (statement, is_explain))
 }
 

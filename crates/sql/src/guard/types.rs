@@ -8,11 +8,12 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFrame, WindowFrameBound,
+    Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFrame, WindowFrameBound,
     WindowFrameUnits,
 };
+use skyweave_batch::NUMBERS_AND_WORDS;
 use skyweave_error::{Error, invalid};
-use skyweave_query::{WIDE_KEY, carry};
+use skyweave_query::{WIDE_KEY, carry, check_is_no_mixture, check_orders_no_mixture};
 
 /// Refuses the rest, in a plan that is still as it was written.
 pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
@@ -21,6 +22,27 @@ pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
         let type_of = |value: &Expr| value.get_type(&*schema).ok();
         let check = |part: &Expr| problem(part, type_of).map(carry).map_or(Ok(Continue), Err);
         operator.apply_expressions(|whole| whole.apply(check))
+    };
+    plan.apply_with_subqueries(check).map(drop)
+}
+
+/// Refuses to order a column that has both numbers and words.
+pub(crate) fn check_mixtures(plan: &LogicalPlan) -> Result<()> {
+    let check = |operator: &LogicalPlan| {
+        let inputs = operator.inputs();
+        let mut fields = inputs.iter().flat_map(|input| input.schema().fields());
+        if !fields.any(|field| field.metadata().contains_key(NUMBERS_AND_WORDS)) {
+            return Ok(Continue);
+        }
+        let schema = merge_schema(&inputs);
+        let keys = match operator {
+            LogicalPlan::Sort(sort) => &sort.expr[..],
+            LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.as_deref().unwrap_or_default(),
+            _ => &[],
+        };
+        keys.iter().try_for_each(|key| check_is_no_mixture(&key.expr, &schema)).map_err(carry)?;
+        let check = |part: &Expr| check_orders_no_mixture(part, &schema).map_err(carry);
+        operator.apply_expressions(|whole| whole.apply(|part| check(part).map(|()| Continue)))
     };
     plan.apply_with_subqueries(check).map(drop)
 }

@@ -49,6 +49,11 @@ impl Verify {
             ));
         }
         let asked = self.question.ask(Vec::new(), &OutputOptions::default(), &watch)?;
+        if asked.join.keep == Keep::Both || !self.question.has_limit() {
+            return Err(invalid!(
+                "the reference checks the partners of left rows within a radius; give --radius, and leave out --keep both"
+            ));
+        }
         let (claims, scores) = match &self.pairs {
             Some(path) => rows::claims_in_file(path, asked.answer.schema(), &watch)?,
             None => rows::claims(
@@ -113,8 +118,8 @@ fn translate<'a>(join: &Join, left: &'a [reference::Source]) -> Question<'a> {
     };
     let keep = match join.keep {
         Keep::Matched => reference::Keep::Matched,
-        Keep::Left => reference::Keep::Left,
-        Keep::Unmatched => reference::Keep::Unmatched,
+        Keep::Left | Keep::Both => reference::Keep::Left,
+        Keep::Unmatched | Keep::Exchanged => reference::Keep::Unmatched,
     };
     Question { find, keep, ..Question::within(left, join.radius.angle().arcsec()) }
 }

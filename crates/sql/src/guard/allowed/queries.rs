@@ -107,13 +107,8 @@ fn check_set_operation(operator: SetOperator, quantifier: SetQuantifier) -> Resu
     use SetOperator::{Except, Intersect, Union};
     use SetQuantifier as Q;
     match (operator, quantifier) {
-        (Union | Intersect | Except, Q::None | Q::Distinct)
-        | (Union, Q::All | Q::ByName | Q::AllByName | Q::DistinctByName) => Ok(()),
-        // All of a left row's copies would be kept, or none.
-        (Intersect | Except, Q::All) => refuse(
-            "INTERSECT ALL or EXCEPT ALL",
-            "leave out the ALL, or write EXISTS or NOT EXISTS",
-        ),
+        (Union | Intersect | Except, Q::None | Q::Distinct | Q::All)
+        | (Union, Q::ByName | Q::AllByName | Q::DistinctByName) => Ok(()),
         _ => refuse(format!("{operator} {quantifier}").trim(), "write a plain EXCEPT or INTERSECT"),
     }
 }

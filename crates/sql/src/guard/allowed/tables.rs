@@ -74,6 +74,7 @@ fn check_join(join: &Join) -> Result<()> {
         J::Join(how) | J::Inner(how) => match how {
             C::On(_) | C::Using(_) | C::Natural | C::None => Ok(()),
         },
+        J::Left(C::Using(_) | C::Natural) | J::LeftOuter(C::Using(_) | C::Natural) => Ok(()),
         J::Left(how)
         | J::LeftOuter(how)
         | J::Right(how)
@@ -82,9 +83,9 @@ fn check_join(join: &Join) -> Result<()> {
             match how {
                 C::On(_) => Ok(()),
                 C::None => refuse("outer join without a condition", "write 'ON a.id = b.id'"),
-                // The shared column would be taken from one side, which may be the one that has no row.
+                // The shared column would be taken from the left side, which may have no row.
                 C::Using(_) | C::Natural => Err(invalid!(
-                    "an outer join cannot be NATURAL or have USING; write 'ON a.id = b.id'"
+                    "a RIGHT or FULL join cannot be NATURAL or have USING; write 'ON a.id = b.id'"
                 )),
             }
         }

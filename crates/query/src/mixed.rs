@@ -1,0 +1,69 @@
+//! Refusing to order a column that a text file gave both numbers and words.
+//!
+//! Such a column is text, in which `9.5` comes after `100`. It may be selected, and tested for equality.
+
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator};
+use skyweave_batch::NUMBERS_AND_WORDS;
+use skyweave_error::{Result, invalid};
+
+use crate::unpacked;
+
+/// Refuses `operation` if it puts such a column in order by its characters.
+pub fn check_orders_no_mixture(operation: &Expr, schema: &DFSchema) -> Result<()> {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    let is_extreme = |name: &str| matches!(name, "min" | "max" | "least" | "greatest");
+    let (mut compared, mut keys): (Vec<&Expr>, &[_]) = (Vec::new(), &[]);
+    match operation {
+        Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) => {
+            compared.extend([&**left, right]);
+        }
+        Expr::Between(Between { expr, low, high, .. }) => compared.extend([&**expr, low, high]),
+        Expr::SetComparison(set) if matches!(set.op, Lt | LtEq | Gt | GtEq) => {
+            compared.push(&set.expr);
+        }
+        Expr::ScalarFunction(call) if is_extreme(call.name()) => compared.extend(&call.args),
+        Expr::AggregateFunction(call) => {
+            compared.extend(call.params.args.iter().filter(|_| is_extreme(call.func.name())));
+            keys = &call.params.order_by;
+        }
+        Expr::WindowFunction(call) => {
+            compared.extend(call.params.args.iter().filter(|_| is_extreme(call.fun.name())));
+            keys = &call.params.order_by;
+        }
+        _ => {}
+    }
+    keys.iter().try_for_each(|key| check_is_no_mixture(&key.expr, schema))?;
+    let verdict = compared.iter().try_for_each(|value| check_is_no_mixture(value, schema));
+    // Beside a number, text is read as a number, and a word among it is an error.
+    let is_number = |value: &&Expr| value.get_type(schema).is_ok_and(|kind| kind.is_numeric());
+    verdict.or_else(|refusal| if compared.iter().any(is_number) { Ok(()) } else { Err(refusal) })
+}
+
+/// Refuses `value` if it is such a column, or one with some of its values replaced.
+pub fn check_is_no_mixture(value: &Expr, schema: &DFSchema) -> Result<()> {
+    let check = |inner: &Expr| check_is_no_mixture(inner, schema);
+    match value {
+        Expr::Alias(alias) => check(&alias.expr),
+        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nullif" | "btrim") => {
+            call.args.iter().try_for_each(check)
+        }
+        Expr::Case(case) => {
+            let thens = case.when_then_expr.iter().map(|(_, then)| then);
+            thens.chain(&case.else_expr).try_for_each(|result| check(result))
+        }
+        Expr::Column(_) | Expr::OuterReferenceColumn(..) => {
+            let Ok((_, field)) = value.to_field(schema) else { return Ok(()) };
+            match field.metadata().get(NUMBERS_AND_WORDS) {
+                Some(word) if unpacked(field.data_type()).is_string() => Err(invalid!(
+                    "column '{:.80}' has both numbers and words such as `{word:.40}`, so it is text, in which 9.5 comes after 100; \
+                     read its file with null set to each word that means a missing value, or with as_text set to the column. \
+                     In SQL you can also TRY_CAST it to DOUBLE, or CAST it to TEXT",
+                    field.name()
+                )),
+                _ => Ok(()),
+            }
+        }
+        _ => Ok(()),
+    }
+}

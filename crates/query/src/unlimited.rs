@@ -1,0 +1,80 @@
+//! The nearest rows, however far away they are.
+//!
+//! Such a match has no radius, so each cell gets one of its own: a distance within which the ledger
+//! shows enough right rows for every point of the cell. The nearest rows can be no farther than those.
+
+use skyweave_error::{Result, invalid};
+use skyweave_ledger::Segment;
+use skyweave_sky::{Cell, Radius};
+
+use crate::{Binding, Find, Plan, Side};
+
+/// A left row that is far from them all may need every right row, on one node.
+const MOST_RIGHT_ROWS: u64 = 50_000_000;
+
+impl Binding {
+    /// Whether this is such a match.
+    pub fn has_no_radius(&self) -> bool {
+        self.typical_radius() == Radius::UNLIMITED
+    }
+
+    pub(crate) fn check_unlimited(&self, tests_pairs: bool) -> Result<()> {
+        let needs_one = match self.query.join.as_ref().filter(|_| self.has_no_radius()) {
+            Some(join) if !matches!(join.find, Find::Nearest(_)) => "finding any but the nearest",
+            Some(_) if self.is_of_batches => "a batch's match",
+            Some(_) if self.limit().is_some() => "a match with an epoch or a prior",
+            Some(_) if tests_pairs => "a condition on both sides",
+            _ => return Ok(()),
+        };
+        Err(invalid!("{needs_one} needs a radius; give one from 0 to 3600 arcseconds, or give sigma"))
+    }
+}
+
+impl Plan {
+    /// Refuses a match with no radius if its right side is too large.
+    pub fn check_size(&self) -> Result<()> {
+        let rows = || {
+            let segments = self.sources[Side::Right as usize].segments.iter();
+            segments.map(|segment| u64::from(segment.home_rows)).sum::<u64>()
+        };
+        if self.task.binding().has_no_radius() && rows() > MOST_RIGHT_ROWS {
+            return Err(invalid!(
+                "with no radius, the right side may have {MOST_RIGHT_ROWS} rows at most; give a radius"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Segments whose home rows include the `k` nearest of every point in `cell`, the nearer first.
+    pub(crate) fn nearest_segments(&self, cell: Cell, k: u16) -> Vec<&Segment> {
+        let index = &self.sources[Side::Right as usize].segments;
+        let apart = |segment: &Segment| segment.cell.centre().separation(cell.centre());
+        // Nobody knows how many rows a filter leaves, or a snapshot that shows only some of them.
+        let is_unfiltered = self.task.filters(Side::Right).next().is_none();
+        let shows_all = |segment: &Segment| {
+            let slices = self.slices(Side::Right, [segment].into_iter(), |_| cell.keys());
+            segment.log.is_none() && slices.first().is_some_and(|slice| slice.shown.is_none())
+        };
+        let everywhere = Radius::UNLIMITED.angle();
+        let mut distance = if is_unfiltered { cell.radius() + cell.radius() } else { everywhere };
+        loop {
+            let is_near =
+                |other: Cell| other.may_be_within(distance, cell) && index.overlaps(other);
+            let near = self.tiling.cells(is_near).flat_map(|other| index.overlapping(other));
+            let mut near = Vec::from_iter(near.filter(|segment| segment.home_rows > 0));
+            near.sort_unstable_by_key(|segment| segment.id);
+            near.dedup_by_key(|segment| segment.id);
+            let sure = near.iter().filter(|segment| {
+                apart(segment) + segment.cell.radius() + cell.radius() <= distance
+                    && shows_all(segment)
+            });
+            // One of them may be the left row itself.
+            let are_enough = sure.map(|of| u64::from(of.home_rows)).sum::<u64>() > k.into();
+            if are_enough || distance >= everywhere {
+                near.sort_by_cached_key(|segment| apart(segment).arcsec().to_bits());
+                return near;
+            }
+            distance = distance + distance;
+        }
+    }
+}
