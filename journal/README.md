@@ -501,6 +501,12 @@ These are the [known issues](../docs/known-issues.md).
 - [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
 - [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
 - [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
+- [Three silent wrong answers that had been left without a fix](0280-three-more-silent-misreadings.md)
+- [Outer matches, the nearest with no radius, and conditions on both sides](0281-outer-unlimited-and-tested-matches.md)
+- [RAND, LEFT JOIN with USING, and EXCEPT ALL](0282-three-forms-of-adql.md)
+- [Kafka's offsets as keys](0283-offsets-as-keys.md)
+- [Reading fewer partitions of HATS, and FITS columns faster](0284-hats-partitions-and-fits-columns.md)
+- [A manual that says first what most people need](0285-the-manual.md)
 - [Huge pages are for large allocations only, and the threads stay as they are](0170-huge-pages-and-threads.md)
 - [What a visit costs, and where the rest of it goes](0171-what-a-visit-costs.md)
 - [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)
