@@ -11,7 +11,7 @@ import skyweave
 from skyweave import InvalidInput, Match
 from tests import brute_force
 from tests.brute_force import assert_same, id_pairs
-from tests.skies import all_sky, crowds
+from tests.skies import all_sky, crowds, knot
 
 LEFT = crowds(1)
 RIGHT = crowds(2, first_id=1000).select(["mag", "dec", "ra", "id"])
@@ -119,6 +119,14 @@ def test_both_work_on_rows_that_move():
         assert id_pairs(found) == Counter([(1, 8), (None, 7)])
 
 
+def test_both_work_on_rows_with_errors():
+    seen = {"id": [1], "ra": [10.0], "dec": [0.0], "mag": [15.0], "e": [0.5]}
+    stars = {"e": [0.1] * 3, "id": [7, 8, 9], "ra": [10.0] * 3, "dec": [0.0, 0.0001, 0.001]}
+    ask = {"sigma": 3, "error": "e", "right_error": "e", "where": "left.mag < 2 * right.id"}
+    found = skyweave.match(seen, stars, keep="both", **ask).to_arrow()
+    assert id_pairs(found) == Counter([(1, 8), (None, 7), (None, 9)])
+
+
 ONE_FIELD = crowds(3, 9000, spread_arcsec=2000).filter(pc.abs(pc.field("dec") - 56.7) < 10)
 
 
@@ -133,6 +141,14 @@ def test_the_nearest_are_found_at_any_distance(sky, stored, right):
         assert_same(sky.match(*pair, find="nearest", k=3).to_arrow(), expected)
     found = sky.match(left, catalog, find="nearest", where=f"right.mag = {faint['mag'][0]}")
     assert_same(found.to_arrow(), brute_force.match(left, faint, 648_000, "nearest"))
+
+
+def test_a_few_rows_find_their_nearest_anywhere_in_a_large_segment(tmp_path):
+    left, right = all_sky(9, 5), knot(50_000)
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("knot", right)
+        found = sky.match(left, "knot", find="nearest").to_arrow()
+    assert_same(found, brute_force.match(left, right, 648_000, "nearest"))
 
 
 def test_no_row_is_its_own_nearest_however_far_the_next_is():

@@ -44,7 +44,14 @@ def reader():
 
 @pytest.mark.parametrize(
     "document",
-    ["README.md", "docs/matching.md", "docs/tutorial.md", "docs/night.md", "docs/motion.md", "docs/same-star.md"],
+    [
+        "README.md",
+        "docs/matching.md",
+        "docs/tutorial.md",
+        "docs/night.md",
+        "docs/motion.md",
+        "docs/same-star.md",
+    ],
 )
 def test_a_newcomer_needs_nothing_but_the_page(document):
     with Reader() as reader:

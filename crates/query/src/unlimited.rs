@@ -26,7 +26,9 @@ impl Binding {
             Some(_) if tests_pairs => "a condition on both sides",
             _ => return Ok(()),
         };
-        Err(invalid!("{needs_one} needs a radius; give one from 0 to 3600 arcseconds, or give sigma"))
+        Err(invalid!(
+            "{needs_one} needs a radius; give one from 0 to 3600 arcseconds, or give sigma"
+        ))
     }
 }
 

@@ -120,7 +120,8 @@ impl QuestionOptions {
     ) -> Result<Asked> {
         // These fail in no time, whereas opening a CSV file reads all of it.
         let (find, region) = (FindChoice::with_k(self.find, self.k)?, self.region.for_engine()?);
-        let unlimited = (matches!(find, Find::Nearest(_)) || self.sigma.is_some()).then_some(Radius::UNLIMITED);
+        let unlimited =
+            (matches!(find, Find::Nearest(_)) || self.sigma.is_some()).then_some(Radius::UNLIMITED);
         let radius = self.radius.or(unlimited).ok_or_else(|| {
             invalid!("the match has no radius; give --radius or --sigma, or --find nearest for any distance")
         })?;

@@ -278,7 +278,8 @@ impl Job<'_> {
             } else {
                 let classed = compared.as_ref().map(|_| self.classed(run)).transpose()?;
                 let both = compared.as_ref().zip(classed.as_ref());
-                let compared = both.map(|((comparison, ours), theirs)| (*comparison, [ours, theirs]));
+                let compared =
+                    both.map(|((comparison, ours), theirs)| (*comparison, [ours, theirs]));
                 let passing = |pairs: &Pairs| passing(run, pairs);
                 nearest.search_pairs(number, run.points(), compared, is_barred, passing)?;
             }

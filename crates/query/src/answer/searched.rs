@@ -53,6 +53,7 @@ impl<'a> Searched<'a> {
         let load = |blocks| Run::load(task, side, slice, segments, blocks).map(Rc::new);
         let near = |choice: &Choice| match slice.widening() {
             Some(widening) => choice.in_reach(probing, widening),
+            None if task.binding().has_no_radius() => None,
             None => choice.near(probing, radius),
         };
         if let Some(choice) = choice.filter(|_| shared.get().is_none())
