@@ -10,8 +10,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit, WithObjectIds};
 use skyweave_store::{
-    IdSet, Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget,
-    pick_blocks,
+    IdSet, Outline, Reading, Scratch, ScratchRows, SegmentId, Selection, Store, array_bytes, budget,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -50,8 +49,8 @@ impl Kept {
     }
 }
 
-/// A segment, one of its columns, and which blocks of that, if not all.
-type Part = (SegmentId, usize, Option<Arc<[u32]>>);
+/// A segment, one of its columns, and which rows of that, if not all.
+type Part = (SegmentId, usize, Option<Selection>);
 
 /// The outline of each column of a segment that has been asked for, if it has one.
 type Outlines = HashMap<(SegmentId, usize), Option<Arc<Outline>>>;
@@ -144,15 +143,15 @@ impl Shelf {
         self.store.as_deref().filter(|_| !is_at_hand)
     }
 
-    /// Some `blocks` of the `columns` of a segment, or all. Those not in use already come from `read`.
+    /// Some `rows` of the `columns` of a segment, or all. Those not in use already come from `read`.
     fn remembered(
         &self,
         segment: SegmentId,
         columns: &[usize],
-        blocks: Option<&Arc<[u32]>>,
+        rows: Option<&Selection>,
         read: impl FnOnce(&[usize]) -> Result<Vec<Values>>,
     ) -> Result<Vec<ArrayRef>> {
-        let part = |column: usize| (segment, column, blocks.cloned());
+        let part = |column: usize| (segment, column, rows.cloned());
         let mut in_use = self.in_use.borrow_mut();
         if self.copied_bytes.get() > MOST_COPIED_BYTES {
             in_use.retain(|_, values| !values.is_copy);
@@ -205,24 +204,36 @@ impl Segments for Shelf {
         }
     }
 
-    fn read_blocks(
+    fn read_some(
         &self,
         segment: SegmentId,
         columns: &[usize],
-        blocks: &Arc<[u32]>,
+        selection: &Selection,
     ) -> Result<Vec<ArrayRef>> {
         let store = self.store_of(segment);
         let at_hand = if store.is_none() { self.read(segment, columns)? } else { Vec::new() };
-        self.remembered(segment, columns, Some(blocks), |unread| {
+        self.remembered(segment, columns, Some(selection), |unread| {
             let arrays = match store {
-                Some(store) => store.copy_blocks(segment, unread, blocks)?,
+                Some(store) => store.copy_some(segment, unread, selection)?,
                 None => {
                     let whole: HashMap<_, _> = columns.iter().zip(&at_hand).collect();
-                    unread.iter().map(|it| pick_blocks(whole[it], blocks)).collect::<Result<_>>()?
+                    unread.iter().map(|it| selection.pick(whole[it])).collect::<Result<_>>()?
                 }
             };
             Ok(arrays.into_iter().map(|array| Values { array, is_copy: true }).collect())
         })
+    }
+
+    fn read_once(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        selection: &Selection,
+    ) -> Result<Vec<ArrayRef>> {
+        match self.store_of(segment) {
+            Some(store) => store.copy_some(segment, columns, selection),
+            None => self.read_some(segment, columns, selection),
+        }
     }
 
     fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {

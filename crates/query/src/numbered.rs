@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use skyweave_error::Result;
 use skyweave_ledger::ObjectNumbers;
-use skyweave_store::{IdSet, Outline, SegmentId};
+use skyweave_store::{IdSet, Outline, SegmentId, Selection};
 
 use crate::unit::slices_of;
 use crate::{Segments, Unit};
@@ -51,13 +51,22 @@ impl Segments for WithObjectIds<'_> {
         self.with_ids(segment, columns, self.stored.read(segment, columns)?)
     }
 
-    fn read_blocks(
+    fn read_some(
         &self,
         segment: SegmentId,
         columns: &[usize],
-        blocks: &Arc<[u32]>,
+        selection: &Selection,
     ) -> Result<Vec<ArrayRef>> {
-        self.with_ids(segment, columns, self.stored.read_blocks(segment, columns, blocks)?)
+        self.with_ids(segment, columns, self.stored.read_some(segment, columns, selection)?)
+    }
+
+    fn read_once(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        selection: &Selection,
+    ) -> Result<Vec<ArrayRef>> {
+        self.with_ids(segment, columns, self.stored.read_once(segment, columns, selection)?)
     }
 
     fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {

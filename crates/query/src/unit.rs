@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, EVERY_KEY, Key};
-use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, pick_blocks};
+use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, Selection};
 
 use crate::Side;
 use crate::reach::Widening;
@@ -231,14 +231,24 @@ pub trait Segments {
     /// The chosen columns of a whole segment, or an error. Never other rows, and never fewer.
     fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>>;
 
-    /// The same for only some `blocks`, which are in order. Their rows come end to end.
-    fn read_blocks(
+    /// The same for only a `selection` of its rows, which come end to end.
+    fn read_some(
         &self,
         segment: SegmentId,
         columns: &[usize],
-        blocks: &Arc<[u32]>,
+        selection: &Selection,
     ) -> Result<Vec<ArrayRef>> {
-        self.read(segment, columns)?.iter().map(|column| pick_blocks(column, blocks)).collect()
+        self.read(segment, columns)?.iter().map(|column| selection.pick(column)).collect()
+    }
+
+    /// The same for rows that will not be asked for again, and so need not be remembered.
+    fn read_once(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        selection: &Selection,
+    ) -> Result<Vec<ArrayRef>> {
+        self.read_some(segment, columns, selection)
     }
 
     /// The outline of a column of numbers, by which blocks are chosen. With none, all are read.

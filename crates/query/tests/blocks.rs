@@ -19,14 +19,14 @@ use skyweave_query::{
 use skyweave_sky::{Angle, EVERY_KEY, Position, Radius, Region};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    BLOCK_ROWS, Epoch, IdSet, Outline, Packing, Reading, Roles, SegmentId, StagingId, Store,
-    nameless,
+    BLOCK_ROWS, Epoch, IdSet, Outline, Packing, Reading, Roles, SegmentId, Selection, StagingId,
+    Store, nameless,
 };
 
 const COMPRESSED: Packing = Packing::Compressed(Some(Roles { id: 0, ra: 1, dec: 2, key: 8 }));
 
 /// A segment, one of its columns, and which blocks of that, if not all.
-type Part = (SegmentId, usize, Option<Arc<[u32]>>);
+type Part = (SegmentId, usize, Option<Selection>);
 
 /// A store that is read as a node reads it, with a count of the values that were read.
 struct Counted<'a> {
@@ -38,10 +38,10 @@ struct Counted<'a> {
 }
 
 impl Counted<'_> {
-    fn column(&self, segment: SegmentId, column: usize, blocks: Option<&Arc<[u32]>>) -> ArrayRef {
+    fn column(&self, segment: SegmentId, column: usize, blocks: Option<&Selection>) -> ArrayRef {
         let read = || {
             let array = if let Some(blocks) = blocks {
-                self.store.copy_blocks(segment, &[column], blocks).unwrap().remove(0)
+                self.store.copy_some(segment, &[column], blocks).unwrap().remove(0)
             } else {
                 let mut reading = self.store.read(segment, &[column]).unwrap();
                 let array = reading.arrays.remove(0);
@@ -64,12 +64,15 @@ impl Segments for Counted<'_> {
         Ok(columns.iter().map(|&column| self.column(segment, column, None)).collect())
     }
 
-    fn read_blocks(
+    fn read_some(
         &self,
         segment: SegmentId,
         columns: &[usize],
-        blocks: &Arc<[u32]>,
+        blocks: &Selection,
     ) -> Result<Vec<ArrayRef>> {
+        if !self.has_blocks {
+            return self.read(segment, columns)?.iter().map(|whole| blocks.pick(whole)).collect();
+        }
         Ok(columns.iter().map(|&column| self.column(segment, column, Some(blocks))).collect())
     }
 
@@ -294,16 +297,41 @@ fn a_small_match_finds_the_same_in_its_near_blocks_at_poles_corners_and_edges() 
 }
 
 #[test]
-fn a_small_match_reads_about_a_block_for_each_row_however_dense_the_field() {
+fn a_small_match_reads_a_block_of_keys_for_each_row_however_dense_the_field() {
     for count in [100_000, 800_000] {
         let store = store();
         let right = stored(&store, Packing::Quick, &field((10.0, 10.0), 1.0, 0..count, 0), 1);
         let left = stored(&store, Packing::Quick, &field((10.0, 10.0), 1.0, 0..20, 7), 1);
         let query = matching(1.0, Find::All, Keep::Matched, &["right_name"]);
-        // Keys, two coordinates, ids and names.
+        // Of the other columns, only the rows that are near are read.
         let blocks =
-            checked(&store, query, &unit(&left, Some(&right), false)).values_read / 5 / BLOCK_ROWS;
+            checked(&store, query, &unit(&left, Some(&right), false)).values_read / BLOCK_ROWS;
         assert!((15..=30).contains(&blocks), "{blocks}");
+    }
+}
+
+#[test]
+fn many_small_slices_have_the_pairs_together_that_they_have_one_by_one() {
+    let store = store();
+    let visit = |seed: usize| {
+        let stars = 0..[3, 40, 40, 900, 3000][seed % 5];
+        let packing = if seed.is_multiple_of(3) { COMPRESSED } else { Packing::Quick };
+        let name_bytes = if seed == 14 { 600 } else { 1 };
+        let slice = stored(&store, packing, &field((0.0, 0.0), 0.2, stars, seed), name_bytes);
+        Slice { rows: u32::from(seed == 7)..slice.rows.end - u32::from(seed == 21), ..slice }
+    };
+    let (left, visits) = (visit(1), Vec::from_iter((0..30).map(visit)));
+    for (left, arcsec) in [(&left, 1.0), (&left, 20.0), (&visits[14], 4.0)] {
+        let query =
+            filtered(matching(arcsec, Find::All, Keep::Matched, &["name"]), "right_level <> 2");
+        let task = task_of(query);
+        let alone = |visit| answer(&store, false, &task, &unit(left, Some(visit), false)).rows;
+        let mut expected = Vec::from_iter(visits.iter().flat_map(alone));
+        expected.sort_unstable();
+        let together = Unit { right: visits.clone().into(), ..unit(left, None, false) };
+        let found = answer(&store, true, &task, &together);
+        assert!(found.rows == expected && expected.len() > 500, "{}", found.rows.len());
+        assert_eq!(found.pieces > 1, arcsec == 4.0);
     }
 }
 

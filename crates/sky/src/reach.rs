@@ -51,11 +51,17 @@ impl Reach {
         key: Key,
         mut visit: impl FnMut(Window) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        let narrow = square(key, self.in_belt).filter(|&window| is_in_belt(window));
-        match narrow.or_else(|| square(key, self.anywhere)) {
+        match self.around(Window { low: key, high: key }) {
             Some(window) => visit(window),
             None => self.windows_across_faces(key).into_iter().try_for_each(visit),
         }
+    }
+
+    /// A window that holds every key within reach of `inner`, unless it would leave the face.
+    #[inline]
+    pub(crate) fn around(self, inner: Window) -> Option<Window> {
+        let narrow = widened(inner, self.in_belt).filter(|&window| is_in_belt(window));
+        narrow.or_else(|| widened(inner, self.anywhere))
     }
 
     /// Coordinates turn at the edge of a face, so there whole neighbouring cells stand in.
@@ -66,15 +72,15 @@ impl Reach {
     }
 }
 
-/// The square of `half_width` around `key`, unless it leaves the face.
+/// `inner` with `half_width` more on every side, unless that leaves the face.
 #[inline]
-fn square(key: Key, half_width: Key) -> Option<Window> {
-    let (face, x, y) = (key & !(X | Y), key & X, key & Y);
-    let (across, along) = (half_width, half_width << 1);
+fn widened(Window { low, high }: Window, half_width: Key) -> Option<Window> {
+    let (face, across, along) = (low & !(X | Y), half_width, half_width << 1);
     // Filling the other coordinate's bits with ones lets a carry run through them.
-    let (high_x, high_y) = ((x | !X).wrapping_add(across) & X, (y | !Y).wrapping_add(along) & Y);
-    let (low_x, low_y) = (x.wrapping_sub(across) & X, y.wrapping_sub(along) & Y);
-    let wrapped = (low_x > x) | (low_y > y) | (high_x < x) | (high_y < y);
+    let (high_x, high_y) =
+        ((high | !X).wrapping_add(across) & X, (high | !Y).wrapping_add(along) & Y);
+    let (low_x, low_y) = ((low & X).wrapping_sub(across) & X, (low & Y).wrapping_sub(along) & Y);
+    let wrapped = (low_x > low & X) | (low_y > low & Y) | (high_x < high & X) | (high_y < high & Y);
     (!wrapped).then_some(Window { low: face | low_x | low_y, high: face | high_x | high_y })
 }
 

@@ -2,14 +2,17 @@
 
 use std::io;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, NullBufferBuilder};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, NullBufferBuilder, UInt32Array,
+};
 use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer};
-use arrow::compute::concat;
+use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 
 use crate::codec::{Decoder, Encoder, misshapen};
 use crate::column::{detach, read_stream, write_stream};
 use crate::kind::{Kind, Number, array_of};
+use crate::picking::Picks;
 
 pub(crate) fn encode(block: &ArrayRef, kind: &Kind, out: &mut Encoder) -> io::Result<()> {
     if matches!(kind, Kind::Streams) {
@@ -21,12 +24,12 @@ pub(crate) fn encode(block: &ArrayRef, kind: &Kind, out: &mut Encoder) -> io::Re
     }
     let nulls = block.nulls().filter(|nulls| nulls.null_count() > 0);
     out.word(nulls.is_some().into());
-    nulls.map_or(Ok(()), |nulls| out.bytes(&bytes_of_bits(nulls.inner())))?;
+    nulls.map_or(Ok(()), |nulls| out.bits(&bytes_of_bits(nulls.inner())))?;
     if let Some(number) = Number::of(block.data_type()) {
         out.numbers(number, &mut number.ordinals(block))
     } else if let Some(flags) = block.as_boolean_opt() {
         let flags = nulls.map_or_else(|| flags.values().clone(), |it| flags.values() & it.inner());
-        out.bytes(&bytes_of_bits(&flags))
+        out.bits(&bytes_of_bits(&flags))
     } else if let Some(texts) = block.as_string_opt::<i32>() {
         let (mut lengths, mut bytes) = (Vec::with_capacity(texts.len()), Vec::new());
         for text in texts.iter().map(Option::unwrap_or_default) {
@@ -87,9 +90,7 @@ impl Decoded {
     pub(crate) fn add(&mut self, block: &[u8], rows: usize) -> io::Result<()> {
         let mut block = Decoder(block);
         let Some(data_type) = &self.data_type else {
-            let mut stream = MutableBuffer::from_len_zeroed(block.word()? as usize);
-            block.bytes(&mut stream)?;
-            self.streams.push(read_stream(stream.into())?);
+            self.streams.push(stream(&mut block)?);
             return Ok(());
         };
         self.rows += rows;
@@ -116,6 +117,45 @@ impl Decoded {
         Ok(())
     }
 
+    /// The same for only some rows of a block.
+    pub(crate) fn add_some(&mut self, block: &[u8], picks: Picks<'_>) -> io::Result<()> {
+        if picks.rows.len() == picks.count {
+            return self.add(block, picks.count);
+        }
+        let (mut block, rows) = (Decoder(block), picks.rows.len());
+        let Some(data_type) = &self.data_type else {
+            let places = UInt32Array::from_iter_values(picks.places().map(|place| place as u32));
+            let picked = take(&stream(&mut block)?, &places, None);
+            self.streams.push(picked.map_err(io::Error::other)?);
+            return Ok(());
+        };
+        self.rows += rows;
+        match block.word()? {
+            0 => self.nulls.append_n_non_nulls(rows),
+            _ => block.pick_bits(picks, |is_valid| self.nulls.append(is_valid))?,
+        }
+        if let Some(number) = Number::of(data_type) {
+            self.ordinals.resize(rows, 0);
+            block.pick_numbers(number, picks, &mut self.ordinals)?;
+            number.append(&self.ordinals, &mut self.values);
+        } else if *data_type == DataType::Boolean {
+            block.pick_bits(picks, |flag| self.flags.append(flag))?;
+        } else if *data_type == DataType::Utf8 {
+            self.ordinals.resize(picks.count, 0);
+            block.integers(&mut self.ordinals)?;
+            let bytes_of = |lengths: &[u64]| lengths.iter().sum::<u64>() as usize;
+            let mut text = vec![0; bytes_of(&self.ordinals)];
+            block.bytes(&mut text)?;
+            let (mut start, mut passed) = (0, 0);
+            for place in picks.places() {
+                (start, passed) = (start + bytes_of(&self.ordinals[passed..place]), place);
+                self.values.extend_from_slice(&text[start..][..self.ordinals[place] as usize]);
+                self.offsets.push(self.values.len().try_into().map_err(|_| misshapen())?);
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn finish(mut self) -> io::Result<ArrayRef> {
         let Some(data_type) = self.data_type else {
             let parts = Vec::from_iter(self.streams.iter().map(AsRef::as_ref));
@@ -129,6 +169,12 @@ impl Decoded {
         };
         array_of(data_type, self.rows, buffers, self.nulls.finish())
     }
+}
+
+fn stream(block: &mut Decoder) -> io::Result<ArrayRef> {
+    let mut stream = MutableBuffer::from_len_zeroed(block.word()? as usize);
+    block.bytes(&mut stream)?;
+    read_stream(stream.into())
 }
 
 fn bits(block: &mut Decoder, count: usize) -> io::Result<BooleanBuffer> {

@@ -21,17 +21,17 @@ const ZSTD_LEVEL: i32 = 1;
 const LEAST_COMPRESSED_BYTES: usize = 48;
 
 /// How a run of bytes is stored. This is the low two bits of its heading.
-const RAW: u64 = 0;
-const REPEATED: u64 = 1;
+pub(crate) const RAW: u64 = 0;
+pub(crate) const REPEATED: u64 = 1;
 const ZSTD: u64 = 2;
-const LOW_BITS: u64 = 3;
+pub(crate) const LOW_BITS: u64 = 3;
 
 /// Whether a plane is worth giving to zstd is judged by so many of its bytes.
 const SAMPLED_BYTES: usize = 128;
 
-const POWERS_OF_TEN: [f64; 16] =
+pub(crate) const POWERS_OF_TEN: [f64; 16] =
     [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
-const NOT_DECIMAL: u64 = POWERS_OF_TEN.len() as u64;
+pub(crate) const NOT_DECIMAL: u64 = POWERS_OF_TEN.len() as u64;
 const SAMPLED_FLOATS: usize = 32;
 
 /// Adding this to a float rounds it, and leaves that integer in the low bits of the sum.
@@ -66,6 +66,13 @@ impl Encoder<'_> {
     /// Bytes whose number the reader knows.
     pub(crate) fn bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.run(bytes, 8, self.uses_zstd)
+    }
+
+    /// A bit for each row. Unless nearly all are alike, zstd would save a twentieth of a byte a row,
+    /// and take longer to undo than all the rest of a read of one value.
+    pub(crate) fn bits(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let mixed = bytes.iter().filter(|&&byte| byte != 0 && byte != u8::MAX).count();
+        self.run(bytes, 8, self.uses_zstd && 4 * mixed < bytes.len())
     }
 
     /// Bytes that use only their lowest `bits`.
@@ -227,7 +234,7 @@ fn digits(number: Number, ordinal: u64, scale: f64) -> u64 {
 }
 
 #[inline(always)]
-fn from_digits(number: Number, digits: u64, scale: f64) -> u64 {
+pub(crate) fn from_digits(number: Number, digits: u64, scale: f64) -> u64 {
     let whole = f64::from_bits((digits ^ SIGN).wrapping_add(ROUNDER.to_bits())) - ROUNDER;
     number.of_float(whole / scale)
 }
@@ -241,7 +248,7 @@ pub(crate) fn misshapen() -> io::Error {
 }
 
 impl<'a> Decoder<'a> {
-    fn take(&mut self, count: usize) -> io::Result<&'a [u8]> {
+    pub(crate) fn take(&mut self, count: usize) -> io::Result<&'a [u8]> {
         self.0.split_off(..count).ok_or_else(misshapen)
     }
 

@@ -12,7 +12,8 @@ use crate::kind::{Kind, Number};
 use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
 use crate::packing::Treatment;
-use crate::stored::{Entry, Form, Index, plain_parts};
+use crate::stored::{Entry, Form, Index};
+use crate::strips::{STRIP_ROWS, plain_parts};
 use crate::{BLOCK_ROWS, Outline, array_bytes};
 
 /// Each column's length is a multiple of this, so that numbers are aligned wherever it is copied to.
@@ -106,8 +107,8 @@ fn write_plain(
     let bits = nulls.map(|nulls| bytes_of_bits(nulls.inner())).unwrap_or_default();
     out.write_all(&values)?;
     out.write_all(&bits)?;
-    for block in (0..rows.div_ceil(BLOCK_ROWS)).filter(|_| rows > BLOCK_ROWS) {
-        let [of_values, of_bits] = plain_parts(block, rows, number, nulls.is_some());
+    for strip in (0..rows.div_ceil(STRIP_ROWS)).filter(|_| rows > BLOCK_ROWS) {
+        let [of_values, of_bits] = plain_parts(strip, rows, number, nulls.is_some());
         let mut checksum = crc32fast::Hasher::new();
         checksum.update(&values[of_values]);
         checksum.update(&bits[of_bits]);

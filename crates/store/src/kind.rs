@@ -4,10 +4,13 @@
 //! ordinals is the order of the numbers. One codec and one index then serve every type.
 
 use std::io;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, PrimitiveArray, make_array};
 use arrow::buffer::{Buffer, MutableBuffer, NullBuffer};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int64Type, UInt64Type,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::misshapen;
@@ -161,6 +164,19 @@ impl Number {
         ordinals
     }
 
+    /// Appends the numbers at some `places` of `from` to `values`.
+    pub(crate) fn pick(
+        self,
+        from: &MutableBuffer,
+        places: impl Iterator<Item = usize>,
+        values: &mut MutableBuffer,
+    ) {
+        by_width!(self.width, Word => {
+            let from = from.typed_data::<Word>();
+            values.extend(places.map(|place| from[place]))
+        })
+    }
+
     pub(crate) fn append(self, ordinals: &[u64], values: &mut MutableBuffer) {
         let start = values.len() / self.width;
         values.extend_zeros(ordinals.len() * self.width);
@@ -178,6 +194,27 @@ pub(crate) fn array_of(
     buffers: Vec<Buffer>,
     nulls: Option<NullBuffer>,
 ) -> io::Result<ArrayRef> {
+    /// Numbers need no checking, which would cost more than reading a few of them.
+    fn numbers<T: ArrowPrimitiveType>(
+        mut buffers: Vec<Buffer>,
+        nulls: Option<NullBuffer>,
+    ) -> io::Result<ArrayRef> {
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        let array = PrimitiveArray::<T>::try_new(buffers.swap_remove(0).into(), nulls);
+        Ok(Arc::new(array.map_err(io::Error::other)?))
+    }
+    if let ([values], Some(width)) = (&buffers[..], data_type.primitive_width())
+        && values.len() == rows * width
+        && values.as_ptr().align_offset(width) == 0
+    {
+        match data_type {
+            DataType::Int64 => return numbers::<Int64Type>(buffers, nulls),
+            DataType::UInt64 => return numbers::<UInt64Type>(buffers, nulls),
+            DataType::Float32 => return numbers::<Float32Type>(buffers, nulls),
+            DataType::Float64 => return numbers::<Float64Type>(buffers, nulls),
+            _ => {}
+        }
+    }
     let data = ArrayData::builder(data_type).len(rows).buffers(buffers).nulls(nulls);
     data.align_buffers(true).build().map(make_array).map_err(io::Error::other)
 }

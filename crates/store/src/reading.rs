@@ -12,9 +12,9 @@ use crate::column::Column;
 use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
-use crate::stored::StoredColumn;
+use crate::stored::{Form, StoredColumn};
 use crate::watchdog::using;
-use crate::{IdSet, Mapping, Outline, SegmentId, Stamp, Store, Usage};
+use crate::{IdSet, Mapping, Outline, SegmentId, Selection, Stamp, Store, Usage};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
@@ -125,11 +125,21 @@ impl Store {
         columns: &[usize],
         blocks: &[u32],
     ) -> Result<Vec<ArrayRef>> {
-        if !blocks.is_sorted_by(|a, b| a < b) {
-            return Err(Error::internal("blocks were asked for out of order"));
+        self.copy_some(segment, columns, &Selection::Blocks(blocks.into()))
+    }
+
+    /// The same for any `selection` of rows.
+    pub fn copy_some(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        selection: &Selection,
+    ) -> Result<Vec<ArrayRef>> {
+        if !selection.is_in_order() {
+            return Err(Error::internal("rows were asked for out of order"));
         }
         self.find_blocks(segment, columns, |source| {
-            source.each(|column, file| column.copy_blocks(file, blocks))
+            source.each(|column, file| column.copy_some(file, selection))
         })
     }
 
@@ -247,7 +257,8 @@ impl Store {
             let (name, is_suspect) = self.packs.next_for(segment, &[])?;
             let pack = self.packs.if_mapped(name).filter(|_| !is_suspect)?;
             let stored = &pack.directory.segment(segment.number)?.columns;
-            columns.iter().try_for_each(|&column| stored.get(column)?.entry.index.map(drop))?;
+            let is_cut = |it: &&StoredColumn| !matches!(it.entry.form, Form::Stream);
+            columns.iter().try_for_each(|&column| stored.get(column).filter(is_cut).map(drop))?;
             attempt(Source { name, pack, number: segment.number, columns: columns.to_vec() }).ok()
         };
         at_once().map_or_else(|| self.find(segment, Some(columns), &attempt), Ok)

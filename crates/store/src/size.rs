@@ -11,6 +11,11 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
 /// The size of an array's own values.
 pub fn array_bytes(array: &dyn Array) -> usize {
     const VIEW_BYTES: usize = 16;
+    // Arrow's own measure of these would first build a description of the array.
+    if let Some(width) = array.data_type().primitive_width() {
+        let bits = if array.null_count() > 0 { array.len() } else { 0 };
+        return array.len() * width + bits.div_ceil(8);
+    }
     let views_bytes = array.len() * VIEW_BYTES;
     match array.data_type() {
         DataType::Utf8View => views_bytes + array.as_string_view().total_buffer_bytes_used(),

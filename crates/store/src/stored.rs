@@ -10,12 +10,11 @@
 //! read all of it. A column of one block needs no other, and has no index.
 
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::ArrayRef;
-use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +24,10 @@ use crate::column::{Column, judge};
 use crate::kind::{Kind, Number, array_of};
 use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
-use crate::{IdSet, Mapping, Outline, pick_blocks};
+use crate::picking::Picks;
+use crate::selection::grouped;
+use crate::strips::Strips;
+use crate::{BLOCK_ROWS, IdSet, Mapping, Outline, Selection};
 
 /// What a pack's directory says of a column. It begins where the one before it ends.
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub(crate) enum Form {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Index {
+    /// One for each block or, if the numbers are plain, for each strip.
     pub(crate) checksums: Vec<u32>,
     /// Where each block ends, unless they are plain.
     pub(crate) ends: Vec<u64>,
@@ -64,18 +67,6 @@ pub(crate) struct StoredColumn {
     was_sound: AtomicBool,
     /// Its index, once that has been read.
     opened: OnceLock<Box<(Index, Option<Arc<Outline>>)>>,
-}
-
-/// Where a block of plain numbers is among their column's values, and among its bits for nulls.
-pub(crate) fn plain_parts(
-    block: usize,
-    rows: usize,
-    number: Number,
-    has_nulls: bool,
-) -> [Range<usize>; 2] {
-    let Range { start, end } = rows_of_block(block, rows);
-    let bits = if has_nulls { start / 8..end.div_ceil(8) } else { 0..0 };
-    [start * number.width..end * number.width, bits]
 }
 
 impl StoredColumn {
@@ -114,7 +105,7 @@ impl StoredColumn {
             Form::Stream => self.whole.copy(file),
             Form::Coded { .. } if self.entry.index.is_some() => {
                 let blocks = self.opened(file)?.0.checksums.len();
-                self.copy_blocks(file, &Vec::from_iter(0..blocks as u32))
+                self.copy_some(file, &Selection::Blocks((0..blocks as u32).collect()))
             }
             Form::Plain { .. } | Form::Coded { .. } => self.decode(self.whole.copy_bytes(file)?),
         }
@@ -133,52 +124,86 @@ impl StoredColumn {
         }
     }
 
-    /// The rows of some `blocks` end to end, checked and in memory of their own. If the column has an
-    /// index, no other block is touched.
-    pub(crate) fn copy_blocks(&self, file: &Mapping, blocks: &[u32]) -> io::Result<ArrayRef> {
-        if self.entry.index.is_none() {
+    /// Some of its rows end to end, checked and in memory of their own. If the column has an index,
+    /// no other block is touched.
+    pub(crate) fn copy_some(&self, file: &Mapping, selection: &Selection) -> io::Result<ArrayRef> {
+        let (Form::Plain { kind, rows, .. } | Form::Coded { kind, rows, .. }) = &self.entry.form
+        else {
             let (all, in_place) = self.view(file)?;
-            let picked = pick_blocks(&all, blocks).map_err(io::Error::other)?;
+            let picked = selection.pick(&all).map_err(io::Error::other)?;
             return in_place.map_or(Ok(()), |whole| whole.verify(file)).map(|()| picked);
+        };
+        let (last, count) = match selection {
+            Selection::Rows(picked) => (picked.last().map(|&row| row as usize), picked.len()),
+            Selection::Blocks(blocks) => (
+                blocks.last().map(|&block| block as usize * BLOCK_ROWS),
+                blocks.iter().map(|&block| rows_of_block(block as usize, *rows).len()).sum(),
+            ),
+        };
+        if let Some(row) = last.filter(|row| row >= rows && count + row > 0) {
+            return Err(io::Error::other(format!("it has no row {row}")));
         }
-        let ((index, _), source) = (self.opened(file)?, file.part(&self.whole.bytes)?);
-        if let Some(block) = blocks.iter().find(|&&block| block as usize >= index.checksums.len()) {
-            return Err(io::Error::other(format!("it has no block {block}")));
-        }
-        let blocks = blocks.iter().map(|&block| block as usize);
-        let count = |rows| blocks.clone().map(|it| rows_of_block(it, rows).len()).sum::<usize>();
-        match &self.entry.form {
-            Form::Plain { kind, rows, has_nulls } => {
-                let ((_, number), count) = (number_of(kind)?, count(*rows));
-                let mut values =
-                    MutableBuffer::with_capacity(count * number.width + count.div_ceil(8));
-                let mut bits = Vec::new();
-                for block in blocks {
-                    let [of_values, of_bits] = plain_parts(block, *rows, number, *has_nulls);
-                    let starts = (values.len(), bits.len());
-                    values.extend_from_slice(&source[of_values]);
-                    bits.extend_from_slice(&source[rows * number.width..][of_bits]);
-                    judge(file, &[&values[starts.0..], &bits[starts.1..]], index.checksums[block])?;
-                }
-                values.extend_from_slice(&bits);
-                plain(kind, count, *has_nulls, &values.into())
-            }
-            Form::Coded { kind, rows, decoded_bytes } => {
-                let bytes = *decoded_bytes as f64 * count(*rows) as f64 / *rows as f64;
-                let mut decoded = Decoded::new(kind, count(*rows), bytes as usize)?;
+        match self.entry.form {
+            Form::Coded { decoded_bytes, .. } => {
+                let bytes = decoded_bytes as f64 * count as f64 / *rows as f64;
                 // Streams say their type only in a block, so even a read of none needs one.
-                let is_for_type = blocks.len() == 0 && matches!(kind, Kind::Streams);
-                let mut copy = Vec::new();
-                for block in blocks.chain(is_for_type.then_some(0)) {
-                    let start = block.checked_sub(1).map_or(0, |before| index.ends[before]);
-                    source[start as usize..index.ends[block] as usize].clone_into(&mut copy);
-                    judge(file, &[&copy], index.checksums[block])?;
-                    decoded.add(&copy, rows_of_block(block, *rows).len())?;
-                }
-                decoded.finish().map(|all| if is_for_type { all.slice(0, 0) } else { all })
+                let is_for_type = selection.is_empty() && matches!(kind, Kind::Streams);
+                let selection =
+                    if is_for_type { &Selection::Blocks([0].into()) } else { selection };
+                let decoded = Decoded::new(kind, count, bytes as usize)?;
+                let all = self.decode_some(file, selection, *rows, decoded)?;
+                Ok(if is_for_type { all.slice(0, 0) } else { all })
             }
-            Form::Stream => Err(misshapen()),
+            Form::Plain { has_nulls, .. } if self.entry.index.is_some() => {
+                let (data_type, number) = number_of(kind)?;
+                let source = file.part(&self.whole.bytes)?;
+                let (values, bits) = source.split_at(rows * number.width);
+                let (bits, checksums) =
+                    (has_nulls.then_some(bits), &self.opened(file)?.0.checksums);
+                let strips = Strips { file, values, bits, number, checksums };
+                let (values, nulls) = strips.copy(selection, count)?;
+                array_of(data_type, count, vec![values], nulls)
+            }
+            _ if count == *rows => self.copy(file),
+            _ => selection.pick(&self.copy(file)?).map_err(io::Error::other),
         }
+    }
+
+    /// Adds some rows of a column of so many `rows` to `decoded`.
+    fn decode_some(
+        &self,
+        file: &Mapping,
+        selection: &Selection,
+        rows: usize,
+        mut decoded: Decoded,
+    ) -> io::Result<ArrayRef> {
+        let index = self.entry.index.map(|_| self.opened(file)).transpose()?;
+        let (source, mut copy) = (file.part(&self.whole.bytes)?, Vec::new());
+        let mut add = |block: usize, picked: Option<&[u32]>| {
+            let (bytes, checksum) = match index {
+                None => (&source[..], self.whole.checksum),
+                Some((Index { ends, checksums, .. }, _)) => {
+                    let start = block.checked_sub(1).map_or(0, |before| ends[before]);
+                    (&source[start as usize..ends[block] as usize], checksums[block])
+                }
+            };
+            bytes.clone_into(&mut copy);
+            judge(file, &[&copy], checksum)?;
+            let count = rows_of_block(block, rows).len();
+            match picked {
+                Some(rows) => decoded.add_some(&copy, Picks { count, rows }),
+                None => decoded.add(&copy, count),
+            }
+        };
+        match selection {
+            Selection::Blocks(blocks) => {
+                blocks.iter().try_for_each(|&it| add(it as usize, None))?
+            }
+            Selection::Rows(rows) => {
+                grouped::<BLOCK_ROWS>(rows).try_for_each(|(block, rows)| add(block, Some(rows)))?
+            }
+        }
+        decoded.finish()
     }
 
     /// Its outline, if it holds numbers and has an index.
@@ -196,7 +221,7 @@ impl StoredColumn {
         if named.is_empty() {
             return Ok(Some(named));
         }
-        let found = ids.blocks_in(&self.copy_blocks(file, &named)?);
+        let found = ids.blocks_in(&self.copy_some(file, &Selection::Blocks(named[..].into()))?);
         Ok(Some(found.into_iter().map(|place| named[place as usize]).collect()))
     }
 

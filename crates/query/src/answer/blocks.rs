@@ -6,7 +6,7 @@ use std::sync::Arc;
 use skyweave_error::Result;
 use skyweave_sky::join::{blocks_around, blocks_near, blocks_near_outliers};
 use skyweave_sky::{Angle, Points, Region};
-use skyweave_store::{BLOCK_ROWS, Outline};
+use skyweave_store::{BLOCK_ROWS, Outline, Selection};
 
 use crate::reach::Widening;
 use crate::sieve::Sifted;
@@ -63,28 +63,28 @@ impl Choice {
 
     /// Those of them that may have a row within `radius` of `probing`, unless it has too many rows for
     /// that to be worth working out.
-    pub(super) fn near(&self, probing: Points<'_>, radius: Angle) -> Option<Blocks> {
+    pub(super) fn near(&self, probing: Points<'_>, radius: Angle) -> Option<Arc<[u32]>> {
         let Outline { rows, least, greatest, .. } = &*self.keys;
         probing.selected_rows().nth(rows / ROWS_PER_PROBE).is_none().then(|| {
             let are_near = blocks_near(probing, radius, least, greatest);
-            Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
+            numbers_of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
         })
     }
 
     /// The same for rows that move or have errors. Those cost more to read, so this is worth working out
     /// for any number of probing rows, though more roughly.
-    pub(super) fn in_reach(&self, probing: Points<'_>, widening: &Widening) -> Option<Blocks> {
+    pub(super) fn in_reach(&self, probing: Points<'_>, widening: &Widening) -> Option<Arc<[u32]>> {
         let (Outline { least, greatest, .. }, usual) = (&*self.keys, widening.usual);
         let roughly = || {
             let around =
-                || Blocks::of(blocks_around(probing.keys, usual, least, greatest).into_iter());
+                || numbers_of(blocks_around(probing.keys, usual, least, greatest).into_iter());
             probing.keys.is_sorted().then(around)
         };
         let near = (usual <= Angle::WIDEST_WINDOW)
             .then(|| self.near(probing, usual).or_else(roughly))??;
         let mut are_near = blocks_near_outliers(probing.keys, &widening.outliers, least, greatest);
-        near.0.iter().for_each(|&block| are_near[block as usize] = true);
-        Some(Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted)))
+        near.iter().for_each(|&block| are_near[block as usize] = true);
+        Some(numbers_of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted)))
     }
 
     /// Whether reading so many blocks costs less than reading the whole, which copies no plain numbers.
@@ -93,29 +93,12 @@ impl Choice {
     }
 
     /// The wanted blocks, if they are few.
-    pub(super) fn blocks(&self) -> Option<Blocks> {
-        Some(Blocks::of(self.are_wanted.iter().copied())).filter(|it| self.are_few(it.0.len()))
+    pub(super) fn blocks(&self) -> Option<Selection> {
+        let blocks = numbers_of(self.are_wanted.iter().copied());
+        self.are_few(blocks.len()).then_some(Selection::Blocks(blocks))
     }
 }
 
-/// Some blocks of a segment, in order. Their rows are read end to end.
-pub(super) struct Blocks(pub(super) Arc<[u32]>);
-
-impl Blocks {
-    fn of(are_wanted: impl Iterator<Item = bool>) -> Self {
-        Self((0..).zip(are_wanted).filter_map(|(block, is)| is.then_some(block)).collect())
-    }
-
-    /// Which row of the segment this row of the blocks is.
-    pub(super) fn in_segment(&self, row: usize) -> usize {
-        self.0[row / BLOCK_ROWS] as usize * BLOCK_ROWS + row % BLOCK_ROWS
-    }
-
-    /// How many rows of the blocks come before this row of the segment, if the last block is full.
-    pub(super) fn rows_before(&self, row: usize) -> usize {
-        match self.0.binary_search(&((row / BLOCK_ROWS) as u32)) {
-            Ok(place) => place * BLOCK_ROWS + row % BLOCK_ROWS,
-            Err(place) => place * BLOCK_ROWS,
-        }
-    }
+fn numbers_of(are_wanted: impl Iterator<Item = bool>) -> Arc<[u32]> {
+    (0..).zip(are_wanted).filter_map(|(block, is)| is.then_some(block)).collect()
 }

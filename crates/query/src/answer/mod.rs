@@ -11,6 +11,7 @@ mod rank;
 mod run;
 mod scouting;
 mod searched;
+mod stacked;
 
 use std::cell::{Cell, OnceCell};
 use std::ops::Range;
@@ -199,6 +200,7 @@ impl Task {
         if left.selected_rows() == 0 {
             return Ok(Piece::default());
         }
+        let left = left.compacted();
         let Some(join) = &self.binding().query.join else {
             return match left.own_radii(self, segments)? {
                 Some(radii) => self.scout(&left, radii),

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use arrow::array::{Float64Array, UInt32Array};
 use arrow::compute::take;
 use skyweave_error::{Error, Result};
-use skyweave_sky::join::{Pairs, pairs_within};
+use skyweave_sky::join::{Pairs, count_within, pairs_within};
 
 use super::run::Run;
+use super::stacked::Stack;
 use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
 use crate::{Keep, Piece, Side, Slice, Unit};
 
@@ -28,9 +29,22 @@ impl Job<'_> {
         let mut piece = Piece::default();
         let mut room_bytes = piece_bytes;
         let mut slices = self.right.slices.iter().enumerate();
+        let mut may_stack_from = if self.is_by_distance_alone() { 0 } else { usize::MAX };
         while room_bytes > 0
             && let Some((number, slice)) = slices.next()
         {
+            if number >= may_stack_from
+                && let Some(stack) = self.stack(&self.right.slices[number..])?
+            {
+                may_stack_from = number + stack.count;
+                effort.add_columns(stack.count * right_columns);
+                if let Some(bytes) = self.add_stack(&mut piece, &stack, room_bytes, effort)? {
+                    room_bytes =
+                        if effort.is_spent() { 0 } else { room_bytes.saturating_sub(bytes) };
+                    slices.by_ref().take(stack.count - 1).for_each(drop);
+                    continue;
+                }
+            }
             let right = &*self.right.run_near(number, left.points(), self.radius)?;
             let right_rows = right.selected_rows();
             if right_rows == 0 {
@@ -68,22 +82,7 @@ impl Job<'_> {
                     Side::Right => unit(left.slice.clone(), vec![half]),
                 });
             }
-            self.task.add_rows(&mut piece, found, || {
-                let scores = self.sigmas_of_pairs(&pairs, right, prober)?;
-                let (probing, searched) =
-                    (UInt32Array::from(pairs.probing), UInt32Array::from(pairs.searched));
-                let column = |side, column| {
-                    let run = if side == Side::Left { left } else { right };
-                    let rows = if side == prober { &probing } else { &searched };
-                    take(&run.output(column)?, rows, None).map_err(Error::internal)
-                };
-                self.task.batch(
-                    found,
-                    column,
-                    Some(Arc::new(Float64Array::from(pairs.separation_arcsec))),
-                    &scores,
-                )
-            })?;
+            self.add_pairs(&mut piece, pairs, right, prober)?;
         }
         if slices.len() > 0 {
             piece
@@ -93,12 +92,71 @@ impl Job<'_> {
         Ok(piece)
     }
 
+    /// Adds all the pairs of a stack to `piece`, and gives their size, unless they are over `room_bytes`.
+    fn add_stack(
+        &self,
+        piece: &mut Piece,
+        stack: &Stack<'_>,
+        room_bytes: usize,
+        effort: &Effort,
+    ) -> Result<Option<usize>> {
+        if stack.slice.rows.is_empty() {
+            return Ok(Some(0));
+        }
+        let right = &Run::load(self.task, Side::Right, &stack.slice, stack, None)?;
+        let pair_bytes =
+            BYTES_PER_PAIR + self.left.widest_output_bytes()? + right.widest_output_bytes()?;
+        let enough = room_bytes.div_ceil(pair_bytes);
+        let mut pairs = self.join(right, Side::Right, enough)?;
+        effort.add_measured(pairs.measured);
+        if pairs.rows_done < right.rows.len() || pairs.probing.len() > enough {
+            return Ok(None);
+        }
+        self.test(&mut pairs, right, Side::Right)?;
+        let bytes = pairs.probing.len() * pair_bytes;
+        self.add_pairs(piece, pairs, right, Side::Right).map(|()| Some(bytes))
+    }
+
+    fn add_pairs(
+        &self,
+        piece: &mut Piece,
+        pairs: Pairs,
+        right: &Run<'_>,
+        prober: Side,
+    ) -> Result<()> {
+        let (left, found) = (&self.left, pairs.separation_arcsec.len());
+        piece.rows += pairs.unlisted as u64;
+        self.task.add_rows(piece, found, || {
+            let scores = self.sigmas_of_pairs(&pairs, right, prober)?;
+            let (probing, searched) =
+                (UInt32Array::from(pairs.probing), UInt32Array::from(pairs.searched));
+            let column = |side, column| {
+                let run = if side == Side::Left { left } else { right };
+                let rows = if side == prober { &probing } else { &searched };
+                take(&run.output(column)?, rows, None).map_err(Error::internal)
+            };
+            self.task.batch(
+                found,
+                column,
+                Some(Arc::new(Float64Array::from(pairs.separation_arcsec))),
+                &scores,
+            )
+        })
+    }
+
     fn join(&self, right: &Run<'_>, prober: Side, enough: usize) -> Result<Pairs> {
         let Slice { versions, shown, .. } = self.left.slice;
         let oldest_left = shown.as_ref().map_or(versions.oldest, |shown| shown.versions.oldest);
         let is_of_batches = self.task.binding().is_of_batches;
         let is_earlier = is_of_batches && right.slice.versions.newest < oldest_left;
         if !self.task.is_self_match() || is_earlier {
+            let is_count = self.task.binding().is_count && self.task.pair_test.is_none();
+            if is_count && self.is_by_distance_alone() {
+                let [left, right] = [&self.left, right].map(Run::points);
+                let [probing, searched] =
+                    if prober == Side::Left { [left, right] } else { [right, left] };
+                return Ok(count_within(probing, searched, self.radius, enough));
+            }
             return self.join_if(right, prober, enough, |_, _| true);
         }
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
@@ -128,6 +186,11 @@ impl Job<'_> {
                     || !(passes(may_be_right, left_row) && passes(may_be_left, right_row))
             })
         })
+    }
+
+    /// Whether two rows are near enough just when they are stored within the radius of each other.
+    fn is_by_distance_alone(&self) -> bool {
+        self.task.binding().limit().is_none()
     }
 
     fn join_if(

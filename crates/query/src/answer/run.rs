@@ -1,4 +1,4 @@
-//! A run: the rows of a slice, or of some of its blocks, with those that fail a filter set aside.
+//! A run: the rows of a slice, or of a part of it, with those that fail a filter set aside.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
+use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Float64Type, UInt64Type};
 use skyweave_batch::as_type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_sky::{Key, Points, Region, rows_in};
-use skyweave_store::array_bytes;
+use skyweave_store::{Selection, array_bytes};
 
-use super::blocks::{Blocks, Choice};
+use super::blocks::Choice;
 use super::compared::Compared;
 use super::rank::{Identities, Ranks};
 use crate::filter::Filter;
@@ -24,13 +24,16 @@ use crate::{Segments, Side, Slice, Task};
 /// The largest polygon takes under a second over this many rows, and the work can be stopped between them.
 const ROWS_PER_COSTLY_TEST: usize = 4096;
 
+/// Single rows are read in place of whole blocks only if they are at most one in this many.
+pub(super) const ROWS_PER_PICKED: usize = 4;
+
 pub(super) struct Run<'a> {
     task: &'a Task,
     pub(super) side: Side,
     pub(super) slice: &'a Slice,
     segments: &'a dyn Segments,
-    /// Which blocks of the segment are read, if not all.
-    blocks: Option<Blocks>,
+    /// Which part of the segment is read, if not all.
+    part: Option<Selection>,
     /// Which of the rows that are read these are. Everything else counts from the first of them.
     pub(super) rows: Range<usize>,
     /// A saved result has no keys or positions, and is never asked for its points.
@@ -53,15 +56,15 @@ struct Known {
 }
 
 impl<'a> Run<'a> {
-    /// The rows of `slice` that are in `blocks`, selected by the filters of `side`.
+    /// The rows of `slice` that are in `part`, selected by the filters of `side`.
     pub(super) fn load(
         task: &'a Task,
         side: Side,
         slice: &'a Slice,
         segments: &'a dyn Segments,
-        blocks: Option<Blocks>,
+        part: Option<Selection>,
     ) -> Result<Self> {
-        let mut run = Self::open(task, side, slice, segments, blocks)?;
+        let mut run = Self::open(task, side, slice, segments, part)?;
         if !run.rows.is_empty() {
             run.selected = run.passing(side)?;
         }
@@ -77,8 +80,8 @@ impl<'a> Run<'a> {
     ) -> Result<Self> {
         let (choice, region) =
             (Choice::of(task, Side::Left, slice, segments)?, &task.binding().query.region);
-        let blocks = choice.and_then(|choice| choice.within(region.as_ref()).blocks());
-        Self::open(task, Side::Left, slice, segments, blocks)
+        let part = choice.and_then(|choice| choice.within(region.as_ref()).blocks());
+        Self::open(task, Side::Left, slice, segments, part)
     }
 
     fn open(
@@ -86,23 +89,20 @@ impl<'a> Run<'a> {
         side: Side,
         slice: &'a Slice,
         segments: &'a dyn Segments,
-        blocks: Option<Blocks>,
+        part: Option<Selection>,
     ) -> Result<Self> {
         let layout = task.layout(side);
-        let has_no_blocks = blocks.as_ref().is_some_and(|blocks| blocks.0.is_empty());
-        if layout.is_saved() || has_no_blocks {
-            let rows = if has_no_blocks {
-                0..0
-            } else {
-                slice.rows.start as usize..slice.rows.end as usize
-            };
+        let is_empty = part.as_ref().is_some_and(Selection::is_empty);
+        if layout.is_saved() || is_empty {
+            let rows =
+                if is_empty { 0..0 } else { slice.rows.start as usize..slice.rows.end as usize };
             let (keys, ra_deg, dec_deg, selected, known) = Default::default();
             return Ok(Self {
                 task,
                 side,
                 slice,
                 segments,
-                blocks,
+                part,
                 rows,
                 keys,
                 ra_deg,
@@ -113,11 +113,11 @@ impl<'a> Run<'a> {
         }
         let stored = |column| slice.stored(column, layout).unwrap_or(usize::MAX);
         let columns = [layout.key(), layout.ra, layout.dec].map(stored);
-        let columns = read(segments, slice, blocks.as_ref(), &columns)?;
+        let columns = read(segments, slice, part.as_ref(), &columns)?;
         let keys = values::<UInt64Type>(&columns[0])?;
         let in_keys = rows_in(&keys, slice.keys.clone());
         let before =
-            |row: u32| blocks.as_ref().map_or(row as usize, |it| it.rows_before(row as usize));
+            |row: u32| part.as_ref().map_or(row as usize, |it| it.rows_before(row as usize));
         let end = in_keys.end.min(before(slice.rows.end));
         let rows = in_keys.start.max(before(slice.rows.start)).min(end)..end;
         let (ra_deg, dec_deg) =
@@ -127,7 +127,7 @@ impl<'a> Run<'a> {
             side,
             slice,
             segments,
-            blocks,
+            part,
             rows,
             keys,
             ra_deg,
@@ -190,6 +190,29 @@ impl<'a> Run<'a> {
         Ok(run)
     }
 
+    /// Only the selected rows, if they are few. Other columns are then read for no others.
+    pub(super) fn compacted(self) -> Self {
+        let is_whole_result = self.keys.is_empty() && self.selected.is_none();
+        let rows_read = self.keys.len().max(self.rows.len());
+        if is_whole_result || ROWS_PER_PICKED * self.selected_rows() > rows_read {
+            return self;
+        }
+        let is_selected =
+            |row: &usize| self.selected.as_ref().is_none_or(|is| is[row - self.rows.start]);
+        let kept = Vec::from_iter(self.rows.clone().filter(is_selected));
+        let in_segment = kept.iter().map(|&row| self.in_segment(row..row + 1).start as u32);
+        Self {
+            part: Some(Selection::Rows(in_segment.collect())),
+            rows: 0..kept.len(),
+            keys: picked(&self.keys, &kept),
+            ra_deg: picked(&self.ra_deg, &kept),
+            dec_deg: picked(&self.dec_deg, &kept),
+            selected: None,
+            known: Known::default(),
+            ..self
+        }
+    }
+
     /// Only `rows` of this run.
     pub(super) fn only(mut self, rows: Range<usize>) -> Self {
         self.rows = self.rows.start + rows.start..self.rows.start + rows.end;
@@ -200,10 +223,10 @@ impl<'a> Run<'a> {
 
     /// The rows of the segment from the first to the last of `rows`, which count as `self.rows` does.
     pub(super) fn in_segment(&self, rows: Range<usize>) -> Range<usize> {
-        match &self.blocks {
+        match &self.part {
             None => rows,
             Some(_) if rows.is_empty() => 0..0,
-            Some(blocks) => blocks.in_segment(rows.start)..blocks.in_segment(rows.end - 1) + 1,
+            Some(part) => part.in_segment(rows.start)..part.in_segment(rows.end - 1) + 1,
         }
     }
 
@@ -248,7 +271,7 @@ impl<'a> Run<'a> {
     /// All that is read of a column, as it is stored, unless the segment was written without it.
     fn whole_column(&self, column: usize) -> Result<Option<ArrayRef>> {
         let read = |stored| {
-            Ok(read(self.segments, self.slice, self.blocks.as_ref(), &[stored])?.swap_remove(0))
+            Ok(read(self.segments, self.slice, self.part.as_ref(), &[stored])?.swap_remove(0))
         };
         self.slice.stored(column, self.task.layout(self.side)).map(read).transpose()
     }
@@ -320,18 +343,23 @@ impl<'a> Run<'a> {
     }
 }
 
+/// Some `rows` of `values`, or none if there are no values at all.
+fn picked<T: ArrowNativeType>(values: &[T], rows: &[usize]) -> ScalarBuffer<T> {
+    rows.iter().filter_map(|&row| values.get(row).copied()).collect()
+}
+
 fn mean_bytes(values: &dyn Array) -> f64 {
     array_bytes(values) as f64 / values.len().max(1) as f64
 }
 
-fn read(
+pub(super) fn read(
     segments: &dyn Segments,
     slice: &Slice,
-    blocks: Option<&Blocks>,
+    part: Option<&Selection>,
     columns: &[usize],
 ) -> Result<Vec<ArrayRef>> {
-    match blocks {
-        Some(blocks) => segments.read_blocks(slice.segment, columns, &blocks.0),
+    match part {
+        Some(part) => segments.read_some(slice.segment, columns, part),
         None => segments.read(slice.segment, columns),
     }
 }

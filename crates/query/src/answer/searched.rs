@@ -1,22 +1,31 @@
-//! The rows that units search. A few left rows get the blocks near them, and otherwise a slice is
-//! opened and filtered once for all the units that search alike.
+//! The rows that units search. A few left rows get just the rows near them, or else the blocks near
+//! them. Otherwise a slice is opened and filtered once for all the units that search alike.
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
+use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
+use skyweave_sky::join::rows_near;
 use skyweave_sky::{Angle, Points};
+use skyweave_store::Selection;
 
 use super::blocks::Choice;
-use super::run::{Run, once};
+use super::run::{ROWS_PER_PICKED, Run, once, read, values};
 use crate::{Segments, Side, Slice, Task};
+
+/// With fewer rows than this for each left row, picking out the near ones would cost more than it saves.
+const LEAST_ROWS_PER_PROBE: usize = 8;
+
+/// Units pick their own rows until, between them, they have been through a slice's keys so many times.
+const MOST_PASSES: usize = 4;
 
 /// Some slices of one side. Each is loaded when it is first wanted.
 pub(super) struct Searched<'a> {
     task: &'a Task,
     side: Side,
     pub(super) slices: &'a [Slice],
-    segments: &'a dyn Segments,
+    pub(super) segments: &'a dyn Segments,
     opened: Vec<Opened<'a>>,
 }
 
@@ -25,6 +34,8 @@ struct Opened<'a> {
     choice: OnceCell<Option<Choice>>,
     /// How many blocks units have asked for so far. Once those are many, they all share one run.
     blocks_asked_for: Cell<usize>,
+    /// How many keys have been read in order to pick rows.
+    keys_read: Cell<usize>,
     shared: OnceCell<Rc<Run<'a>>>,
 }
 
@@ -48,23 +59,51 @@ impl<'a> Searched<'a> {
     ) -> Result<Rc<Run<'a>>> {
         let Self { task, side, segments, slices, .. } = *self;
         let slice = &slices[number];
-        let Opened { choice, blocks_asked_for, shared } = &self.opened[number];
-        let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
-        let load = |blocks| Run::load(task, side, slice, segments, blocks).map(Rc::new);
-        let near = |choice: &Choice| match slice.widening() {
-            Some(widening) => choice.in_reach(probing, widening),
-            None if task.binding().has_no_radius() => None,
-            None => choice.near(probing, radius),
-        };
-        if let Some(choice) = choice.filter(|_| shared.get().is_none())
-            && let Some(blocks) = near(choice)
-        {
-            blocks_asked_for.set(blocks_asked_for.get() + blocks.0.len());
-            if choice.are_few(blocks_asked_for.get()) {
-                return load(Some(blocks));
-            }
+        let Opened { choice, blocks_asked_for, shared, .. } = &self.opened[number];
+        if let Some(shared) = shared.get() {
+            return Ok(shared.clone());
         }
-        once(shared, || load(choice.and_then(Choice::blocks))).cloned()
+        let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
+        let load = |part| Run::load(task, side, slice, segments, part).map(Rc::new);
+        let near = choice.and_then(|choice| {
+            let blocks = match slice.widening() {
+                Some(widening) => choice.in_reach(probing, widening),
+                None if task.binding().has_no_radius() => None,
+                None => choice.near(probing, radius),
+            }?;
+            blocks_asked_for.set(blocks_asked_for.get() + blocks.len());
+            choice.are_few(blocks_asked_for.get()).then_some(Selection::Blocks(blocks))
+        });
+        let blocks = near.clone().or_else(|| choice?.blocks());
+        match self.pick(number, probing, radius, blocks.as_ref())?.or(near) {
+            Some(part) => load(Some(part)),
+            None => once(shared, || load(blocks)).cloned(),
+        }
+    }
+
+    /// The rows of a slice's `blocks` whose keys are near `probing`, unless they are too many.
+    fn pick(
+        &self,
+        number: usize,
+        probing: Points<'_>,
+        radius: Angle,
+        blocks: Option<&Selection>,
+    ) -> Result<Option<Selection>> {
+        let (slice, keys_read) = (&self.slices[number], &self.opened[number].keys_read);
+        let (rows, layout) = (slice.rows.len(), self.task.layout(self.side));
+        let is_worth_it = !blocks.is_some_and(Selection::is_empty)
+            && radius <= Angle::WIDEST_WINDOW
+            && slice.widening().is_none()
+            && keys_read.get() < MOST_PASSES * rows
+            && probing.keys.len() * LEAST_ROWS_PER_PROBE <= rows;
+        let Some(key) = slice.stored(layout.key(), layout).filter(|_| is_worth_it) else {
+            return Ok(None);
+        };
+        let keys = values::<UInt64Type>(&read(self.segments, slice, blocks, &[key])?[0])?;
+        keys_read.set(keys_read.get() + keys.len());
+        let in_segment = |row: u32| blocks.map_or(row, |it| it.in_segment(row as usize) as u32);
+        let near = rows_near(probing, radius, &keys, keys.len() / ROWS_PER_PICKED);
+        Ok(near.map(|rows| Selection::Rows(rows.into_iter().map(in_segment).collect())))
     }
 
     pub(super) fn runs_near(&self, probing: Points<'_>, radius: Angle) -> Result<Vec<Rc<Run<'a>>>> {

@@ -1,4 +1,4 @@
-//! Which blocks of sorted rows a join could find anything in, given only their first and last keys.
+//! Which blocks, or which rows, a join could find anything in, judged by their keys alone.
 
 use std::ops::ControlFlow;
 
@@ -86,6 +86,30 @@ pub fn blocks_around(
         mark(cell.into(), first_keys, last_keys, &mut are_near);
     }
     are_near
+}
+
+/// The rows of sorted `keys` that may be within `radius` of a selected row of `probing`, in order.
+/// None if there are, or soon look like being, more than `most`.
+pub fn rows_near(
+    probing: Points<'_>,
+    radius: Angle,
+    keys: &[Key],
+    most: usize,
+) -> Option<Vec<u32>> {
+    let (reach, mut sweep, mut rows) = (Reach::new(radius), Sweep::new(keys), Vec::new());
+    let (mut allowed, share) = (most / 4, most.div_ceil(probing.selected_rows().count().max(1)));
+    for row in probing.selected_rows() {
+        allowed = most.min(allowed + share);
+        let add = |near: usize| {
+            rows.push(near as u32);
+            if rows.len() > allowed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        sweep.candidates(probing.keys[row], reach, add).continue_value()?;
+    }
+    // They come in long runs that are in order already, which this sort makes use of.
+    rows.sort();
+    rows.dedup();
+    Some(rows)
 }
 
 fn mark(window: Window, first_keys: &[Key], last_keys: &[Key], are_near: &mut [bool]) {

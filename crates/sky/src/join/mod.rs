@@ -9,15 +9,16 @@ mod classes;
 mod comparison;
 mod nearest;
 mod pairs;
+mod patch;
 mod sweep;
 mod tree;
 mod widened;
 
-pub use blocks::{blocks_around, blocks_near, blocks_near_outliers};
+pub use blocks::{blocks_around, blocks_near, blocks_near_outliers, rows_near};
 pub use classes::{Classed, Classes};
 pub use comparison::{Comparison, Leeway, Limit, When};
 pub use nearest::{Nearest, Neighbour, RunRow};
-pub use pairs::{Pairs, pairs_within};
+pub use pairs::{Pairs, count_within, pairs_within};
 
 /// A call gives up its core after measuring this many separations, which takes about a second. Rows
 /// just outside the radius must all be measured, so a call may get that far without finding anything.

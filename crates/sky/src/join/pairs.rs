@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use super::MOST_MEASURED;
+use super::patch::Patch;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
 use crate::reach::Reach;
@@ -26,6 +27,8 @@ pub struct Pairs {
     pub searched: Vec<u32>,
     /// Each pair's separation.
     pub separation_arcsec: Vec<f64>,
+    /// How many more pairs there are, which were only [counted](count_within).
+    pub unlisted: usize,
     /// The pairs of this many probing rows are here. The rest are left for another call.
     pub rows_done: usize,
     /// About how many separations were measured to find them.
@@ -83,15 +86,49 @@ pub(super) fn pairs_among(
     wanted: impl Fn(usize, usize) -> bool,
     measure: impl Fn(&mut Pairs),
 ) -> Pairs {
-    let reach = Reach::new(radius);
+    join::<false>([probing, searched], radius, enough, wanted, measure)
+}
+
+/// As [`pairs_within`] for every pair, but many of them are only counted, which is far quicker.
+pub fn count_within(
+    probing: Points<'_>,
+    searched: Points<'_>,
+    radius: Angle,
+    enough: usize,
+) -> Pairs {
+    let measure = |pairs: &mut Pairs| pairs.measure(probing, searched, radius);
+    join::<true>([probing, searched], radius, enough, |_, _| true, measure)
+}
+
+#[inline(always)]
+fn join<const COUNTS: bool>(
+    [probing, searched]: [Points<'_>; 2],
+    radius: Angle,
+    enough: usize,
+    wanted: impl Fn(usize, usize) -> bool,
+    measure: impl Fn(&mut Pairs),
+) -> Pairs {
+    let (reach, mut patch) = (Reach::new(radius), Patch::default());
     let mut sweep = Sweep::new(searched.keys);
     let mut tree = None;
     let mut pairs = Pairs::default();
     let (mut row, mut candidates) = (0, 0);
     while row < probing.keys.len() {
-        let found = pairs.probing.len();
-        let block_end = candidates + CANDIDATES_PER_BLOCK.min(enough);
-        while row < probing.keys.len() {
+        let found = pairs.probing.len() + pairs.unlisted;
+        let block_end = candidates + enough.clamp(1, CANDIDATES_PER_BLOCK);
+        while row < probing.keys.len() && candidates < block_end {
+            if COUNTS && tree.is_none() && row >= patch.probes.end {
+                candidates += patch.move_to(row, [probing, searched], (radius, reach), &mut sweep);
+                if patch.is_mapped {
+                    pairs.unlisted += patch.count(probing, |row, partner| {
+                        candidates += 1;
+                        pairs.probing.push(row as u32);
+                        pairs.searched.push(partner as u32);
+                    });
+                    row = patch.probes.end;
+                    continue;
+                }
+            }
             let mut consider = |partner: usize| {
                 candidates += 1;
                 if searched.is_selected(partner) && wanted(row, partner) {
@@ -114,9 +151,6 @@ pub(super) fn pairs_among(
                 }
             }
             row += 1;
-            if candidates >= block_end {
-                break;
-            }
         }
         measure(&mut pairs);
         if pairs.probing.len() >= enough || candidates >= MOST_MEASURED {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use skyweave_sky::join::{MOST_MEASURED, Nearest, RunRow, pairs_within};
+use skyweave_sky::join::{MOST_MEASURED, Nearest, RunRow, count_within, pairs_within, rows_near};
 use skyweave_sky::{Angle, Points, Position};
 
 use crate::cases;
@@ -61,6 +61,23 @@ proptest! {
     }
 
     #[test]
+    fn a_count_and_the_near_rows_agree_with_the_pairs((left, right, radius) in sides(), nth in 2..20_usize) {
+        let selected = [&left, &right].map(|rows| all_but_every(nth, rows));
+        let left = Points { selected: Some(&selected[0]), ..left.points() };
+        let right = Points { selected: Some(&selected[1]), ..right.points() };
+        let pairs = pairs_within(left, right, radius, usize::MAX, |_, _| true);
+        let near = rows_near(left, radius, right.keys, 1 << 30).unwrap();
+        prop_assert!(pairs.searched.iter().all(|row| near.binary_search(row).is_ok()));
+        // The separation of a pair, and the next number below it, put that pair on the very edge.
+        let edges = pairs.separation_arcsec.iter().take(2).flat_map(|&edge| [edge, edge.next_down()]);
+        for arcsec in edges.filter(|&edge| edge >= 0.0).chain([radius.arcsec()]) {
+            let counted = count_within(left, right, Angle::from_arcsec(arcsec), usize::MAX);
+            let expected = pairs.separation_arcsec.iter().filter(|&&it| it <= arcsec).count();
+            prop_assert_eq!(counted.unlisted + counted.probing.len(), expected);
+        }
+    }
+
+    #[test]
     fn the_nearest_over_two_runs_are_those_of_brute_force(
         (left, right, radius) in sides(), nth in 2..20_usize,
         k in prop_oneof![1..4_usize, 1..400_usize],
@@ -81,6 +98,26 @@ proptest! {
             let found = nearest.of(row).iter().map(|one| (one.separation.arcsec(), one.at.row as usize));
             prop_assert_eq!(found.collect::<Vec<_>>(), expected);
         }
+    }
+}
+
+#[test]
+fn nearly_all_pairs_of_a_dense_field_are_counted_without_being_listed() {
+    for (ra, dec) in [(266.4, -29.0), (0.0, 20.0), (30.0, 80.0), (10.0, 89.0)] {
+        let spiral = |count: u32| {
+            let step =
+                |row| ((f64::from(row) / f64::from(count)).sqrt(), 2.399_963 * f64::from(row));
+            Rows::around(
+                Position::new(ra, dec).unwrap(),
+                100.0,
+                &Vec::from_iter((0..count).map(step)),
+            )
+        };
+        let (left, right, radius) = (spiral(5000), spiral(12_000), Angle::from_arcsec(3.0));
+        let pairs = pairs_within(left.points(), right.points(), radius, usize::MAX, |_, _| true);
+        let counted = count_within(left.points(), right.points(), radius, usize::MAX);
+        assert_eq!(counted.unlisted + counted.probing.len(), pairs.probing.len());
+        assert!(counted.unlisted > 9 * counted.probing.len(), "{} at {dec}", counted.unlisted);
     }
 }
 

@@ -5,7 +5,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, TimeUnit};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    BLOCK_ROWS, IdSet, Outline, Packing, Roles, batch_bytes, nameless, pick_blocks,
+    BLOCK_ROWS, IdSet, Outline, Packing, Roles, Selection, batch_bytes, nameless, pick_blocks,
 };
 
 use crate::*;
@@ -79,7 +79,7 @@ fn staged(packing: Packing, columns: &[ArrayRef]) -> (Real, PathBuf) {
 }
 
 #[test]
-fn every_value_of_every_type_comes_back_whole_and_by_blocks() {
+fn every_value_of_every_type_comes_back_whole_by_blocks_and_by_rows() {
     for count in [0, 1, 7, 17, BLOCK_ROWS - 1, BLOCK_ROWS, BLOCK_ROWS + 1, 4 * BLOCK_ROWS + 77] {
         let columns =
             Vec::from_iter(awkward_columns(count + 3).iter().map(|it| it.slice(3, count)));
@@ -96,6 +96,17 @@ fn every_value_of_every_type_comes_back_whole_and_by_blocks() {
                     let found = store.copy_blocks(id(0), &[at], &blocks).unwrap();
                     assert_eq!(&found[0], &pick_blocks(column, &blocks).unwrap(), "{what}");
                 }
+                for one_in in [1, 3, 11, 300, u64::MAX] {
+                    let is_picked = |row: usize| {
+                        noise(row + at).is_multiple_of(one_in) || one_in == 300 && row + 1 == count
+                    };
+                    let rows = (0..count as u32).filter(|&row| is_picked(row as usize));
+                    let rows = Selection::Rows(rows.collect());
+                    let found = store.copy_some(id(0), &[at], &rows).unwrap();
+                    assert_eq!(&found[0], &rows.pick(column).unwrap(), "{what}, one in {one_in}");
+                }
+                let past_the_end = Selection::Rows([count as u32].into());
+                assert!(store.copy_some(id(0), &[at], &past_the_end).is_err(), "{what}");
                 let outline = Outline::of(column).filter(|_| count > BLOCK_ROWS).map(Arc::new);
                 assert_eq!(store.outline(id(0), at).unwrap(), outline, "{what}");
             }
@@ -150,6 +161,10 @@ fn a_flipped_byte_fails_the_reads_of_its_own_block_and_is_then_mended() {
                 found.map(|it| assert_eq!(&it[0], &pick_blocks(column, &[block]).unwrap())).is_ok()
             };
             spared_two += usize::from((0..3).filter(is_sound).count() == 2);
+            let rows = Selection::Rows([3, 1500, 3000].into());
+            if let Ok(found) = open().copy_some(id(0), &[0], &rows) {
+                assert_eq!(&found[0], &rows.pick(column).unwrap(), "byte {place}");
+            }
             assert!(open().check(id(0), None).is_err(), "byte {place}");
             flip(place);
         }
