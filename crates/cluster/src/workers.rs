@@ -19,6 +19,8 @@ use crate::telemetry::processor_time;
 /// Room for three of the largest visits at once.
 const VISITS_MEMORY_KIB: usize = 512 << 10;
 
+const FEWEST_VISITS_AT_ONCE: usize = 3;
+
 /// Enough to keep eight cores sorting, and small beside the 4 GiB of a small machine.
 const OTHERS_MEMORY_KIB: usize = 768 << 10;
 
@@ -58,6 +60,14 @@ impl Workers {
     /// Workers that do everything on the calling thread, so that a simulation can be repeated.
     pub fn inline() -> Self {
         Self::on(Threads::Inline, 2)
+    }
+
+    /// Workers for a node. Its matches may have to wait for the disk, so it takes on a few visits at
+    /// once even if it has only one core.
+    pub fn for_a_node() -> Self {
+        let usual = Self::default();
+        let turns = usual.cores.max(FEWEST_VISITS_AT_ONCE);
+        Self { visits: Lane::new(Priority::High, usual.threads, turns, VISITS_MEMORY_KIB), ..usual }
     }
 
     fn on(threads: Threads, cores: usize) -> Self {

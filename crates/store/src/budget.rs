@@ -35,6 +35,9 @@ static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// The largest budget that the machine had room for at the last look.
 static ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
+/// What the machine had left at the last look, which includes the kernel's cache of files.
+static LEFT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
 /// What is held, spread over counters by address, so that threads seldom meet at one.
 static HELD: [Counter; 32] = [const { Counter(AtomicUsize::new(0)) }; 32];
 
@@ -58,6 +61,7 @@ pub fn look_at_the_machine() {
     if let Some(own) = bytes("/proc/self/status", "RssAnon:")
         && let Some(left) = bytes("/proc/meminfo", "MemAvailable:")
     {
+        LEFT_BYTES.store(left, Relaxed);
         ROOM_BYTES.store(room_bytes(BUDGET_BYTES.load(Relaxed), held_bytes(), own, left), Relaxed);
     }
 }
@@ -67,6 +71,12 @@ pub fn look_at_the_machine() {
 fn room_bytes(budget: usize, held: usize, own: usize, left: usize) -> usize {
     let uncounted = own.saturating_sub(held);
     budget.min(own + left + SYSTEM_BYTES).saturating_sub(uncounted).max(LEAST_BYTES)
+}
+
+/// How much of its files the process may try to keep in the kernel's cache: half of what is left
+/// for that. The other half is for whatever was read or written last.
+pub fn cache_bytes() -> usize {
+    LEFT_BYTES.load(Relaxed).min(BUDGET_BYTES.load(Relaxed)) / 2
 }
 
 /// What the process holds, if its allocator is [`Counted`].

@@ -26,7 +26,10 @@ pub(crate) fn directory(bytes: &[u8]) -> Option<Directory> {
     let column = |(bytes, checksum): (Range<u64>, u32)| {
         let (start, bytes) = (bytes.start, bytes.end.saturating_sub(bytes.start));
         let checksum = checksum.to_le_bytes();
-        StoredColumn::at(start, Entry { bytes, checksum, form: Form::Stream, index: None })
+        StoredColumn::at(
+            start,
+            Entry { bytes, checksum, form: Form::Stream, index: None, is_for_matches: false },
+        )
     };
     let segments = postcard::from_bytes::<Listing>(bytes).ok()?.into_iter();
     let segments = segments.map(|(number, columns)| Segment {

@@ -92,7 +92,7 @@ pub(crate) fn write_column(
     let index = (!index_bytes.is_empty())
         .then(|| (index_bytes.len() as u64, crc32fast::hash(&index_bytes)));
     let checksum = out.checksum.finalize().to_le_bytes();
-    Ok(Entry { bytes: out.bytes as u64, checksum, form, index })
+    Ok(Entry { bytes: out.bytes as u64, checksum, form, index, is_for_matches: false })
 }
 
 /// Writes all the values and then all the bits that say which are null. Says whether any is.

@@ -40,6 +40,7 @@ mod strips;
 mod sweep;
 mod threads;
 mod vectors;
+mod warming;
 mod watchdog;
 
 pub use anchor::Anchor;
@@ -61,4 +62,5 @@ pub use spill::ScratchRows;
 pub use store::{Store, Usage};
 pub use sweep::Progress;
 pub use threads::{spawn_detached, wind_up};
+pub use warming::{Crowd, Crowds};
 pub use watchdog::{DiskCondition, computing, watch_own_disk};

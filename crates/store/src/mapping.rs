@@ -10,10 +10,15 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use arrow::buffer::Buffer;
-use memmap2::{Mmap, UncheckedAdvice};
+use memmap2::{Advice, Mmap, UncheckedAdvice};
 
 use crate::bus_error::Guarded;
 use crate::pack::damaged;
+
+const PAGE_BYTES: usize = 4096;
+
+/// Linux may read no more than this for one piece of advice.
+const ADVISED_BYTES: usize = 1 << 20;
 
 /// The whole of a finished file, aligned for Arrow. Later damage may or may not show in it.
 #[derive(Clone)]
@@ -45,6 +50,25 @@ impl Mapping {
             return Err(damaged("it is cut short"));
         }
         Ok(self.bytes.slice_with_length(bytes.start as usize, (bytes.end - bytes.start) as usize))
+    }
+
+    /// Has the kernel begin to read just these bytes, unless it has them. If they were simply touched,
+    /// it would also read what lies around them, which on some machines is 8 MiB.
+    pub(crate) fn read_ahead(&self, bytes: &Range<u64>) {
+        let Some(file) = &self.file else { return };
+        let end = self.bytes.len().min(bytes.end as usize);
+        for start in (bytes.start as usize..end).step_by(ADVISED_BYTES) {
+            let length = ADVISED_BYTES.min(end - start);
+            let _ = file.mapping.advise_range(Advice::WillNeed, start, length);
+        }
+    }
+
+    /// Reads a byte of each page.
+    pub(crate) fn touch(&self, bytes: &Range<u64>) {
+        self.read_ahead(bytes);
+        if let Ok(part) = self.part(bytes) {
+            std::hint::black_box(part.iter().step_by(PAGE_BYTES).fold(0, |all, byte| all | byte));
+        }
     }
 
     /// Tells the kernel that some bytes are no longer in use, so that their pages stop counting as

@@ -47,6 +47,14 @@ pub(crate) enum Treatment {
 }
 
 impl Packing {
+    /// Writes the column with this `number`, and returns what the pack's directory must say of it.
+    fn write(self, number: usize, column: &ArrayRef, out: &mut dyn Write) -> io::Result<Entry> {
+        let is_for_matches = matches!(
+            self, Self::Compressed(Some(it)) if [it.id, it.ra, it.dec, it.key].contains(&number)
+        );
+        Ok(Entry { is_for_matches, ..write_column(column, self.of_column(number), out)? })
+    }
+
     fn of_column(self, column: usize) -> Treatment {
         match self {
             Self::Quick => Treatment::Quick,
@@ -76,8 +84,7 @@ impl Encoded {
 
     /// Adds the next column.
     pub fn push(&mut self, column: &ArrayRef) -> Result<()> {
-        let entry =
-            write_column(column, self.packing.of_column(self.entries.len()), &mut self.bytes);
+        let entry = self.packing.write(self.entries.len(), column, &mut self.bytes);
         self.entries.push(entry.map_err(Error::internal)?);
         Ok(())
     }
@@ -112,7 +119,7 @@ impl NewSegment {
     pub(crate) fn write(&self, out: &mut dyn Write) -> io::Result<Vec<Entry>> {
         match self {
             Self::Rows(rows, packing) => (rows.columns().iter().enumerate())
-                .map(|(number, column)| write_column(column, packing.of_column(number), out))
+                .map(|(number, column)| packing.write(number, column, out))
                 .collect(),
             Self::Encoded(it) => out.write_all(&it.bytes).map(|()| it.entries.clone()),
         }

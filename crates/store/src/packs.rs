@@ -164,6 +164,11 @@ impl Packs {
         self.notes.read().iter().filter_map(finished).collect()
     }
 
+    pub(crate) fn names_of_at_least(&self, bytes: u64) -> Vec<PackName> {
+        let all = self.notes.read();
+        all.iter().filter(|(_, notes)| notes.stamp.bytes >= bytes).filter_map(finished).collect()
+    }
+
     pub(crate) fn names_of(&self, staging: StagingId) -> Vec<PackName> {
         self.notes.read().range(PackName::up_to(staging, u32::MAX)).filter_map(finished).collect()
     }

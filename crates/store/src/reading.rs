@@ -19,6 +19,9 @@ use crate::{IdSet, Mapping, Outline, SegmentId, Selection, Stamp, Store, Usage};
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
 
+/// For less than this, the system call would be a large part of a read that needs no disk.
+const LEAST_READ_AHEAD_BYTES: u64 = 64 << 10;
+
 /// Some columns of one copy of a segment.
 pub struct Reading {
     /// Plain numbers are views of a file that may be damaged at any moment. Other columns are copies.
@@ -78,6 +81,12 @@ impl Source {
         self.columns().map(|column| using(|| read(column, &self.pack.file))).collect()
     }
 
+    /// Asks the disk for all the large columns at once.
+    fn read_ahead(&self) {
+        let large = self.columns().filter(|column| column.entry.bytes >= LEAST_READ_AHEAD_BYTES);
+        large.for_each(|column| using(|| self.pack.file.read_ahead(&column.whole.bytes)));
+    }
+
     fn in_place(self, packs: Arc<Packs>, columns: Vec<Column>) -> InPlace {
         let Self { name, pack, number, .. } = self;
         InPlace { packs, name, number, stamp: pack.stamp, file: pack.file.clone(), columns }
@@ -102,6 +111,7 @@ impl Store {
     /// The chosen columns of a segment, in place unless the process is short of mappings.
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
         self.find(segment, Some(columns), |source| {
+            source.read_ahead();
             if Guarded::are_scarce() {
                 let (arrays, are_copies) =
                     (source.each(StoredColumn::copy)?, vec![true; columns.len()]);

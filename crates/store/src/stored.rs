@@ -37,6 +37,8 @@ pub(crate) struct Entry {
     pub(crate) form: Form,
     /// The length and the checksum of its index.
     pub(crate) index: Option<(u64, u32)>,
+    /// Whether it is known to hold ids, positions or keys, which every match reads.
+    pub(crate) is_for_matches: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -237,6 +239,7 @@ impl StoredColumn {
             return Err(misshapen());
         };
         let end = self.whole.bytes.end;
+        file.read_ahead(&(end - bytes..end));
         let bytes = Column::new(end - bytes..end, checksum).copy_bytes(file)?;
         let mut index: Index = postcard::from_bytes(&bytes).map_err(|_| misshapen())?;
         let outline = index.bounds.take().zip(kind.data_type()?).map(|(bounds, data_type)| {

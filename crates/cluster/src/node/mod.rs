@@ -12,6 +12,7 @@ mod queue;
 mod stocktaking;
 mod strangers;
 mod traffic;
+mod warming;
 mod yielding;
 
 use std::sync::Arc;
@@ -145,9 +146,9 @@ impl StorageNode {
         })
     }
 
-    /// Scrubs the disk and measures traffic, for as long as the process lives.
+    /// Scrubs the disk, reads crowded cells ahead and measures traffic, for as long as the process lives.
     pub async fn keep_house(self: Arc<Self>) {
-        tokio::join!(self.keep_scrubbing(), self.traffic.keep_measuring());
+        tokio::join!(self.keep_scrubbing(), self.keep_crowds_warm(), self.traffic.keep_measuring());
     }
 
     /// Uses the disk while holding `bytes` of memory, or refuses if too much is waiting for it.

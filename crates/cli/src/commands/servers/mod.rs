@@ -10,7 +10,7 @@ use std::ffi::c_long;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, chmod};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
@@ -35,6 +35,11 @@ const MOST_THREADS: usize = 6;
 /// Between looks at the memory, and between returns of freed memory while it is tight.
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const TIME_BETWEEN_RETURNS: Duration = Duration::from_millis(20);
+
+/// Asking the kernel is much of what an idle server does. So one that has memory to spare, and holds
+/// about as much as it did, asks less often.
+const TIME_BETWEEN_CALM_LOOKS: Duration = Duration::from_secs(1);
+const CALM_CHANGE_BYTES: usize = 16 << 20;
 
 /// Left to itself, the allocator gives back only whole huge pages, of 2 MiB. One small thing that is
 /// still in use then keeps a whole page resident, and on a busy gateway that came to two gigabytes.
@@ -103,11 +108,19 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
 /// The allocator would keep that for some seconds, in which a busy server frees over a gigabyte.
 fn keep_watching_memory() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
+    let mut last_look: Option<(Instant, usize)> = None;
     loop {
         if budget::is_tight() {
             mimalloc::collect(true);
         }
-        budget::look_at_the_machine();
+        let held = budget::held_bytes();
+        let is_calm = last_look.is_some_and(|(at, then)| {
+            at.elapsed() < TIME_BETWEEN_CALM_LOOKS && held.abs_diff(then) < CALM_CHANGE_BYTES
+        });
+        if budget::is_tight() || !is_calm {
+            budget::look_at_the_machine();
+            last_look = Some((Instant::now(), held));
+        }
         thread::sleep(if budget::is_tight() { TIME_BETWEEN_RETURNS } else { TIME_BETWEEN_LOOKS });
     }
 }

@@ -45,7 +45,8 @@ impl Node {
             watch_own_disk(&folder)?;
             let seal = Some(Seal::new(secrets.seal_key()));
             budget::set(budget::USUAL_BYTES);
-            let node = StorageNode::new(name, rack, store, spill, Workers::default(), peers, seal);
+            let node =
+                StorageNode::new(name, rack, store, spill, Workers::for_a_node(), peers, seal);
             let listener = listen(*address).await?;
             tracing::info!(name, rack, %address, "node listening");
             tokio::spawn(node.clone().keep_house());
