@@ -29,6 +29,9 @@ pub trait Node: Ping {
         true
     }
 
+    /// Begins to open the link on which another node passes rows on to it, unless that is open.
+    fn open_for_copies(&self) {}
+
     /// Opens every link that a visit would use, so that none has to wait for that.
     async fn warm(&self) -> Result<()> {
         self.ping().await.map(drop)
@@ -124,7 +127,7 @@ pub struct Excerpt {
 }
 
 /// Who is greeting a node.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     /// The cluster.
     pub cluster: ClusterId,
@@ -134,6 +137,8 @@ pub struct Hello {
     pub position: Position,
     /// Nothing that began before this can be committed any more.
     pub fence: Epoch,
+    /// The addresses of the nodes that it is likely to pass rows on to.
+    pub neighbours: Vec<String>,
 }
 
 /// Who a node is.

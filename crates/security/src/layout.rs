@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 /// A name in the ledger's certificate, so that members can be verified at any address.
 pub const LEDGER_NAME: &str = "ledger.skyweave.internal";
-pub(crate) const NODE_NAME: &str = "node.skyweave.internal";
+/// The name in the certificate that all nodes share.
+pub const NODE_NAME: &str = "node.skyweave.internal";
 pub(crate) const GATEWAY_NAME: &str = "gateway.skyweave.internal";
 
 pub(crate) const CLIENTS_AUTHORITY: &str = "authority.pem";

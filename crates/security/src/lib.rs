@@ -15,7 +15,7 @@ mod tokens;
 pub use create::create_secrets;
 pub use exposure::check_exposure;
 pub use gate::{Gate, Place, tune};
-pub use layout::LEDGER_NAME;
+pub use layout::{LEDGER_NAME, NODE_NAME};
 pub use passes::{PassRules, Passes};
 pub use role::{Role, is_ledger_member};
 pub use secrets::{

@@ -10,7 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use tonic::transport::{Certificate, ClientTlsConfig};
 
 use crate::layout::{
     GATEWAY_SEAL_KEY, GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER, GATEWAY_TO_NODES, Holder, KEY_BYTES,
@@ -48,14 +48,6 @@ impl Credentials {
             certificate_pem: read(certificate, holds::<CertificateDer>)?,
             key_pem: read(key, holds::<PrivateKeyDer>)?,
         })
-    }
-
-    fn authority(&self) -> Certificate {
-        Certificate::from_pem(&self.authority_pem)
-    }
-
-    fn identity(&self) -> Identity {
-        Identity::from_pem(&self.certificate_pem, &self.key_pem)
     }
 
     /// For a listener, which verifies the certificates of those callers that have one, if it `asks`.
@@ -119,14 +111,6 @@ impl Credentials {
             invalid!("cannot use this server's certificate and key ({cause}); make them again")
         })
     }
-
-    /// Verifies a fixed name and not the address, so that a new machine needs no new certificate.
-    fn to_nodes(&self) -> ClientTlsConfig {
-        ClientTlsConfig::new()
-            .ca_certificate(self.authority())
-            .identity(self.identity())
-            .domain_name(NODE_NAME)
-    }
 }
 
 impl fmt::Debug for Credentials {
@@ -178,9 +162,9 @@ impl NodeSecrets {
         Passes::new(&self.seal_key.0)
     }
 
-    /// For calling other nodes. Never log the result: tonic's `Debug` prints its key.
-    pub fn to_nodes(&self) -> ClientTlsConfig {
-        self.credentials.to_nodes()
+    /// For calling other nodes.
+    pub fn to_nodes(&self) -> Credentials {
+        self.credentials.clone()
     }
 
     /// The key that seals what senders carry between gateways and nodes.
@@ -218,9 +202,9 @@ impl GatewaySecrets {
         self.to_clients.server(false)
     }
 
-    /// For calling nodes. Never log the result: tonic's `Debug` prints its key.
-    pub fn to_nodes(&self) -> ClientTlsConfig {
-        self.to_nodes.to_nodes()
+    /// For calling nodes.
+    pub fn to_nodes(&self) -> Credentials {
+        self.to_nodes.clone()
     }
 
     /// The authority by which a sender knows the nodes.

@@ -7,7 +7,8 @@ use std::sync::{Arc, mpsc};
 use futures::TryStreamExt;
 use skyweave_error::Result;
 use skyweave_security::{
-    GatewaySecrets, LEDGER_NAME, NodeSecrets, Role, check_exposure, client_tls, create_secrets,
+    Credentials, GatewaySecrets, LEDGER_NAME, NodeSecrets, Role, check_exposure, client_tls,
+    create_secrets,
 };
 use tempfile::TempDir;
 use tokio_rustls::TlsAcceptor;
@@ -54,6 +55,16 @@ impl Cluster {
         let authority = Certificate::from_pem(self.file(authority));
         ClientTlsConfig::new().ca_certificate(authority).domain_name(name)
     }
+}
+
+/// For calling a node with these credentials.
+fn showing(
+    Credentials { authority_pem, certificate_pem, key_pem }: Credentials,
+) -> ClientTlsConfig {
+    ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(authority_pem))
+        .identity(Identity::from_pem(certificate_pem, key_pem))
+        .domain_name(NODE_NAME)
 }
 
 #[derive(Debug, PartialEq)]
@@ -118,8 +129,11 @@ async fn call(server: impl Into<Answerer>, client: impl Into<Option<ClientTlsCon
 #[tokio::test]
 async fn a_node_tells_gateways_from_nodes() {
     let Cluster { node, gateway, .. } = Cluster::new();
-    assert_eq!(call(node.server_tls(), gateway.to_nodes()).await, Served(Some(Role::Gateway)));
-    assert_eq!(call(node.server_tls(), node.to_nodes()).await, Served(Some(Role::Node)));
+    assert_eq!(
+        call(node.server_tls(), showing(gateway.to_nodes())).await,
+        Served(Some(Role::Gateway))
+    );
+    assert_eq!(call(node.server_tls(), showing(node.to_nodes())).await, Served(Some(Role::Node)));
 }
 
 #[tokio::test]
@@ -143,8 +157,8 @@ async fn a_node_refuses_plaintext_and_other_certificates_and_gives_no_role_witho
 async fn a_node_that_appends_a_gateways_certificate_is_still_a_node() {
     let ours = Cluster::new();
     let chain = [ours.file("node/node.pem"), ours.file("gateway/to-nodes.pem")].concat();
-    let poser =
-        ours.node.to_nodes().identity(Identity::from_pem(chain, ours.file("node/node.key")));
+    let poser = showing(ours.node.to_nodes())
+        .identity(Identity::from_pem(chain, ours.file("node/node.key")));
     assert_eq!(call(ours.node.server_tls(), poser).await, Served(Some(Role::Node)));
 }
 
@@ -158,7 +172,7 @@ async fn only_a_node_can_answer_as_a_node() {
         ours.identity("gateway/to-nodes"),
     ] {
         let server = ServerTlsConfig::new().identity(stranger);
-        assert_eq!(call(server, ours.gateway.to_nodes()).await, Refused);
+        assert_eq!(call(server, showing(ours.gateway.to_nodes())).await, Refused);
     }
 }
 

@@ -1,8 +1,9 @@
-//! The one way in at a gateway's or a node's gRPC port.
+//! The one way in at a gateway's or a node's port.
 //!
 //! A connection gets a place at the [`Gate`], and a deadline by which to show credentials. Each call
 //! is then identified from its headers, counted against its user, and given a [`Meter`] for what it
-//! sends and an [`Outflow`] for what it is sent. Only then does any of it reach a decoder.
+//! sends and an [`Outflow`] for what it is sent. Only then does any of it reach a decoder. A caller
+//! that has shown one of the cluster's own certificates is trusted, and speaks in plain frames.
 //!
 //! One port serves two priorities. A connection is served by one runtime from its handshake on, so its
 //! first byte says which. A stock gRPC client sends no mark, and is low.
@@ -18,10 +19,6 @@ use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::SendResponse;
-use hyper::body::Incoming;
-use hyper::server::conn::http2;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Priority, User};
 use skyweave_security::{Gate, Place, Role, token_in};
@@ -35,12 +32,12 @@ use tonic::Status;
 use tower::ServiceExt;
 
 use crate::conversation::{Conversation, Reader, respond};
+use crate::exchange::{Handler, answer_member};
+use crate::frames::{self, KeepAlive};
 use crate::inflow::{Inflow, Meter};
-use crate::link::{
-    CONNECTION_WINDOW_BYTES, Counted, FRAME_BYTES, KEEP_ALIVE_TIMEOUT, MOST_EARLY_RESETS,
-    STREAM_WINDOW_BYTES,
-};
+use crate::link::KEEP_ALIVE_TIMEOUT;
 use crate::outflow::{Outflow, Outflows};
+use crate::socket::Counted;
 
 /// Neither TLS nor HTTP/2 can begin with this.
 const HIGH_MARK: u8 = b'!';
@@ -89,6 +86,8 @@ pub(crate) struct Door {
     pub(crate) tls: Option<ServerConfig>,
     pub(crate) keep_alive_every: Duration,
     pub(crate) identify: Box<Identify>,
+    /// Who answers the cluster's own processes, if they may call this port.
+    pub(crate) members: Option<Arc<dyn Handler>>,
     pub(crate) high: Calls,
     pub(crate) low: Calls,
 }
@@ -170,7 +169,7 @@ impl Connection {
     ) -> io::Result<()> {
         let calls = if priority == Priority::High { &self.door.high } else { &self.door.low };
         match role {
-            Some(role) => self.serve_member(link, role, calls).await.map_err(io::Error::other),
+            Some(role) => self.serve_member(link, role).await,
             None => self.serve_outsider(link, calls).await,
         }
     }
@@ -179,26 +178,16 @@ impl Connection {
         &self,
         link: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         role: Role,
-        calls: &Calls,
-    ) -> hyper::Result<()> {
+    ) -> io::Result<()> {
+        let handler = self.door.members.as_ref().ok_or(io::ErrorKind::PermissionDenied)?;
         self.place.admit_member();
-        let serve = service_fn(|mut call: Request<Incoming>| {
+        let keep_alive =
+            KeepAlive { every: self.door.keep_alive_every, timeout: KEEP_ALIVE_TIMEOUT };
+        let answer = |parcel| {
             count_call();
-            call.extensions_mut().insert(Caller::Member(role));
-            calls.routes.clone().oneshot(call)
-        });
-        http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES)
-            .max_concurrent_streams(None)
-            .max_pending_accept_reset_streams(MOST_EARLY_RESETS)
-            .max_local_error_reset_streams(None)
-            .keep_alive_interval(self.door.keep_alive_every)
-            .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-            .serve_connection(TokioIo::new(link), serve)
-            .await
+            answer_member(handler.clone(), role, parcel)
+        };
+        frames::serve(link, keep_alive, answer).await.map(drop)
     }
 
     async fn serve_outsider(

@@ -12,10 +12,11 @@ use arrow_flight::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skyweave_error::{Error, Result};
+use skyweave_security::Role;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
 
@@ -40,7 +41,7 @@ pub(crate) fn single(note: &impl Serialize, batches: &[RecordBatch]) -> Outbox {
 /// stream is never taken for the end of the data.
 pub(crate) struct Inbox {
     from: String,
-    parcels: Streaming<FlightData>,
+    parcels: Replies<FlightData>,
     /// The error for a link that breaks.
     broken: fn(String) -> Error,
     /// Set for the holders of tokens and passes, who are charged for what they send.
@@ -48,6 +49,12 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    /// The one parcel that another server has sent.
+    pub(crate) fn of_one(parcel: FlightData) -> Self {
+        let parcels = stream::iter([Ok(parcel)]).boxed();
+        Self { from: "a server".into(), parcels, broken: Error::Unavailable, meter: None }
+    }
+
     pub(crate) async fn parcel<Note: DeserializeOwned>(
         &mut self,
     ) -> Result<(Note, Vec<RecordBatch>)> {
@@ -79,7 +86,7 @@ impl Inbox {
     }
 
     async fn receive(&mut self) -> Result<FlightData> {
-        match self.parcels.message().await {
+        match self.parcels.try_next().await {
             Ok(Some(parcel)) => Ok(parcel),
             Ok(None) => Err((self.broken)(format!(
                 "{} stopped in the middle of a call; try again",
@@ -113,7 +120,7 @@ pub(crate) async fn call(
         FlightServiceClient::new(channel.clone()).max_decoding_message_size(LARGEST_PARCEL_BYTES);
     let exchange: BoxFuture<'_, _> = Box::pin(client.do_exchange(request));
     let response = exchange.await.map_err(|status| failure(to, &status, broken))?;
-    Ok(Inbox { from: to.to_owned(), parcels: response.into_inner(), broken, meter: None })
+    Ok(Inbox { from: to.to_owned(), parcels: response.into_inner().boxed(), broken, meter: None })
 }
 
 fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
@@ -134,6 +141,16 @@ fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
 #[async_trait]
 pub(crate) trait Handler: Send + Sync + 'static {
     async fn handle(&self, caller: Caller, inbox: Inbox) -> Result<Outbox>;
+}
+
+/// The reply to a call from one of the cluster's own processes.
+pub(crate) async fn answer_member(
+    handler: Arc<dyn Handler>,
+    role: Role,
+    parcel: FlightData,
+) -> Result<FlightData> {
+    let mut outbox = handler.handle(Caller::Member(role), Inbox::of_one(parcel)).await?;
+    outbox.next().await.ok_or_else(|| Error::internal("a call had no reply"))?
 }
 
 pub(crate) struct Exchanges<H>(Arc<H>);
@@ -172,7 +189,7 @@ impl<H: Handler> FlightService for Exchanges<H> {
                 Caller::Member(_) => None,
                 Caller::Outsider(outsider) => Some(outsider.meter.clone()),
             },
-            parcels: request.into_inner(),
+            parcels: request.into_inner().boxed(),
             broken: Error::Unavailable,
         };
         let outbox = self

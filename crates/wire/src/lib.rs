@@ -1,7 +1,8 @@
 //! The protocol's calls on the wire.
 //!
-//! Every call is one Arrow Flight exchange of parcels. Nothing here retries or decides anything:
-//! a failure of the link is an error like any other, and the caller knows what to do about it.
+//! Every call is an exchange of parcels. A client's travel by Arrow Flight, and those between servers
+//! in plain frames. Nothing here retries or decides anything: a failure of the link is an error like
+//! any other, and the caller knows what to do about it.
 //! Flight's other methods, on a gateway's port only, are Flight SQL.
 
 mod conversation;
@@ -9,6 +10,7 @@ mod declared;
 mod door;
 mod exchange;
 mod flight_sql;
+mod frames;
 mod gateway;
 mod inflow;
 mod link;
@@ -16,6 +18,7 @@ mod narrow;
 mod node;
 mod outflow;
 mod parcel;
+mod socket;
 
 pub use gateway::{RemoteGateway, serve_gateway};
 pub use link::listen;

@@ -1,24 +1,25 @@
-//! HTTP/2 connections, and the counting of what crosses them.
+//! A caller's connections to one other process.
 
-use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::TokioIo;
-use metrics::Counter;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
+use skyweave_security::NODE_NAME;
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tower::service_fn;
 
 use crate::door;
+use crate::frames::{Dial, Duplex, KeepAlive, Line};
+use crate::socket::Counted;
 
 /// Large enough that a visit never waits a round trip for permission to go on.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -26,7 +27,7 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// A stream that nobody reads keeps its window, so many must fit before the others starve.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
-pub(crate) const FRAME_BYTES: u32 = 1 << 18;
+const FRAME_BYTES: u32 = 1 << 18;
 
 /// Racing and cancelling reset calls before they are served all the time, and that is no attack.
 pub(crate) const MOST_EARLY_RESETS: usize = 4096;
@@ -39,20 +40,23 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Three connections to one process, each made when it is first used and again when it is lost.
 #[derive(Clone)]
-pub(crate) struct Link {
+pub(crate) struct Link<Connection = Channel> {
     pub(crate) address: String,
-    high: Channel,
-    low: Channel,
+    high: Connection,
+    low: Connection,
     /// Pings have a connection of their own, so that a busy peer is not taken for a dead one.
-    pub(crate) pings: Channel,
+    pub(crate) pings: Connection,
     open: Arc<AtomicUsize>,
 }
 
+fn bad_address(address: &str, cause: &tonic::transport::Error) -> Error {
+    invalid!("cannot use the address '{address}' ({cause}); write it as host:port")
+}
+
 impl Link {
+    /// For a client's calls, which are by gRPC.
     pub(crate) fn new(address: &str, tls: Option<&ClientTlsConfig>) -> Result<Self> {
-        let bad = |cause: tonic::transport::Error| {
-            invalid!("cannot use the address '{address}' ({cause}); write it as host:port")
-        };
+        let bad = |cause| bad_address(address, &cause);
         if tls.is_none() {
             check_is_local(address)?;
         }
@@ -91,13 +95,51 @@ impl Link {
             open,
         })
     }
+}
+
+impl Link<Arc<Line>> {
+    /// For a server's calls to a node, which are in plain frames.
+    pub(crate) fn between_servers(address: &str, tls: &TlsConnector) -> Result<Self> {
+        let endpoint = Endpoint::from_shared(format!("https://{address}"));
+        endpoint.map_err(|cause| bad_address(address, &cause))?;
+        // The name is fixed and is not the address, so that a new machine needs no new certificate.
+        let name = ServerName::try_from(NODE_NAME).map_err(Error::internal)?;
+        let open = Arc::new(AtomicUsize::new(0));
+        let line = |priority: Priority, every, patience| {
+            let means = (address.to_owned(), tls.clone(), name.clone(), open.clone());
+            let dial: Dial = Box::new(move || {
+                let (address, tls, name, open) = means.clone();
+                let connect = async move {
+                    let socket = Counted::among(door::connect(address, priority).await?, open);
+                    Ok(Box::new(tls.connect(name, socket).await?) as Box<dyn Duplex>)
+                };
+                async { timeout(CONNECT_TIMEOUT, connect).await? }.boxed()
+            });
+            let keep_alive = KeepAlive { every, timeout: patience };
+            Arc::new(Line::new(address, dial, keep_alive, priority.runtime()))
+        };
+        Ok(Self {
+            address: address.to_owned(),
+            high: line(Priority::High, KEEP_ALIVE_EVERY, KEEP_ALIVE_TIMEOUT),
+            low: line(Priority::Low, KEEP_ALIVE_EVERY, KEEP_ALIVE_TIMEOUT),
+            pings: line(Priority::High, CONNECT_TIMEOUT, CONNECT_TIMEOUT),
+            open,
+        })
+    }
+}
+
+impl<Connection> Link<Connection> {
+    pub(crate) fn map<Other>(self, wrap: impl Fn(Connection) -> Other) -> Link<Other> {
+        let Self { address, high, low, pings, open } = self;
+        Link { address, high: wrap(high), low: wrap(low), pings: wrap(pings), open }
+    }
 
     /// Whether all three connections stand.
     pub(crate) fn is_open(&self) -> bool {
         self.open.load(Relaxed) >= 3
     }
 
-    pub(crate) fn data(&self, priority: Priority) -> &Channel {
+    pub(crate) fn data(&self, priority: Priority) -> &Connection {
         match priority {
             Priority::High => &self.high,
             Priority::Low => &self.low,
@@ -126,76 +168,4 @@ pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
     bound.map_err(|cause| {
         Error::Unavailable(format!("cannot listen at {address} ({cause}); choose another address"))
     })
-}
-
-/// A socket whose bytes are counted where it was accepted, so that the counts add up to all the
-/// traffic. Where it was opened, it is itself counted for as long as it stands.
-pub(crate) struct Counted {
-    socket: TcpStream,
-    bytes: Counter,
-    open: Option<Arc<AtomicUsize>>,
-}
-
-impl Counted {
-    pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, bytes: metrics::counter!("skyweave_network_bytes_total"), open: None }
-    }
-
-    fn among(socket: TcpStream, open: Arc<AtomicUsize>) -> Self {
-        open.fetch_add(1, Relaxed);
-        Self { socket, bytes: Counter::noop(), open: Some(open) }
-    }
-}
-
-impl Drop for Counted {
-    fn drop(&mut self) {
-        if let Some(open) = &self.open {
-            open.fetch_sub(1, Relaxed);
-        }
-    }
-}
-
-impl AsyncRead for Counted {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        into: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let before = into.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, into))?;
-        self.bytes.increment((into.filled().len() - before) as u64);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Counted {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        parts: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, parts))?;
-        self.bytes.increment(written as u64);
-        Poll::Ready(Ok(written))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
-    }
 }

@@ -15,7 +15,7 @@ use skyweave_protocol::{
 use skyweave_query::{Binding, Task};
 use skyweave_security::{GatewaySecrets, sender_tls};
 use skyweave_store::{ClusterId, DiskId, Epoch, StagingId, fresh_id};
-use skyweave_wire::{connect_as_sender, connect_to_nodes};
+use skyweave_wire::connect_as_sender;
 use tokio::runtime::Runtime;
 use tonic::transport::Endpoint;
 use tonic::{Code, Request};
@@ -126,16 +126,17 @@ pub(crate) fn check_passes(site: &Site, address: &str) {
 
 /// Those of a node's calls that get past its check of the caller.
 async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<&'static str> {
-    let connect = match pass {
-        Some(pass) => {
-            connect_as_sender(&Access { authority_pem: authority_pem.into(), pass: pass.into() })
-        }
-        None => connect_to_nodes(sender_tls(authority_pem)),
-    };
+    let pass = pass.unwrap_or_default().into();
+    let connect = connect_as_sender(&Access { authority_pem: authority_pem.into(), pass });
     let (node, forged) = (connect(address).unwrap(), Forgery::new());
     let (disk, epoch, staging) = (DiskId(fresh_id()), Epoch(0), StagingId::fresh());
-    let hello =
-        Hello { cluster: ClusterId::fresh(), claims: None, position: Position(0), fence: epoch };
+    let hello = Hello {
+        cluster: ClusterId::fresh(),
+        claims: None,
+        position: Position(0),
+        fence: epoch,
+        neighbours: Vec::new(),
+    };
     fn errand<Item>(disk: DiskId) -> Errand<Item> {
         Errand {
             packings: Vec::new(),

@@ -22,7 +22,8 @@ pub(super) struct Greetings(Arc<Mutex<Option<(Usage, Instant)>>>);
 
 impl StorageNode {
     /// A greeting must not wait behind writes, for a node that is only busy has not failed.
-    pub(super) async fn answer_greeting(&self, hello: Hello) -> Result<Greeting> {
+    pub(super) async fn answer_greeting(&self, mut hello: Hello) -> Result<Greeting> {
+        let neighbours = std::mem::take(&mut hello.neighbours);
         let condition = DiskCondition::now().unless_dead()?;
         let (name, rack, incarnation) =
             (self.name.clone(), self.rack.clone(), self.incarnation.number());
@@ -53,6 +54,9 @@ impl StorageNode {
         if greeting.is_claimed {
             self.is_disk_own.store(true, Relaxed);
             self.fence.fetch_max(hello.fence.0, Relaxed);
+            // Otherwise a cluster's first visits would wait for TLS handshakes.
+            let peers = neighbours.iter().filter_map(|at| self.fetcher.peers.get(at).ok());
+            peers.for_each(|peer| peer.far.open_for_copies());
         }
         Ok(greeting)
     }
@@ -81,7 +85,7 @@ mod tests {
                 (Scratch::in_memory(), Arc::new(|_| unreachable!()));
             let node =
                 StorageNode::new(name, "1", store.clone(), spill, Workers::inline(), nobody, None);
-            let hello = Hello { cluster, claims: None, position, fence };
+            let hello = Hello { cluster, claims: None, position, fence, neighbours: Vec::new() };
             assert_eq!(node.greet(hello).await.is_ok(), is_owner);
             node.settle(staging, Some(Position(7)));
             node.settle(staging, None);
@@ -96,8 +100,15 @@ mod tests {
         let (store, spill) = (Store::on(Arc::new(disk.clone())).unwrap(), Scratch::in_memory());
         let node = StorageNode::new("a", "1", store.into(), spill, Workers::inline(), nobody, None);
         let (position, fence) = Default::default();
-        let hello = Hello { cluster: ClusterId::fresh(), claims: None, position, fence };
-        let free_bytes = async || node.answer_greeting(hello).await.unwrap().usage.free_bytes;
+        let hello = Hello {
+            cluster: ClusterId::fresh(),
+            claims: None,
+            position,
+            fence,
+            neighbours: Vec::new(),
+        };
+        let free_bytes =
+            async || node.answer_greeting(hello.clone()).await.unwrap().usage.free_bytes;
         let before = free_bytes().await;
         disk.state().total_bytes = 1 << 50;
         for is_old in [false, true] {

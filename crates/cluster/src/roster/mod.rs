@@ -319,15 +319,27 @@ impl Roster {
         *last_answered = Some(asked).max(*last_answered);
     }
 
+    /// The other nodes of a node's pod that answered their last greetings.
+    fn neighbours_of(&self, address: &str, State { members, .. }: &State) -> Vec<String> {
+        let Some((node, _)) = members.iter().find(|(_, member)| member.address == address) else {
+            return Vec::new();
+        };
+        let sightings = self.sightings.lock();
+        let answers = |other: &str| sightings.get(other).is_some_and(|last| last.answer.is_ok());
+        let pod = members.pods().around(&[node]).iter().map(|&other| &members.get(other).address);
+        pod.filter(|&other| other != address && answers(other)).cloned().collect()
+    }
+
     async fn greet(&self, address: &str, cluster: ClusterId, state: &State) -> Option<Member> {
         let began = Instant::now();
         let (position, fence) = (state.position, state.calendar.fence);
         let greeted = async {
             let peer = self.peers.get(address)?;
             let greet = |claims| {
-                let (far, hello) = (&peer.far, Hello { cluster, claims, position, fence });
+                let (far, neighbours) = (&peer.far, self.neighbours_of(address, state));
+                let hello = Hello { cluster, claims, position, fence, neighbours };
                 // A link may first report a failure from before its node came back.
-                peer.check(far.greet(hello).or_else(move |_| far.greet(hello)))
+                peer.check(far.greet(hello.clone()).or_else(move |_| far.greet(hello)))
             };
             let mut greeting = greet(None).await?;
             if !greeting.is_claimed {

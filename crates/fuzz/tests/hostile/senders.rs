@@ -456,6 +456,7 @@ fn an_order_is_void_once_the_fence_has_passed_it() {
         let state = racks.ledger.latest().await.unwrap();
         let fence = Epoch(delivery.brief.read().unwrap().epoch.0 + 1);
         let hello = Hello {
+            neighbours: Vec::new(),
             cluster: state.cluster.unwrap(),
             claims: None,
             position: state.position,

@@ -49,8 +49,8 @@ pub async fn serve_gateway(
         let holder = tokens.identify(token)?;
         Ok(Identity { user: holder.user.as_str().into(), is_admin: holder.has(Right::Admin) })
     });
-    door::serve(listener, Door { tls, keep_alive_every: KEEP_ALIVE_EVERY, identify, high, low })
-        .await
+    let (keep_alive_every, members) = (KEEP_ALIVE_EVERY, None);
+    door::serve(listener, Door { tls, keep_alive_every, identify, members, high, low }).await
 }
 
 struct Port {

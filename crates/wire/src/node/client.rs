@@ -16,16 +16,18 @@ use skyweave_protocol::{
     Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_security::{GatewaySecrets, PassRules, sender_tls};
+use skyweave_security::{Credentials, GatewaySecrets, PassRules, sender_tls};
 use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId, fresh_id};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use tonic::transport::ClientTlsConfig;
+use tokio_rustls::TlsConnector;
+use tonic::transport::Channel;
 
 use super::Request;
 use super::known_tasks::{SentTasks, TaskNote};
 use super::work::{PieceNote, WorkNote};
-use crate::exchange::{call, single};
+use crate::exchange::{Inbox, call};
+use crate::frames::Line;
 use crate::link::Link;
 use crate::parcel::pack;
 
@@ -38,36 +40,57 @@ type Rules = Arc<dyn Fn() -> PassRules + Send + Sync>;
 pub fn connect_as_gateway(secrets: &GatewaySecrets, is_direct: bool) -> Connect {
     // Its own name would not do, for all gateways that listen at 0.0.0.0:7100 are called that.
     let (tokens, name) = (secrets.tokens(), fresh_id().to_string());
-    connect(secrets.to_nodes(), None, Some(Arc::new(move || tokens.pass_rules(&name, is_direct))))
+    let rules: Rules = Arc::new(move || tokens.pass_rules(&name, is_direct));
+    connect_as_server(&secrets.to_nodes(), Some(rules))
 }
 
 /// Reaches nodes with a certificate.
-pub fn connect_to_nodes(tls: ClientTlsConfig) -> Connect {
-    connect(tls, None, None)
+pub fn connect_to_nodes(credentials: Credentials) -> Connect {
+    connect_as_server(&credentials, None)
 }
 
 /// Reaches nodes as a sender, who may only deliver.
 pub fn connect_as_sender(access: &Access) -> Connect {
-    connect(sender_tls(&access.authority_pem), Some(access.pass.as_str().into()), None)
+    let (tls, pass) = (sender_tls(&access.authority_pem), Arc::from(access.pass.as_str()));
+    let with_pass = move |channel| Connection::OfSender(channel, Arc::clone(&pass));
+    connect(move |address| Ok(Link::new(address, Some(&tls))?.map(&with_pass)), None)
 }
 
-fn connect(tls: ClientTlsConfig, pass: Option<Arc<str>>, rules: Option<Rules>) -> Connect {
+fn connect_as_server(credentials: &Credentials, rules: Option<Rules>) -> Connect {
+    let tls = credentials.mutual_client().map(|tls| TlsConnector::from(Arc::new(tls)));
+    let link = move |address: &str| Link::between_servers(address, &tls.clone()?);
+    connect(move |address| Ok(link(address)?.map(Connection::OfServer)), rules)
+}
+
+fn connect(
+    link: impl Fn(&str) -> Result<Link<Connection>> + Send + Sync + 'static,
+    rules: Option<Rules>,
+) -> Connect {
     Arc::new(move |address| {
-        let link = Link::new(address, Some(&tls))?;
-        Ok(Arc::new(RemoteNode {
-            link,
-            pass: pass.clone(),
-            rules: rules.clone(),
-            tasks: SentTasks::default(),
-        }))
+        let (link, rules, tasks) = (link(address)?, rules.clone(), SentTasks::default());
+        Ok(Arc::new(RemoteNode { link, rules, tasks }))
     })
+}
+
+#[derive(Clone)]
+enum Connection {
+    /// Each call shows this pass.
+    OfSender(Channel, Arc<str>),
+    OfServer(Arc<Line>),
+}
+
+impl Connection {
+    fn open(&self) {
+        if let Self::OfServer(line) = self {
+            line.open();
+        }
+    }
 }
 
 #[derive(Clone)]
 struct RemoteNode {
     tasks: SentTasks,
-    link: Link,
-    pass: Option<Arc<str>>,
+    link: Link<Connection>,
     rules: Option<Rules>,
 }
 
@@ -87,16 +110,18 @@ impl RemoteNode {
         parcel: Result<FlightData>,
     ) -> Result<(Note, Vec<RecordBatch>)> {
         let Link { address, pings, .. } = &self.link;
-        let channel = if matches!(request, Request::Ping | Request::Greet(..) | Request::Metrics) {
-            pings
-        } else {
-            self.link.data(Priority::current())
+        let connection = match request {
+            Request::Ping | Request::Greet(..) | Request::Metrics => pings,
+            _ => self.link.data(Priority::current()),
         };
-        let outbox = stream::iter([parcel]).boxed();
-        call(channel, address, self.pass.as_deref(), outbox, Error::Unavailable)
-            .await?
-            .parcel()
-            .await
+        let mut inbox = match connection {
+            Connection::OfServer(line) => Inbox::of_one(line.call(parcel?).await?),
+            Connection::OfSender(channel, pass) => {
+                let outbox = stream::iter([parcel]).boxed();
+                call(channel, address, Some(pass), outbox, Error::Unavailable).await?
+            }
+        };
+        inbox.parcel().await
     }
 
     async fn note<Note: DeserializeOwned>(
@@ -118,20 +143,15 @@ impl Ping for RemoteNode {
 #[async_trait]
 impl Node for RemoteNode {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
-        let was_linked = self.is_linked();
         let rules = self.rules.as_ref().map(|rules| rules());
         let greeting = self.note(Request::Greet(hello, rules), &[]).await?;
-        if !was_linked {
-            for priority in [Priority::High, Priority::Low] {
-                let node = self.clone();
-                priority.runtime().spawn(async move {
-                    let (channel, ping) = (node.link.data(priority), single(&Request::Ping, &[]));
-                    let opening = call(channel, &node.link.address, None, ping, Error::Unavailable);
-                    let _ = timeout(UNAWAITED_TIMEOUT, opening).await;
-                });
-            }
-        }
+        self.link.data(Priority::High).open();
+        self.link.data(Priority::Low).open();
         Ok(greeting)
+    }
+
+    fn open_for_copies(&self) {
+        self.link.data(Priority::High).open();
     }
 
     fn is_linked(&self) -> bool {

@@ -30,16 +30,17 @@ pub async fn serve_node(
     secrets: &NodeSecrets,
 ) -> Result<()> {
     let (tls, passes) = (Some(secrets.server_tls()?), secrets.passes());
-    let routes = Routes::new(exchange::service(Port(node, passes.clone(), KnownTasks::default())))
-        .into_axum_router();
+    let port = || Port(node.clone(), passes.clone(), KnownTasks::default());
+    let routes = Routes::new(exchange::service(port())).into_axum_router();
+    let members = Some(Arc::new(port()) as Arc<dyn Handler>);
     // Only senders are charged, and they have the same memory on either kind of connection.
     let calls = Calls::new(routes, Inflow::of_a_node());
     let identify = Box::new(move |pass: Option<&str>| {
         Ok(Identity { user: passes.check(pass)?.into(), is_admin: false })
     });
     let (high, low) = (calls.clone(), calls);
-    door::serve(listener, Door { tls, keep_alive_every: KEEP_ALIVE_EVERY, identify, high, low })
-        .await
+    let keep_alive_every = KEEP_ALIVE_EVERY;
+    door::serve(listener, Door { tls, keep_alive_every, identify, members, high, low }).await
 }
 
 struct Port(Arc<dyn Node>, Passes, KnownTasks);
