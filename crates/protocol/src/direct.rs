@@ -144,6 +144,17 @@ impl Order {
     pub fn stand_ins(&self) -> impl Iterator<Item = &Stop> {
         self.spares.iter().chain(self.rack_mates.iter().flatten())
     }
+
+    /// For each stop but `here`, the nodes to ask in turn for its copy: itself, the spares, and its
+    /// rack mate. Each begins with another spare, so that two that fail seldom take the same one.
+    pub fn candidates_beside(&self, here: &Stop) -> impl Iterator<Item = Vec<Stop>> {
+        let others = self.stops.iter().enumerate().filter(|(_, stop)| stop.disk != here.disk);
+        others.enumerate().map(|(seat, (number, stop))| {
+            let spares = self.spares.iter().cycle().skip(seat).take(self.spares.len());
+            let rack_mate = self.rack_mates.get(number).into_iter().flatten();
+            [stop].into_iter().chain(spares).chain(rack_mate).cloned().collect()
+        })
+    }
 }
 
 /// A node that an order names.
@@ -201,6 +212,8 @@ pub struct Delivered {
     /// If the voucher says that they were matched, the pairs of each of the brief's bindings.
     #[serde(skip)]
     pub matches: Vec<RecordBatch>,
+    /// Which of those have been [abridged](Self::abridge).
+    pub abridged: Vec<usize>,
     /// Where the node's time went. Of what it did at once, each gets the time since the last ended.
     pub timings: Timings,
 }

@@ -49,12 +49,23 @@ impl Hedge {
         peers.sort_by_cached_key(is_suspect);
         peers.iter().filter(|peer| is_suspect(peer)).for_each(Peer::probe);
         let overdue = async |peer: Arc<Peer<Far>>| {
-            tokio::select! {
+            let asked = peers.iter().position(|other| Arc::ptr_eq(other, &peer));
+            let is_past_the_bar = tokio::select! {
                 biased;
-                () = peer.overdue(Patience::SHORT) => {}
+                () = peer.overdue(Patience::SHORT) => false,
+                () = self.past_the_bar(bytes) => true,
+            };
+            let others = &peers[asked.map_or(0, |place| place + 1)..];
+            peer.until_outdone(others, Patience::SHORT).await;
+            if is_past_the_bar {
+                self.scale(RISE_PER_HEDGE);
                 // A call that is overtaken is dropped, so the peer's silence is followed up apart.
-                () = self.overdue(bytes) => peer.follow_up(Patience::SHORT),
+                peer.follow_up(Patience::SHORT);
             }
+        };
+        let call = |peer: Arc<Peer<Far>>| {
+            let call = call(peer.clone());
+            async move { peer.timed(self.past_the_bar(bytes), call).await }
         };
         let all_silent = async {
             // One after another, so that those who have not been called are not pinged for nothing.
@@ -72,14 +83,13 @@ impl Hedge {
     }
 
     /// Ends when a call that begins now has passed the bar, as that then stands.
-    async fn overdue(&self, bytes: usize) {
+    async fn past_the_bar(&self, bytes: usize) {
         let (began, size) = (Instant::now(), 1.0 + bytes as f64 / BYTES_THAT_DOUBLE);
         while let due = began + self.bar().mul_f64(size)
             && Instant::now() < due
         {
             sleep_until(due).await;
         }
-        self.scale(RISE_PER_HEDGE);
     }
 
     fn bar(&self) -> Duration {
@@ -150,6 +160,29 @@ mod tests {
             race_ms(&hedge, &peers(&[10])).await.unwrap();
         }
         assert_eq!(race_ms(&hedge, &peers(&[900, 10])).await, Ok(40));
+    }
+
+    /// How many calls are made for 300 that come 10 ms apart and begin with each peer in turn, and
+    /// how long the slowest takes.
+    async fn calls_and_longest_ms(takes_ms: [u64; 3]) -> (u64, u128) {
+        let (hedge, all) = (&hedge(), peers(&takes_ms));
+        let race = |number: u64| {
+            let mut peers = all.clone();
+            peers.rotate_left(number as usize % 3);
+            async move {
+                sleep(Duration::from_millis(10 * number)).await;
+                race_ms(hedge, &peers).await.unwrap()
+            }
+        };
+        let longest_ms = join_all((0..300).map(race)).await.into_iter().max().unwrap();
+        (all.iter().map(|peer| peer.far.1.load(Relaxed)).sum(), longest_ms)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_every_peer_adds_few_calls_but_one_stalled_peer_is_always_overtaken() {
+        let (calls, _) = calls_and_longest_ms([4000; 3]).await;
+        assert!(calls < 315, "{calls}");
+        assert!(calls_and_longest_ms([4000, 10, 10]).await.1 <= 1010);
     }
 
     #[tokio::test(start_paused = true)]

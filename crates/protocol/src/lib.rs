@@ -3,12 +3,14 @@
 //! Each contract is a trait. In an embedded store the calls are direct; in a cluster the same calls
 //! cross the wire, and neither side can tell.
 
+mod abridged;
 mod backup;
 mod chores;
 mod direct;
 mod health;
 mod hedge;
 mod history;
+mod lag;
 mod moment;
 mod node;
 mod objects;

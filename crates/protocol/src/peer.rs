@@ -88,6 +88,8 @@ pub struct Peer<Far: ?Sized> {
     /// The replies that were to real calls, and not to pings.
     results: AtomicU64,
     calls: AtomicUsize,
+    /// Those of the calls that should have ended by now.
+    pub(crate) late_calls: AtomicUsize,
     /// The longest silence that has been seen since its last reply.
     silence_ms: AtomicU64,
     is_being_probed: AtomicBool,
@@ -106,6 +108,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             replies,
             results,
             calls,
+            late_calls: AtomicUsize::default(),
             silence_ms,
             is_being_probed,
             is_ailing: AtomicBool::default(),
@@ -288,10 +291,10 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     }
 }
 
-struct Counted<'a>(&'a AtomicUsize);
+pub(crate) struct Counted<'a>(&'a AtomicUsize);
 
 impl<'a> Counted<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
+    pub(crate) fn new(count: &'a AtomicUsize) -> Self {
         count.fetch_add(1, Relaxed);
         Self(count)
     }

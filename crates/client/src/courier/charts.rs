@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -9,6 +10,7 @@ use skyweave_cluster::Peers;
 use skyweave_error::Result;
 use skyweave_protocol::{Access, Chart, Connect, Patience, Peer, Service};
 use skyweave_sky::Cell;
+use tokio::time::timeout;
 
 /// Gives a way to reach the nodes, with what a gateway has said of them.
 pub type Reach = Arc<dyn Fn(&Access) -> Connect + Send + Sync>;
@@ -22,6 +24,8 @@ pub(super) struct Charts {
     known: Mutex<HashMap<String, Known>>,
     nodes: Mutex<Option<(Access, Arc<Peers>)>>,
     links: Mutex<Links>,
+    /// Held while the links are being opened in the background.
+    opening: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -35,29 +39,43 @@ enum Links {
 
 impl Charts {
     pub(super) fn new(reach: Reach) -> Arc<Self> {
-        let (known, nodes, links) = Default::default();
-        Arc::new(Self { reach, known, nodes, links })
+        let (known, nodes, links, opening) = Default::default();
+        Arc::new(Self { reach, known, nodes, links, opening })
     }
 
-    /// Whether the links to the nodes are open. If not, this opens them in the background, which
-    /// can take longer than relaying a visit does.
-    pub(super) fn has_links(
+    /// Whether the links to the nodes are open, or come to be within `patience`. They are opened in
+    /// the background, which can take longer than relaying a small visit does.
+    pub(super) async fn has_links(
         self: &Arc<Self>,
         catalog: &str,
         gateway: impl FnOnce() -> Arc<Peer<dyn Service>>,
+        patience: Option<Duration>,
     ) -> bool {
+        self.begin_to_open_links(catalog, gateway);
+        if let Some(patience) = patience {
+            drop(timeout(patience, self.opening.lock()).await);
+        }
+        *self.links.lock() == Links::Open
+    }
+
+    fn begin_to_open_links(
+        self: &Arc<Self>,
+        catalog: &str,
+        gateway: impl FnOnce() -> Arc<Peer<dyn Service>>,
+    ) {
         let mut links = self.links.lock();
         if *links == Links::Closed {
             *links = Links::Opening;
             let (charts, catalog, gateway) = (self.clone(), catalog.to_owned(), gateway());
+            let opening = self.opening.clone().try_lock_owned();
             tokio::spawn(async move {
+                let _opening = opening;
                 let chart = gateway.watch(gateway.far.clone().chart(catalog.clone())).await;
                 if async { charts.open_links(&catalog, chart?).await }.await.is_err() {
                     *charts.links.lock() = Links::Closed;
                 }
             });
         }
-        *links == Links::Open
     }
 
     /// Opens a link to each node of `chart`, and keeps the chart.

@@ -53,6 +53,6 @@ impl Round {
         if delivered.voucher.is_none() {
             return Err(Error::Unavailable("too few of an order's nodes answer".into()));
         }
-        Ok(delivered)
+        delivered.restore(&rows, self.layout.id)
     }
 }

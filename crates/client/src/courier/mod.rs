@@ -41,6 +41,11 @@ const GIVE_UP_AFTER: Duration = Duration::from_millis(600);
 /// gateway has more of them, so it is tried after this many times its own patience with a node.
 const MOST_SPELLS: u32 = 3;
 
+/// About what a gateway of one core takes. A large first visit waits up to that long for its links
+/// to the nodes, since opening those takes only a tenth of a second or so.
+const RELAYING_A_ROW: Duration = Duration::from_micros(4);
+const LEAST_ROWS_TO_WAIT_FOR_LINKS: u64 = 30_000;
+
 /// One connection's means of sending visits directly.
 pub struct Courier {
     charts: Arc<Charts>,
@@ -92,7 +97,9 @@ impl Courier {
             return None;
         }
         let catalog = &ingest.catalog;
-        if !self.charts.has_links(catalog, || gateways.in_order().remove(0)) {
+        let patience =
+            (row_count >= LEAST_ROWS_TO_WAIT_FOR_LINKS).then(|| RELAYING_A_ROW * row_count as u32);
+        if !self.charts.has_links(catalog, || gateways.in_order().remove(0), patience).await {
             return None;
         }
         if let Some(known) = self.charts.get(catalog) {
@@ -147,19 +154,41 @@ impl Courier {
             stopwatch.lap("route");
             let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
             let at_most = MOST_SPELLS * Patience::SHORT.storing(bytes).at_most;
-            let (nodes, hedge, layout) =
-                (nodes.clone(), self.delivering.clone(), chart.layout.clone());
-            let round = Arc::new(Round { nodes, hedge, cuts, layout, brief: brief.clone() });
+            let (hedge, layout) = (self.delivering.clone(), chart.layout.clone());
+            let round =
+                Arc::new(Round { nodes: nodes.clone(), hedge, cuts, layout, brief: brief.clone() });
             let start = |order| {
                 let delivered = AbortOnDropHandle::new(tokio::spawn(round.clone().deliver(order)));
                 async { delivered.await.map_err(Error::internal)? }
             };
             let delivered: FuturesUnordered<_> = orders.into_iter().map(start).collect();
-            let Ok(delivered) = timeout(at_most, delivered.try_collect()).await else { break };
+            let are_all_slow =
+                || nodes.suspects(Patience::LONG).len() + 3 > chart.nodes.len().max(3);
+            let Some(delivered) = collect(delivered, at_most, are_all_slow).await? else { break };
             stopwatch.lap("link");
-            return Ok(Some(Staged::new(brief, delivered?, stopwatch.stop())));
+            return Ok(Some(Staged::new(brief, delivered, stopwatch.stop())));
         }
         Ok(None)
+    }
+}
+
+/// What came of all the deliveries, unless none has ended for `at_most`. While too few disks are
+/// well for three copies, they are waited for all the same, since a gateway could do no better.
+async fn collect(
+    mut deliveries: FuturesUnordered<impl Future<Output = Result<Delivered>>>,
+    at_most: Duration,
+    are_all_slow: impl Fn() -> bool,
+) -> Result<Option<Vec<Delivered>>> {
+    let mut all = Vec::new();
+    loop {
+        match timeout(at_most, deliveries.try_next()).await {
+            Ok(next) => match next? {
+                Some(delivered) => all.push(delivered),
+                None => return Ok(Some(all)),
+            },
+            Err(_) if are_all_slow() => {}
+            Err(_) => return Ok(None),
+        }
     }
 }
 

@@ -127,7 +127,9 @@ impl StorageNode {
         timings.0.sort_by_key(|(phase, _)| {
             ["keys", "store", "join", "copy"].iter().position(|of| of == phase)
         });
-        Ok(Delivered { voucher: Some(voucher), matches: matches.unwrap_or_default(), timings })
+        let (voucher, matches) = (Some(voucher), matches.unwrap_or_default());
+        Delivered { voucher, matches, abridged: Vec::new(), timings }
+            .abridge(&rows, brief.layout.id)
     }
 
     async fn restore_keys(
@@ -183,12 +185,7 @@ impl StorageNode {
     /// Gives all the holders.
     async fn pass_on(&self, delivery: &Delivery, order: &Order, here: &Stop) -> Result<Holders> {
         let taken = &Mutex::new(Vec::new());
-        let fill = |(seat, (number, stop)): (usize, (usize, &Stop))| {
-            // Each seat begins with another spare, so that two that fail seldom take the same one.
-            let spares = order.spares.iter().cycle().skip(seat).take(order.spares.len());
-            let rack_mate = order.rack_mates.get(number).into_iter().flatten();
-            let mut candidates: Vec<Stop> =
-                [stop].into_iter().chain(spares).chain(rack_mate).cloned().collect();
+        let fill = |mut candidates: Vec<Stop>| {
             candidates.sort_by_key(|of| delivery.slow.contains(&of.disk));
             async move {
                 loop {
@@ -204,8 +201,7 @@ impl StorageNode {
                 }
             }
         };
-        let others = order.stops.iter().enumerate().filter(|(_, stop)| stop.disk != here.disk);
-        let seats: Vec<_> = others.enumerate().map(fill).collect();
+        let seats: Vec<_> = order.candidates_beside(here).map(fill).collect();
         Ok([here.holder].into_iter().chain(try_join_all(seats).await?).collect())
     }
 

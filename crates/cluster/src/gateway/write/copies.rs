@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Members, NodeId, Nodes, Placement, Segment, State};
+use skyweave_ledger::{Members, NodeId, Nodes, Segment, State};
 use skyweave_protocol::Patience;
-use skyweave_sky::Cell;
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 use super::Stager;
 use super::staging::Staging;
+use super::stand_ins::Chooser;
 use crate::peers::NodePeer;
 
 /// Where the copies of one segment stand.
@@ -27,44 +28,11 @@ impl Copies {
         Self { asked: confirmed.clone(), confirmed, expected: Nodes::new() }
     }
 
-    /// Whom else to ask, so that the copies will be safe: the cell's own nodes while they answer,
-    /// then stand-ins, from their pod if it has any, and only if all that falls short, nodes that
-    /// have been silent.
-    fn next(
-        &self,
-        cell: Cell,
-        own: &[NodeId],
-        members: &Members,
-        is_suspect: impl Fn(NodeId) -> bool,
-    ) -> Nodes {
-        let mut planned: Nodes = self.confirmed.iter().chain(&self.expected).copied().collect();
-        let counted = planned.len();
-        if members.is_safe(&planned) {
-            return Nodes::new();
-        }
-        planned.extend(
-            own.iter().copied().filter(|&node| !self.asked.contains(&node) && !is_suspect(node)),
-        );
-        for asks_suspects in [false, true] {
-            let is_open =
-                |node| !self.asked.contains(&node) && (asks_suspects || !is_suspect(node));
-            let cost = |node| {
-                is_open(node).then(|| (!own.contains(&node), Placement::affinity(cell, node)))
-            };
-            members.make_safe(&mut planned, own.iter().chain(members.pods().around(own)), cost);
-        }
-        planned[counted..].into()
+    /// Whom else to ask, so that the copies will be safe.
+    fn next(&self, chooser: &Chooser<'_, impl Fn(NodeId) -> bool>) -> Nodes {
+        let counted = self.confirmed.iter().chain(&self.expected).copied().collect();
+        chooser.to_complete(counted, &self.asked)
     }
-}
-
-/// Whom to ask first for the copies of a new segment of `cell`.
-pub(super) fn first_choice(
-    cell: Cell,
-    own: &[NodeId],
-    members: &Members,
-    is_suspect: impl Fn(NodeId) -> bool,
-) -> Nodes {
-    Copies::on(Nodes::new()).next(cell, own, members, is_suspect)
 }
 
 /// News of a request to one node for some of a group's segments.
@@ -113,7 +81,7 @@ impl Stager {
                     None if state.tiling.is_split(cell) || cell.is_point() => &[],
                     None => return Err(Error::internal("a cell was not placed")),
                 };
-                for node in copies[segment].next(cell, own, members, is_suspect) {
+                for node in copies[segment].next(&Chooser { cell, own, members, is_suspect }) {
                     metrics::counter!("skyweave_stand_ins_total")
                         .increment((!own.contains(&node)).into());
                     copies[segment].asked.push(node);
@@ -125,7 +93,12 @@ impl Stager {
                 let peer = self.roster.peer(members, node)?;
                 let patience = patience.storing(segments.iter().map(|&of| group[of].bytes).sum());
                 let stored = request(node, peer.clone(), &segments);
-                requests.push(ask(staging, node, peer, stored, segments, patience));
+                let (roster, members) = (self.roster.clone(), members.clone());
+                let others = move || {
+                    let pod = members.pods().around(&[node]).iter().filter(|&&other| other != node);
+                    pod.filter_map(|&other| roster.peer(&members, other).ok()).collect()
+                };
+                requests.push(ask(staging, (node, peer), others, stored, segments, patience));
             }
             let Some(News { node, segments, outcome }) = requests.next().await else {
                 let failure = failure
@@ -154,11 +127,12 @@ impl Stager {
     }
 }
 
-/// Sends one request. Its news is its outcome and, before that, perhaps that it is overdue.
+/// Sends one request. Its news is its outcome and, before that, perhaps that it is overdue. It is
+/// not overdue while the `others`, which might stand in for the node, are all behind too.
 fn ask(
     staging: &Arc<Staging>,
-    node: NodeId,
-    peer: NodePeer,
+    (node, peer): (NodeId, NodePeer),
+    others: impl Fn() -> Vec<NodePeer> + Clone + Send + Sync + 'static,
     stored: impl Future<Output = Result<()>> + Send + 'static,
     segments: Vec<usize>,
     patience: Patience,
@@ -166,16 +140,22 @@ fn ask(
     staging.involve(node, &peer);
     // The request outlives its caller and delays the settlement, so that garbage goes after it.
     let (settlement, called) = (staging.settlement.clone(), peer.clone());
-    let request =
-        tokio::spawn(async move { called.watch(stored).await.inspect(|()| drop(settlement)) });
+    let request = tokio::spawn(async move {
+        let stored = called.timed(sleep(patience.at_most / 2), stored);
+        called.watch(stored).await.inspect(|()| drop(settlement))
+    });
     let next = move |(request, is_overdue): (Option<JoinHandle<Result<()>>>, bool)| {
-        let (peer, segments) = (peer.clone(), segments.clone());
+        let (peer, others, segments) = (peer.clone(), others.clone(), segments.clone());
         async move {
             let mut request = request?;
+            let overdue = async {
+                peer.overdue(patience).await;
+                peer.until_outdone(&others(), patience).await;
+            };
             let outcome = tokio::select! {
                 biased;
                 joined = &mut request => Some(joined.map_err(Error::internal).flatten()),
-                () = peer.overdue(patience), if !is_overdue => None,
+                () = overdue, if !is_overdue => None,
             };
             let rest = outcome.is_none().then_some(request);
             Some((News { node, segments, outcome }, (rest, true)))
@@ -202,7 +182,14 @@ mod tests {
         let node = StorageNode::new("a", "1", store, spill, Workers::inline(), nobody, None);
         let (peer, leases) = (Peer::<dyn Node>::new("a", node), Leases::default());
         let staging = Staging::new(leases.take(Epoch(1)), Default::default());
-        drop(ask(&staging, NodeId(0), peer, std::future::pending(), Vec::new(), Patience::BRIEF));
+        drop(ask(
+            &staging,
+            (NodeId(0), peer),
+            Vec::new,
+            std::future::pending(),
+            Vec::new(),
+            Patience::BRIEF,
+        ));
         drop(staging);
         assert_eq!(leases.oldest(), None);
     }

@@ -14,9 +14,8 @@ use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::StagingId;
 
 use super::assuming;
-use super::copies::first_choice;
 use super::ingest::check_batch;
-use super::stand_ins::StandIns;
+use super::stand_ins::{Chooser, StandIns};
 use crate::gateway::Gateway;
 
 /// Each order costs three nodes a file and a sync, where a gateway writes one for each node. So a
@@ -185,7 +184,8 @@ fn group<'a>(
             holders,
             log: None,
         };
-        let stops = first_choice(cell, own, &state.members, is_suspect);
+        let chooser = Chooser { cell, own, members: &state.members, is_suspect };
+        let stops = chooser.to_complete(Nodes::new(), &[]);
         groups.entry((own, stops)).or_default().push(segment);
     }
     Some(groups)
@@ -244,7 +244,7 @@ fn orders(
             plan.iter().flat_map(|plan| cells.iter().flat_map(|&of| plan.units(of))).collect()
         };
         let StandIns { spares, rack_mates } =
-            StandIns::choose(segments[0].cell, &nodes, members, is_suspect);
+            Chooser { cell: segments[0].cell, own, members, is_suspect }.stand_ins(&nodes);
         let rack_mates = rack_mates.iter().map(|mate| mate.as_ref().map(stop)).collect();
         let [stops, spares] = [nodes, spares].map(|nodes| nodes.iter().map(stop).collect());
         let units = plans.iter().map(units).collect();

@@ -1,4 +1,4 @@
-//! The nodes that an order names beside its stops, so that a slow one needs no word from a gateway.
+//! Choosing the nodes for a segment's copies, by either route: its cell's own, or else stand-ins.
 
 use skyweave_ledger::{Members, NodeId, Nodes, Placement};
 use skyweave_sky::Cell;
@@ -6,7 +6,17 @@ use skyweave_sky::Cell;
 /// With these, an order outlives the loss of a rack and a node.
 const SPARES: usize = 2;
 
-/// Nodes of the stops' pod, whose links are warm. No node is named twice.
+/// Chooses the nodes for the copies of one cell's segments.
+pub(super) struct Chooser<'a, IsSuspect> {
+    pub(super) cell: Cell,
+    /// The cell's own nodes.
+    pub(super) own: &'a [NodeId],
+    pub(super) members: &'a Members,
+    pub(super) is_suspect: IsSuspect,
+}
+
+/// The nodes that an order names beside its stops, so that a slow one needs no word from a gateway.
+/// They are of the stops' pod, whose links are open. No node is named twice.
 pub(super) struct StandIns {
     /// In racks apart from the stops and from one another.
     pub(super) spares: Nodes,
@@ -14,16 +24,37 @@ pub(super) struct StandIns {
     pub(super) rack_mates: Vec<Option<NodeId>>,
 }
 
-impl StandIns {
-    pub(super) fn choose(
-        cell: Cell,
-        stops: &[NodeId],
-        members: &Members,
-        is_suspect: impl Fn(NodeId) -> bool,
-    ) -> Self {
+impl<IsSuspect: Fn(NodeId) -> bool> Chooser<'_, IsSuspect> {
+    /// The order of preference among nodes that are equally safe.
+    fn rank(&self, node: NodeId) -> impl Ord + use<IsSuspect> {
+        (!self.own.contains(&node), Placement::affinity(self.cell, node))
+    }
+
+    /// Whom to ask beside the `counted` nodes, so that the copies will be safe. Those are the cell's
+    /// own nodes while they answer, and then stand-ins, from their pod if it has any. Only if all that
+    /// falls short are suspects asked. Nobody who has been `asked` is asked again.
+    pub(super) fn to_complete(&self, counted: Nodes, asked: &[NodeId]) -> Nodes {
+        let Self { own, members, is_suspect, .. } = self;
+        if members.is_safe(&counted) {
+            return Nodes::new();
+        }
+        let (before, mut planned) = (counted.len(), counted);
+        let is_open =
+            |node, asks_suspects| !asked.contains(&node) && (asks_suspects || !is_suspect(node));
+        planned.extend(own.iter().copied().filter(|&node| is_open(node, false)));
+        for asks_suspects in [false, true] {
+            let cost = |node| is_open(node, asks_suspects).then(|| self.rank(node));
+            members.make_safe(&mut planned, own.iter().chain(members.pods().around(own)), cost);
+        }
+        planned[before..].into()
+    }
+
+    /// The stand-ins for an order's `stops`, which are chosen before it is known which will be slow.
+    pub(super) fn stand_ins(&self, stops: &[NodeId]) -> StandIns {
+        let Self { members, is_suspect, .. } = self;
         let mut open = members.pods().around(stops).to_vec();
         open.retain(|node| !stops.contains(node));
-        open.sort_by_cached_key(|&node| Placement::affinity(cell, node));
+        open.sort_by_cached_key(|&node| self.rank(node));
         let mut take = |suits: &dyn Fn(NodeId) -> bool| {
             let place = open.iter().position(|&node| suits(node) && !is_suspect(node))?;
             Some(open.remove(place))
@@ -39,7 +70,7 @@ impl StandIns {
         let in_need = if spares.len() < SPARES { stops } else { &[] };
         let rack_mates =
             in_need.iter().map(|&stop| take(&|node| rack(node) == rack(stop))).collect();
-        Self { spares, rack_mates }
+        StandIns { spares, rack_mates }
     }
 }
 
@@ -59,8 +90,9 @@ mod tests {
         let mut state = State::default();
         state.apply(Position(1), Entry::Join((0..nodes).map(member).collect())).unwrap();
         let stops: Nodes = (0..stops).map(NodeId).collect();
-        let StandIns { spares, rack_mates } =
-            StandIns::choose(Cell::point(0), &stops, &state.members, |node| node.0 == silent);
+        let (members, is_suspect) = (&state.members, |node: NodeId| node.0 == silent);
+        let chooser = Chooser { cell: Cell::point(0), own: &stops, members, is_suspect };
+        let StandIns { spares, rack_mates } = chooser.stand_ins(&stops);
         (spares.len(), rack_mates.into_iter().map(|mate| Some(mate?.0)).collect())
     }
 
