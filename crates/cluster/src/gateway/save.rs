@@ -4,7 +4,6 @@
 //! the gateway, unless a piece is too small to be a segment, the gateway made them itself, or
 //! [the nodes cannot reach one another](super::piece_copies).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,7 +28,7 @@ use skyweave_store::{SegmentId, batch_bytes, fresh_id};
 use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
-use super::piece_copies::Copying;
+use super::piece_copies::{Copying, Detours};
 use super::sharing::Ticket;
 use super::write::ingest::check_names;
 use super::write::staging::Staging;
@@ -64,8 +63,7 @@ pub(super) struct Saving {
     bytes: AtomicU64,
     pub(super) efforts: Mutex<Efforts>,
     stored: Mutex<Vec<Segment>>,
-    /// For each node, a token that is cancelled once a piece could not pass between it and another.
-    cut_off: Mutex<BTreeMap<NodeId, CancellationToken>>,
+    detours: Mutex<Detours>,
 }
 
 impl Saving {
@@ -130,7 +128,7 @@ impl Gateway {
             bytes: AtomicU64::default(),
             efforts: Mutex::default(),
             stored: Mutex::default(),
-            cut_off: Mutex::default(),
+            detours: Mutex::default(),
             save,
             layout,
             state,
@@ -249,7 +247,7 @@ impl Gateway {
                 maker: peer.clone(),
                 taker: taker_peer,
                 are_cut_off: [node, taker]
-                    .map(|of| saving.cut_off.lock().entry(of).or_default().clone()),
+                    .map(|of| saving.detours.lock().is_cut_off(of)),
                 is_lost: is_lost.clone(),
             };
             copying.run(self.workers.lane(false))
