@@ -13,3 +13,59 @@ The sky needs about 90 disks of 8 GiB, so no smaller cluster answers the first.
 
 **The prediction.** The median falls from 80 to about 45 ms, because the ledger is cheaper. The p99 stays between 300 and 500 ms, because the bulge's visits cost nodes as much as before.
 Five gateways cannot carry 1,200 batches a second at 3.8 ms each, so the camera fills them at about 600 while the nodes are idle.
+
+## The first run
+
+This was commit `8c88c29c`, on 90 nodes, 5 gateways and 5 members of the ledger, with four senders of 8 cores. It took 57 core-hours.
+The sky loaded in 158 s, and left 4.3 GiB on a node, where the release left 6.5 GB.
+
+### The night
+
+| night | | p50 ms | p99 ms | max ms | the bulge's p50 |
+|--:|---|--:|--:|--:|--:|
+| 0 | straight after the load | 65 | 921 | 1,401 | 590 |
+| 1, 2 | | 61, 47 | 549, 428 | 696, 542 | 310, 253 |
+| 3, 4, 5 | after three earlier nights | 48, 52, 50 | 469, 554, 518 | 649, 868, 790 | 272, 288, 293 |
+| 7, 9 | with a profiler running | 53, 53 | 464, 461 | 632, 690 | 233, 265 |
+| 8 | the same, with no astronomers | 52 | 432 | 611 | 257 |
+| 10 | a rack with a gateway and the leader fell silent at the peak | 60 | 714 | 1,132 | 365 |
+
+No visit failed. The median fell as predicted, and the p99 was at the bad end of the prediction. Night 6 was not played, because I gave its senders too little time to prepare it.
+No night stalled for seconds, so those stalls on one machine were probably its shared disk.
+
+**The p99 is the run through the bulge, and nothing else.** I guessed at its cause three times.
+
+1. *Cold reads.* Nodes read tens of megabytes a second during the run. But I sampled every thread's state twenty times a second, and a visit's thread was waiting for a page in only 2.4% of the samples.
+2. *The astronomers.* They take 30% of each core at the peak. But a night without them had nearly the same p99, so their low priority works.
+3. *The join.* Its functions are a fifth of what visits cost a node.
+
+The real cause has no peak in a profile. During the run, visits alone keep the mean node 65% busy, and the slowest machines 95%. Each visit waits for every node, so it waits in the queue of the slowest.
+A bulge visit costs each machine about 21 ms for some 7,000 rows, copies included. Half of that is in the kernel and the network's tunnel, and most of the rest is spread over allocating, decoding orders and Arrow headers, HTTP/2 and files.
+The senders also repeated about 750 calls a night on another node, which added to the load.
+
+### The camera, with only ids in its receipts
+
+One machine sent it, for 60 s each time.
+
+| gateways | batches a second | light curves and queries | a visit's p50 and p99 | |
+|--:|--:|---|--:|---|
+| 5 | 600 | yes | 10 s, 31 s | 29% of the light curves timed out |
+| 5 | 1,200 | yes | | the benchmark ran out of threads |
+| 35 | 600 | yes | 360 ms, 1.1 s | |
+| 35 | 1,200 | no | 680 ms, 4.2 s | |
+
+Five gateways were full while the median node was 7% busy, as predicted. What I had not predicted is that a gateway's process gets only about 55% of its core. The tunnel and the hypervisor take the rest, for its messages.
+Thirty more gateways shared cores with nodes. Then no role was full on average, but the node that held the newest log segments sent 30 MB a second, because every other node fetched them whole.
+
+### The saved join took 61 s
+
+The release takes 10. The nodes were nearly idle, and one gateway sent 50 MB a second throughout, which is about a third of the table's copies. A gateway only does that [when nodes cannot reach each other](bug-saves_fail_when_nodes_cannot_reach_each_other.md).
+
+The join came 17 s after the partition had healed. A node that remembers another as silent gives it 200 ms to answer a ping, which then needs a new connection, just as the join fills every core. That is the likely cause of the first failed fetches; the logs do not record them.
+The fault is in what followed: one failed fetch sent both nodes' pieces through the gateway for the rest of the save. Now they are tried again after half a second, and four times later after each further failure.
+
+### Counts
+
+The galactic centre's 455 million pairs were counted in 0.53 s on an idle cluster. During a night the slowest counts took 3.6 to 7.6 s, because the astronomers ask about the bulge just when the telescope fills the nodes with it.
+So a count has to be several times cheaper. I tried a flat grid of strips for every dense join (branch `grid-for-pairs`). It made counts at 2" in the bulge 4.4 times quicker, gained about a tenth where pairs are listed, and was twice as slow in sparse fields.
+I had predicted twenty times for counts. Laying out the grid costs about 14 ns for each searched row, where I had guessed 5.

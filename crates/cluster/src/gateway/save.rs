@@ -246,8 +246,7 @@ impl Gateway {
                 },
                 maker: peer.clone(),
                 taker: taker_peer,
-                are_cut_off: [node, taker]
-                    .map(|of| saving.detours.lock().is_cut_off(of)),
+                are_cut_off: [node, taker].map(|of| saving.detours.lock().is_cut_off(of)),
                 is_lost: is_lost.clone(),
             };
             copying.run(self.workers.lane(false))
