@@ -86,10 +86,16 @@ class Sky:
         error: Any = None,
         ellipse: Sequence[Any] | None = None,
         pm_error: Any = None,
+        # This stores a table that has a few bad rows. It is off because those would be lost
+        # unasked. Turn it on once you know why they have no position. See
+        # journal/0182-rows-with-no-position.md.
         skip_invalid: bool = False,
         match: str | Sequence[str] | Mapping[str, Any] | None = None,
         radius: Any = None,
         part: tuple[int, int] | None = None,
+        # This lets a stream go on when its columns change. It is off because a misspelt name would
+        # add a column for good. Turn it on where such changes are expected. See
+        # journal/0106-catalogs-that-change.md.
         evolve: bool = False,
         replaces: str | Sequence[str] | None = None,
         associate: Any = None,

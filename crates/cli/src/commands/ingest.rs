@@ -46,6 +46,8 @@ pub(crate) struct Ingest {
     /// PATH is part I, from 0, of a load that appears once all N parts are in
     #[arg(long, value_name = "I/N", value_parser = values::part, requires = "key")]
     part: Option<Part>,
+    // This lets a stream go on when its columns change. It is off because a misspelt name would add a
+    // column for good. Turn it on where such changes are expected. See journal/0106-catalogs-that-change.md.
     /// Let the rows add columns to the catalog, leave some out, or widen their types
     #[arg(long)]
     evolve: bool,
