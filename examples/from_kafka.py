@@ -84,12 +84,18 @@ def consume(brokers: str, topic: str, sky: skyweave.Sky, catalog: str) -> None:
         offset = partitions[number].offset or kafka.OFFSET_BEGINNING
         starts.append(kafka.TopicPartition(topic, number, offset))
     consumer.assign(starts)
+    expected = {number: partition.offset for number, partition in partitions.items()}
     while True:
         arrived = defaultdict(list)
         for message in consumer.consume(MOST_MESSAGES, MOST_WAIT_SECONDS):
             if message.error():
                 raise kafka.KafkaException(message.error())
-            arrived[message.partition()].extend(rows_of(message))
+            number, offset = message.partition(), message.offset()
+            # Take this check out for a topic that is compacted, or is written in transactions.
+            if 0 < expected[number] < offset:
+                raise SystemExit(f"{topic}/{number} skips from {expected[number]} to {offset}")
+            expected[number] = offset + 1
+            arrived[number].extend(rows_of(message))
         for number, rows in arrived.items():
             partitions[number].store(rows)
 
