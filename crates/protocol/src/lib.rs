@@ -15,6 +15,7 @@ mod moment;
 mod node;
 mod objects;
 mod peer;
+pub mod plain_schema;
 mod priority;
 mod receipt;
 mod running;
@@ -35,7 +36,7 @@ pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};
 pub use moment::{Era, Moment};
 pub use node::{
-    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Stage, Wanted, Work,
+    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Relay, Stage, Wanted, Work,
 };
 pub use objects::Objects;
 pub use peer::{Patience, Peer, Ping, race};

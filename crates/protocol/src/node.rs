@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
@@ -16,7 +17,9 @@ use skyweave_store::{
     ClusterId, DiskCondition, DiskId, Epoch, Packing, SegmentId, StagingId, Usage, batch_bytes,
 };
 
-use crate::{Delivered, Delivery, Errand, Made, Ping, SegmentList, Stock, Sweep, User};
+use crate::{
+    Delivered, Delivery, Errand, Made, Ping, Sealable, Sealed, SegmentList, Stock, Sweep, User,
+};
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
 #[async_trait]
@@ -176,6 +179,25 @@ pub struct Stage {
     pub segments: Vec<(u32, RecordBatch)>,
     /// How to store each. Those that this leaves out are not compressed.
     pub packings: Vec<Packing>,
+    /// Set if several nodes are to store them. The first passes them on, and succeeds only if all do.
+    pub relay: Option<Sealed<Relay>>,
+    /// The rows as they came over a link, so that passing them on need not pack them again.
+    pub packed_rows: Option<Bytes>,
+}
+
+/// A gateway's word that some nodes are to store a staging. A node takes none from another without it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    /// When the attempt began.
+    pub epoch: Epoch,
+    /// The attempt.
+    pub staging: StagingId,
+    /// The disk and the address of each node. The gateway sends the rows only to the first.
+    pub stops: Vec<(DiskId, String)>,
+}
+
+impl Sealable for Relay {
+    const KIND: u8 = 9;
 }
 
 /// Units to answer.

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Digest, Match, Version, schema_bytes};
+use skyweave_ledger::{Digest, Match, Version};
 use skyweave_query::Query;
 use skyweave_store::batch_bytes;
 
@@ -51,7 +51,7 @@ pub struct Matches {
     /// What was asked for.
     pub wanted: Match,
     /// `left_id`, `right_id`, `sep_arcsec` and the columns that were asked for.
-    #[serde(with = "schema_bytes")]
+    #[serde(with = "crate::plain_schema")]
     pub schema: SchemaRef,
     /// All the pairs. None if they were too many to gather or did not all arrive, and must be read
     /// with [`Receipt::query`].

@@ -129,7 +129,7 @@ pub trait Service: Ping {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heading {
     /// The columns.
-    #[serde(with = "schema_bytes")]
+    #[serde(with = "crate::plain_schema")]
     pub schema: SchemaRef,
     /// Their roles.
     pub names: ColumnNames,

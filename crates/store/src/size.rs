@@ -35,6 +35,11 @@ pub fn array_bytes(array: &dyn Array) -> usize {
         // Rare layouts whose children don't shrink with a slice get a nominal width.
         DataType::RunEndEncoded(..) => views_bytes,
         other if other.is_nested() => views_bytes,
+        // This is what Arrow would say, but it would first copy the array's description.
+        other if other.is_primitive() => {
+            array.len() * other.primitive_width().unwrap_or(VIEW_BYTES)
+                + if array.null_count() > 0 { array.len().div_ceil(8) } else { 0 }
+        }
         _ => array.to_data().get_slice_memory_size().unwrap_or(views_bytes),
     }
 }

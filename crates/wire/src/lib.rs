@@ -18,6 +18,7 @@ mod narrow;
 mod node;
 mod outflow;
 mod parcel;
+mod plain;
 mod socket;
 
 pub use gateway::{RemoteGateway, serve_gateway};

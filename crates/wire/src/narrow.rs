@@ -61,6 +61,11 @@ impl Narrower {
         Self { body, wide_bytes: 0, offsets: [0; _], earlier: HashMap::new() }
     }
 
+    /// How much has been written to it.
+    pub(crate) fn wide_bytes(&self) -> usize {
+        self.wide_bytes
+    }
+
     /// The body, padded if it has shrunk by more than a reader would believe.
     pub(crate) fn finish(self) -> Vec<u8> {
         let Self { mut body, wide_bytes, .. } = self;

@@ -14,6 +14,7 @@ use skyweave_store::batch_bytes;
 
 use crate::declared::{Declared, Trust};
 use crate::narrow::{Narrower, widen};
+use crate::plain;
 
 /// Far above the largest parcel that is ever made: a group of segments, or a piece of an answer.
 pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
@@ -32,13 +33,17 @@ pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<Fli
     Ok(FlightData::new().with_app_metadata(label).with_data_body(body))
 }
 
-/// Neighbouring batches with one schema share an Arrow stream.
+/// Unless all are [plain], neighbouring batches with one schema share an Arrow stream.
 fn write_body(batches: &[RecordBatch]) -> Result<Vec<u8>, ArrowError> {
     if batches.is_empty() {
         return Ok(Vec::new());
     }
     let bytes: usize = batches.iter().map(|batch| batch_bytes(batch) * 33 / 32 + 2048).sum();
     let mut body = Narrower::with_capacity(bytes.min(LARGEST_PARCEL_BYTES));
+    if let Some(schemas) = plain::schemas_of(batches) {
+        plain::write(batches, &schemas, &mut body)?;
+        return Ok(body.finish());
+    }
     for alike in batches.chunk_by(|a, b| a.schema_ref() == b.schema_ref()) {
         let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
         let mut writer =
@@ -81,6 +86,10 @@ pub(crate) fn open<Note: DeserializeOwned>(
     }
     let streams = widen(&parcel.data_body, LARGEST_PARCEL_BYTES)
         .ok_or_else(|| garbled("its body is malformed or too large"))?;
+    if plain::is_plain(&streams) {
+        let batches = contain(|| plain::read(&streams).ok_or("its rows are malformed"));
+        return Ok(Ok((note, batches.map_err(garbled)?)));
+    }
     Ok(read_streams(streams, trust).map_err(garbled)?.map(|batches| (note, batches)))
 }
 

@@ -87,7 +87,18 @@ impl Copying {
         }
         metrics::counter!("skyweave_pieces_carried_total").increment(1);
         let segments = vec![(id.number, rows)];
-        taker.far.stage(Stage { disk, epoch, staging: id.staging, segments, packings }).await
+        taker
+            .far
+            .stage(Stage {
+                disk,
+                epoch,
+                staging: id.staging,
+                segments,
+                packings,
+                relay: None,
+                packed_rows: None,
+            })
+            .await
     }
 }
 

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::future::ready;
+use futures::future::{FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Chunk, Cuts, Intake, Noted, Run, Sharing};
-use skyweave_error::Result;
+use skyweave_error::{Error, Result, contain};
 use skyweave_ledger::{Fingerprint, State};
-use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
+use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Priority};
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::{Footprints, Scratch};
 
@@ -24,6 +24,10 @@ const CHUNK_BYTES: std::ops::RangeInclusive<usize> = (256 << 10)..=(32 << 20);
 /// At its peak, sorting a chunk holds about this many copies of it. So does reading it back from the
 /// disk to copy its margins.
 const COPIES_WHILE_SORTING: usize = 3;
+
+/// A whole table of this size is checked and sorted in less time than another thread takes to wake.
+/// It stays in memory, for a gateway has few places for batches.
+const MOST_BYTES_ON_THIS_THREAD: usize = 128 << 10;
 
 /// With fewer cells than this for each node, they cannot be spread evenly.
 const CELLS_PER_NODE: usize = 32;
@@ -68,9 +72,9 @@ impl Gateway {
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
         let whole = (!incoming.is_part).then(|| incoming.intake.clone());
         let (asker, width) = (incoming.asker.clone(), incoming.intake.layout.key());
-        let sort = move |intake: &Intake, chunk| {
+        let sort = move |intake: &Intake, chunk, is_tiny| {
             let (run, fingerprint) = intake.sort(chunk)?;
-            Ok((run.kept_in(&share)?, fingerprint))
+            Ok((if is_tiny { run } else { run.kept_in(&share)? }, fingerprint))
         };
         let (runs, fingerprints): (Vec<_>, Vec<_>) =
             self.each_chunk(incoming, sort).await?.into_iter().unzip();
@@ -98,7 +102,8 @@ impl Gateway {
 
     /// Checks every row, and keeps only the fingerprint.
     pub(super) async fn fingerprint(&self, incoming: Incoming) -> Result<Fingerprint> {
-        Ok(self.each_chunk(incoming, Intake::fingerprint).await?.into_iter().sum())
+        let fingerprint = |intake: &Intake, chunk, _| intake.fingerprint(chunk);
+        Ok(self.each_chunk(incoming, fingerprint).await?.into_iter().sum())
     }
 
     /// Refines `tiling` for the table's rows, and plans its segments.
@@ -140,10 +145,11 @@ impl Gateway {
     }
 
     /// The results of `work` on each chunk, in order, so that an error is about the first bad chunk.
+    /// It is told if the chunk is all of a tiny batch, and must then not wait for a disk.
     async fn each_chunk<T: Send + 'static>(
         &self,
         incoming: Incoming,
-        work: impl Fn(&Intake, Chunk) -> Result<T> + Clone + Send + Sync + 'static,
+        work: impl Fn(&Intake, Chunk, bool) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         let (intake, may_be_visit) = (incoming.intake.clone(), incoming.may_be_visit);
         let asker = incoming.asker.clone();
@@ -151,9 +157,14 @@ impl Gateway {
             let lane = self.workers.lane(may_be_visit && chunk.first_row < MOST_ROWS_OF_A_VISIT);
             let (lane, intake, work) = (lane.on_behalf_of(&asker), intake.clone(), work.clone());
             async move {
+                let is_urgent = lane.priority == Priority::High;
+                if is_urgent && chunk.first_row == 0 && bytes <= MOST_BYTES_ON_THIS_THREAD {
+                    let done = contain(|| Ok::<_, Error>(work(&intake, chunk, true)));
+                    return Ok(ready(done.map_err(Error::internal)?).left_future());
+                }
                 let memory = lane.reserve(COPIES_WHILE_SORTING * bytes).await?;
-                let work = move || work(&intake, chunk).inspect(|_| drop(memory));
-                Ok(start(async move { lane.compute(work).await }))
+                let work = move || work(&intake, chunk, false).inspect(|_| drop(memory));
+                Ok(start(async move { lane.compute(work).await }).right_future())
             }
         };
         let results = chunks(incoming)

@@ -86,6 +86,8 @@ impl StorageNode {
                 staging,
                 segments: segments.collect(),
                 packings: Vec::new(),
+                relay: None,
+                packed_rows: None,
             })
         };
         if !delivery.is_first {

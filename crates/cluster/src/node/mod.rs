@@ -9,6 +9,7 @@ mod greeting;
 mod incarnation;
 mod merging;
 mod queue;
+mod relaying;
 mod stocktaking;
 mod strangers;
 mod traffic;
@@ -185,7 +186,7 @@ impl StorageNode {
 
     async fn stage_rows(
         &self,
-        Stage { disk, epoch, staging, segments, packings }: Stage,
+        Stage { disk, epoch, staging, segments, packings, .. }: Stage,
     ) -> Result<()> {
         self.check_disk(disk)?;
         self.visits.note();
@@ -296,7 +297,7 @@ impl Node for StorageNode {
     }
 
     async fn stage(&self, stage: Stage) -> Result<()> {
-        self.stage_rows(stage).await
+        self.stage_and_relay(stage).await
     }
 
     fn settle(&self, staging: StagingId, position: Option<Position>) {

@@ -1,6 +1,7 @@
 //! A gateway's port. Every call needs a token, and is made in the name of its holder.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::routing::any_service;
@@ -13,6 +14,7 @@ use skyweave_protocol::{
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 use tokio_rustls::rustls::ServerConfig;
 use tonic::service::Routes;
 use tracing::Instrument;
@@ -123,7 +125,8 @@ impl Port {
         Ok(match request {
             Request::Ping => single(&gateway.ping().await?, &[]),
             Request::Ingest(ingest, heading) => {
-                send_acknowledgement(gateway.ingest(ingest, rows(heading)).await?)
+                let acknowledgement = gateway.ingest(ingest, rows(heading)).await?;
+                send_acknowledgement(with_first_pairs(acknowledgement).await)
             }
             Request::Chart(catalog) => {
                 let mut chart = gateway.chart(catalog).await?;
@@ -173,6 +176,14 @@ impl Port {
             }
         })
     }
+}
+
+/// Waits briefly for the first pairs, so that a small receipt leaves whole, in one packet.
+async fn with_first_pairs(Acknowledgement { receipt, rest }: Acknowledgement) -> Acknowledgement {
+    const LONGEST_WAIT: Duration = Duration::from_millis(100);
+    let mut rest = Box::pin(rest.peekable());
+    let _ = timeout(LONGEST_WAIT, rest.as_mut().peek()).await;
+    Acknowledgement { receipt, rest }
 }
 
 fn send_acknowledgement(Acknowledgement { receipt, rest }: Acknowledgement) -> Outbox {

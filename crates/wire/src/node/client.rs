@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow_flight::FlightData;
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use serde::de::DeserializeOwned;
 use skyweave_batch::Recipe;
@@ -133,6 +134,14 @@ impl RemoteNode {
     }
 }
 
+/// The parcel of a `request` with `rows`, which may have been `packed` already.
+fn repack(request: &Request, packed: Option<Bytes>, rows: &[RecordBatch]) -> Result<FlightData> {
+    match packed {
+        Some(body) => pack(request, &[]).map(|parcel| parcel.with_data_body(body)),
+        None => pack(request, rows),
+    }
+}
+
 #[async_trait]
 impl Ping for RemoteNode {
     async fn ping(&self) -> Result<DiskCondition> {
@@ -165,17 +174,16 @@ impl Node for RemoteNode {
     async fn deliver(&self, mut delivery: Delivery) -> Result<Delivered> {
         let rows = std::mem::take(&mut delivery.rows);
         let (packed_rows, request) = (delivery.packed_rows.take(), Request::Deliver(delivery));
-        let parcel = match packed_rows {
-            Some(body) => pack(&request, &[]).map(|parcel| parcel.with_data_body(body)),
-            None => pack(&request, &rows),
-        };
-        let (delivered, matches) = self.send(&request, parcel).await?;
+        let (delivered, matches) =
+            self.send(&request, repack(&request, packed_rows, &rows)).await?;
         Ok(Delivered { matches, ..delivered })
     }
 
-    async fn stage(&self, Stage { disk, epoch, staging, segments, packings }: Stage) -> Result<()> {
-        let (numbers, batches): (_, Vec<_>) = segments.into_iter().unzip();
-        self.note(Request::Stage { disk, epoch, staging, numbers, packings }, &batches).await
+    async fn stage(&self, stage: Stage) -> Result<()> {
+        let Stage { disk, epoch, staging, segments, packings, relay, packed_rows } = stage;
+        let (numbers, rows): (_, Vec<_>) = segments.into_iter().unzip();
+        let request = Request::Stage { disk, epoch, staging, numbers, packings, relay };
+        Ok(self.send(&request, repack(&request, packed_rows, &rows)).await?.0)
     }
 
     /// A commit's position is not worth a call: the next greeting brings it.

@@ -8,7 +8,9 @@ mod work;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Delivery, Errand, Excerpt, Hello, SegmentList, Sweep, Wanted};
+use skyweave_protocol::{
+    Delivery, Errand, Excerpt, Hello, Relay, Sealed, SegmentList, Sweep, Wanted,
+};
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
 
@@ -29,6 +31,7 @@ enum Request {
         staging: StagingId,
         numbers: Vec<u32>,
         packings: Vec<Packing>,
+        relay: Option<Sealed<Relay>>,
     },
     Discard(StagingId),
     Read(Wanted),

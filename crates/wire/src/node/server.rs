@@ -1,4 +1,5 @@
-//! A node's port. Gateways may ask anything, other nodes may read, and anyone with a pass may deliver.
+//! A node's port. Gateways may ask anything, other nodes may read and pass on what a gateway has
+//! sealed, and anyone with a pass may deliver.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,27 +75,25 @@ impl Handler for Port {
                     &read.into_iter().flatten().map(nameless).collect::<Result<Vec<_>>>()?,
                 )
             }
+            Request::Stage { relay: None, .. } if role != Some(Role::Gateway) => {
+                return Err(Error::Denied(GATEWAYS_ONLY.into()));
+            }
+            Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
+                return Err(Error::internal("segments and their numbers do not tally"));
+            }
+            Request::Stage { disk, epoch, staging, numbers, packings, relay } => {
+                let segments = numbers.into_iter().zip(batches).collect();
+                let packed_rows = relay.as_ref().map(|_| body);
+                let stage = Stage { disk, epoch, staging, segments, packings, relay, packed_rows };
+                self.0.stage(stage).await?;
+                single(&(), &[])
+            }
             _ if role != Some(Role::Gateway) => return Err(Error::Denied(GATEWAYS_ONLY.into())),
             Request::Greet(hello, rules) => {
                 let greeting = self.0.greet(hello).await?;
                 // A gateway of another cluster has no say in who may send to this node.
                 rules.into_iter().filter(|_| greeting.is_claimed).for_each(|it| self.1.heed(it));
                 single(&greeting, &[])
-            }
-            Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
-                return Err(Error::internal("segments and their numbers do not tally"));
-            }
-            Request::Stage { disk, epoch, staging, numbers, packings } => {
-                self.0
-                    .stage(Stage {
-                        disk,
-                        epoch,
-                        staging,
-                        segments: numbers.into_iter().zip(batches).collect(),
-                        packings,
-                    })
-                    .await?;
-                single(&(), &[])
             }
             Request::Discard(staging) => {
                 self.0.settle(staging, None);

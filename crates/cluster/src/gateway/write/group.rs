@@ -18,13 +18,12 @@ use skyweave_ledger::{
 };
 use skyweave_protocol::{Ingest, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
-use skyweave_store::{Epoch, SegmentId, fresh_id};
+use skyweave_store::{Epoch, SegmentId, StagingId, fresh_id};
 use tokio::sync::oneshot;
 
 use super::commit::{MOST_FITTINGS, Stored, commit_of, needs_another_fit};
 use super::gathering::Gathering;
 use super::group_matches::GroupMatches;
-use super::staging::Staging;
 use crate::gateway::Gateway;
 use crate::gateway::sorting::Sorted;
 
@@ -164,17 +163,14 @@ impl Gateway {
         layout: &Layout,
         members: &mut [Member],
     ) -> Result<(RecordBatch, State, Verdicts)> {
-        let state = self.roster.ledger.known();
-        let staging = Staging::new(self.roster.lease(&state), state.position);
         let runs =
             Vec::from_iter(members.iter_mut().map(|member| std::mem::take(&mut member.runs)));
         let rows = self.workers.lane(true).compute(move || log_of(&runs)).await?;
-        let log = describe(staging.id.segment(0), &rows, layout);
         members.iter_mut().for_each(|member| member.stopwatch.lap("cut"));
 
-        let staged =
-            self.stager.stage_group(&staging, vec![(log, rows.clone())], &state, true).await?;
-        let log = staged.into_iter().next().ok_or_else(|| Error::internal("nothing was staged"))?;
+        let name = |id: StagingId| vec![(describe(id.segment(0), &rows, layout), rows.clone())];
+        let (staging, mut staged) = self.stage_logs(name).await?;
+        let log = staged.pop().ok_or_else(|| Error::internal("nothing was staged"))?;
         members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
 
         let (id, epoch) = (log.id, staging.lease.epoch);

@@ -22,6 +22,7 @@ mod objects;
 pub(super) mod orders;
 mod pacing;
 pub(super) mod receipt;
+mod relaying;
 mod renewal;
 mod repeats;
 mod reruns;
@@ -39,6 +40,7 @@ use std::sync::atomic::AtomicUsize;
 use self::flush::Flushing;
 use self::group::Groups;
 use self::pacing::Pacing;
+use self::relaying::Relaying;
 use self::tasks::Tasks;
 use self::turns::LocalTurns;
 use self::waits::Waits;
@@ -51,6 +53,7 @@ pub(super) struct Writing {
     groups: Groups,
     flushing: Flushing,
     pacing: Pacing,
+    relaying: Relaying,
     tasks: Tasks,
     turns: LocalTurns,
     waits: Waits,

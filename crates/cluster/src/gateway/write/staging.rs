@@ -193,6 +193,8 @@ impl Stager {
                 staging: staging.id,
                 segments: segments.iter().map(numbered).collect(),
                 packings: staging.packings(segments.iter().map(|&index| &group[index].0)),
+                relay: None,
+                packed_rows: None,
             };
             async move { peer.far.stage(stage).await }
         };
