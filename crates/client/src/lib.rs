@@ -50,6 +50,8 @@ mod session;
 mod skipping;
 mod sky;
 mod stripes;
+mod unused_keys;
+mod window;
 
 pub use answer::{Answer, Rows};
 pub use call::{Call, Progress};

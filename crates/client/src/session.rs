@@ -18,6 +18,8 @@ use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
 use crate::patch::Patch;
 use crate::sending::Sending;
+use crate::unused_keys::UnusedKeys;
+use crate::window::Windows;
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
 const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
@@ -33,6 +35,9 @@ const LOAD_PERSISTENCE: Duration = Duration::from_hours(1);
 /// Such a part is as cheap to send twice as a usual visit, so it waits no longer for a silent gateway.
 const MOST_ROWS_OF_A_SMALL_PART: u64 = 20_000;
 
+/// A batch waits for its turn for this part of its time. One that left later would end in doubt.
+const PART_FOR_A_TURN: f64 = 0.8;
+
 /// An ingest that has failed, even by timing out, may take this long more to look up its key.
 const LAST_LOOK: Duration = Duration::from_millis(500);
 
@@ -44,6 +49,8 @@ pub struct Session {
     keys_in_doubt: Mutex<HashSet<(String, String)>>,
     /// The latest version that a cluster has told this connection of.
     heard: Mutex<Option<Moment>>,
+    windows: Windows,
+    unused_keys: UnusedKeys,
 }
 
 impl Session {
@@ -59,7 +66,8 @@ impl Session {
     }
 
     pub(crate) fn new(gateways: Gateways) -> Self {
-        Self { gateways, courier: None, keys_in_doubt: Mutex::default(), heard: Mutex::default() }
+        let (keys_in_doubt, heard, windows, unused_keys) = Default::default();
+        Self { gateways, courier: None, keys_in_doubt, heard, windows, unused_keys }
     }
 
     /// Makes a call that does no harm twice, on whichever gateway will answer it.
@@ -131,6 +139,7 @@ impl Session {
         };
         let patience = match row_count {
             _ if staged.is_some() => Patience::SHORT,
+            _ if patch.is_some() => Patience::IN_A_CROWD,
             Some(..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => Patience::BRIEF,
             Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF,
             _ => Patience::LONG,
@@ -138,18 +147,23 @@ impl Session {
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
         let is_load =
             ingest.part.is_some() || row_count.is_none_or(|rows| rows > MOST_ROWS_OF_A_VISIT);
-        let persistence = match time_left {
+        let mut persistence = match time_left {
             Some(_) => Persistence::in_all(most_of(time_left).saturating_sub(began.elapsed())),
             None if is_load => {
                 Persistence { after_a_fault: Some(LONG_PERSISTENCE), in_all: LOAD_PERSISTENCE }
             }
             None => Persistence::of(LONG_PERSISTENCE),
         };
-        let sent = self
-            .gateways
-            .call_for(patch, patience, persistence, |gateway| sending.attempt(gateway))
-            .await
-            .flatten();
+        let is_small = !is_load && row_count < Some(Courier::LEAST_ROWS);
+        let mut turn = is_small.then(|| self.windows.queue(&ingest.catalog));
+        if let Some(turn) = &mut turn {
+            let (queued, at_most) = (Instant::now(), persistence.in_all.mul_f64(PART_FOR_A_TURN));
+            timeout(at_most, turn.wait()).await.map_err(|_| turn.refusal())?;
+            persistence.in_all = persistence.in_all.saturating_sub(queued.elapsed());
+        }
+        let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
+        let attempt = |gateway| sending.attempt(gateway).inspect(note);
+        let sent = self.gateways.call_for(patch, patience, persistence, attempt).await.flatten();
         // Versions go back only if an older back-up was restored. What was heard before is then void.
         if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
             *self.heard.lock() = sending.as_of();
@@ -252,9 +266,12 @@ impl Session {
     /// Whether no earlier call is known to have used this key. A caller who sends a key again to
     /// settle a doubt takes `Unavailable` to be about the batch, and not just about this call.
     async fn is_unused(&self, Ingest { catalog, key, part, .. }: &Ingest) -> bool {
-        let look = self.ask(|gateway| gateway.far.clone().receipt(catalog.clone(), key.clone()));
+        let ask = |keys: Vec<String>| {
+            self.ask(move |gateway| gateway.far.clone().are_unused(catalog.clone(), keys.clone()))
+        };
+        let look = self.unused_keys.include((catalog, key), ask);
         let is_in_doubt = self.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone()));
-        part.is_none() && !is_in_doubt && matches!(timeout(LAST_LOOK, look).await, Ok(Ok(None)))
+        part.is_none() && !is_in_doubt && matches!(timeout(LAST_LOOK, look).await, Ok(true))
     }
 }
 

@@ -45,8 +45,8 @@ pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
 pub use running::Running;
 pub use seal::{Seal, Sealable, Sealed};
 pub use service::{
-    CatalogSummary, Entrance, Heading, Ingest, MOST_BATCHES, MOST_ROWS_OF_A_VISIT, Prepared, Reply,
-    Rows, Run, Save, Service, Want,
+    CatalogSummary, Entrance, Heading, Ingest, MOST_BATCHES, MOST_KEYS_AT_ONCE,
+    MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want,
 };
 pub use skyweave_ledger::{Principal, Right, check_user_name};
 pub use timings::{Stopwatch, Timings};

@@ -29,6 +29,9 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// A machine that hardly runs still answers a ping now and then, but a call would take it minutes.
 const FORGIVEN_PER_REPLY: Duration = Duration::from_secs(1);
 
+/// A silent peer is first pinged when it has this long left to answer, or has been silent this long.
+const TIME_FOR_A_PING: Duration = Duration::from_millis(300);
+
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A peer is asked about its disk this often while a call waits for it, or while it is ailing.
@@ -60,6 +63,10 @@ impl Patience {
 
     /// For a call of a visit that is small, so that making it twice costs next to nothing.
     pub const SHORT: Self = Self { silence: Duration::from_millis(200), ..Self::BRIEF };
+
+    /// For one of a camera's many small batches. They often take over a tenth of a second, and a
+    /// ping from each of their senders would double the calls of a gateway that is busy already.
+    pub const IN_A_CROWD: Self = Self { silence: Duration::from_millis(600), ..Self::BRIEF };
 
     /// For a bulk load. It makes its peers slow to answer, and sending it twice makes them slower.
     pub const LONG: Self = Self { silence: Duration::from_secs(4), ..Self::BRIEF };
@@ -217,7 +224,9 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             let before = std::mem::replace(&mut replies, self.replies.load(Relaxed));
             if replies == before {
                 silent += TICK;
-                self.probe();
+                if silent >= TIME_FOR_A_PING.min(silence.saturating_sub(TIME_FOR_A_PING)) {
+                    self.probe();
+                }
             } else {
                 silent = silent.saturating_sub(forgiven_per_reply);
             }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
+use futures::future::{TryFutureExt, try_join_all};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
@@ -36,6 +37,9 @@ pub trait Entrance: Send + Sync {
     fn enter(self: Arc<Self>, who: Principal) -> Arc<dyn Service>;
 }
 
+/// How many keys one call may ask about.
+pub const MOST_KEYS_AT_ONCE: usize = 1024;
+
 /// A gateway, near or far.
 #[async_trait]
 pub trait Service: Ping {
@@ -54,6 +58,17 @@ pub trait Service: Ping {
     /// The receipt of the batch that has `key`, if it has been committed so far. It has no pairs:
     /// [`Receipt::query`] reads those.
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>>;
+
+    /// For each of `keys`, whether it has no receipt so far.
+    async fn are_unused(self: Arc<Self>, catalog: String, keys: Vec<String>) -> Result<Vec<bool>> {
+        if keys.len() > MOST_KEYS_AT_ONCE {
+            return Err(invalid!(
+                "a call asks about over {MOST_KEYS_AT_ONCE} keys; ask about fewer"
+            ));
+        }
+        let receipts = keys.into_iter().map(|key| self.clone().receipt(catalog.clone(), key));
+        try_join_all(receipts.map(|receipt| receipt.map_ok(|found| found.is_none()))).await
+    }
 
     /// A page of a catalog's batches and retractions. It is `NotFound` once all have been given
     /// of a catalog that has been dropped.

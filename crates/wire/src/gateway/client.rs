@@ -105,6 +105,10 @@ impl Service for RemoteGateway {
         self.ask(Request::Receipt { catalog, key }, Vec::new()).await?.note().await
     }
 
+    async fn are_unused(self: Arc<Self>, catalog: String, keys: Vec<String>) -> Result<Vec<bool>> {
+        self.ask(Request::AreUnused(catalog, keys), Vec::new()).await?.note().await
+    }
+
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
         self.ask(Request::History(poll), Vec::new()).await?.note().await
     }

@@ -51,6 +51,7 @@ enum Request {
     HasHad(Mark),
     History(Poll),
     Space(Option<String>),
+    AreUnused(String, #[serde(deserialize_with = "skyweave_ledger::lists::bounded")] Vec<String>),
 }
 
 impl Request {
@@ -59,6 +60,8 @@ impl Request {
         match self {
             Self::Ingest(ingest, ..) if ingest.part.is_none() => Priority::High,
             Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => Priority::High,
+            // Without an answer, the sender of a refused batch is left in doubt.
+            Self::AreUnused(..) => Priority::High,
             // An operator must get through to a cluster that is flooded.
             Self::Ping
             | Self::Version

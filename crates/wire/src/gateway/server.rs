@@ -141,6 +141,9 @@ impl Port {
                 single(&standing, &[]).chain(send_acknowledgement(acknowledgement)).boxed()
             }
             Request::Receipt { catalog, key } => single(&gateway.receipt(catalog, key).await?, &[]),
+            Request::AreUnused(catalog, keys) => {
+                single(&gateway.are_unused(catalog, keys).await?, &[])
+            }
             Request::History(poll) => {
                 let page = gateway.history(poll).await?;
                 // The token may have been revoked during the wait.
