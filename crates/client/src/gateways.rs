@@ -83,9 +83,11 @@ impl Gateways {
     fn in_order_for(&self, patch: Option<Patch>) -> Vec<GatewayPeer> {
         let mut order = self.in_order();
         if let Some(patch) = patch {
+            let first = patch.first_of(self.all().iter().map(|gateway| gateway.address()));
             order.sort_by_cached_key(|gateway| {
+                let rank = (gateway.address() != first).then(|| patch.rank_of(gateway.address()));
                 let load = gateway.calls() / CALLS_OF_A_BUSY_GATEWAY;
-                (gateway.is_suspect(Patience::SHORT), load, patch.rank_of(gateway.address()))
+                (gateway.is_suspect(Patience::SHORT), load, rank)
             });
         }
         order
@@ -224,7 +226,7 @@ mod tests {
             let is_refused = tried.lock().len() <= refusals;
             std::future::ready(if is_refused { Err(Error::overloaded("busy")) } else { Ok(()) })
         };
-        let (patch, persistence) = (Patch(Cell::point(key)), Persistence::of(Duration::MAX));
+        let (patch, persistence) = (Patch(Cell::point(key << 48)), Persistence::of(Duration::MAX));
         gateways.call_for(Some(patch), Patience::BRIEF, persistence, attempt).await.unwrap();
         tried.into_inner()
     }

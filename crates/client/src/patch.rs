@@ -12,8 +12,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Courier, Input};
 
-/// A cell of this order is nearly two degrees wide, so a camera's visit is shared among a few gateways.
-const ORDER: u8 = 5;
+/// A cell of this order is nearly a degree wide, and holds up to 17 of a camera's 189 detectors.
+const ORDER: u8 = 6;
+
+/// With fewer gateways, patches are twice as wide. Each would otherwise get several that lie apart.
+const FEWEST_GATEWAYS_FOR_THAT: u64 = 8;
 
 /// The part of the sky that a small batch begins in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +38,26 @@ impl Patch {
         Some(Self(Cell::containing(key, ORDER)))
     }
 
-    /// Senders try the gateway of the lowest rank first. They agree on that without a word, and the
-    /// loss of a gateway moves only its own patches.
+    /// The gateway to try first, of those at these `addresses`. Senders agree on it without a word.
+    ///
+    /// Patches are dealt out like the squares of a lattice, so that neighbours never have the same.
+    /// A visit waits for its fullest gateway, which a hash would often give several of its patches.
+    pub(crate) fn first_of<'a>(self, addresses: impl Iterator<Item = &'a str>) -> &'a str {
+        let mut addresses = Vec::from_iter(addresses);
+        addresses.sort_unstable();
+        let count = addresses.len() as u64;
+        let order = ORDER - u8::from(count < FEWEST_GATEWAYS_FOR_THAT);
+        let keys = Cell::containing(self.0.keys().start, order).keys();
+        // A cell's number has the bits of its column and its row in turn, below those of its face.
+        let number = keys.start / (keys.end - keys.start);
+        let gather = |first: u8| -> u64 {
+            (0..order).map(|bit| (number >> (2 * bit + first) & 1) << bit).sum()
+        };
+        let (face, width) = (number >> (2 * order), (count as f64).sqrt().round() as u64);
+        addresses[((face + gather(0) + width * gather(1)) % count) as usize]
+    }
+
+    /// The other gateways are tried by rising rank, so that they share the patches of one that is lost.
     pub(crate) fn rank_of(self, address: &str) -> u64 {
         xxh3_64_with_seed(address.as_bytes(), self.0.keys().start)
     }
@@ -60,9 +81,30 @@ mod tests {
 
     #[test]
     fn neighbouring_batches_share_a_patch_and_distant_ones_do_not() {
-        let [here, near, far] = [45.0, 45.1, 55.0].map(|ra| patch_of(50, Some(ra), 1.2).unwrap());
+        let [here, near, far] = [45.0, 45.01, 55.0].map(|ra| patch_of(50, Some(ra), 0.6).unwrap());
         assert_eq!(here, near);
         assert_ne!(here, far);
+    }
+
+    #[test]
+    fn no_gateway_gets_much_more_than_its_share_of_a_visit() {
+        for (gateways, most) in [(5, 85), (10, 40), (35, 20)] {
+            let addresses = Vec::from_iter((0..gateways).map(|number| number.to_string()));
+            for visit in 0..20 {
+                let mut counts = std::collections::BTreeMap::<_, usize>::new();
+                for detector in 0..196 {
+                    let [across, up] =
+                        [detector % 14, detector / 14].map(|of| f64::from(of) * 0.225);
+                    let (ra, dec) =
+                        (80.0 + f64::from(visit) * 0.7 + across, f64::from(visit) * 0.3 + up);
+                    let patch = Patch(Cell::point(Position::new(ra, dec).unwrap().key()));
+                    *counts
+                        .entry(patch.first_of(addresses.iter().map(String::as_str)))
+                        .or_default() += 1;
+                }
+                assert!(counts.values().all(|&count| count <= most), "{counts:?}");
+            }
+        }
     }
 
     #[test]
