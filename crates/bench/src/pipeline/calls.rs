@@ -8,6 +8,7 @@ use skyweave_client::{Batch, Call, Condition, Find, Match, Radius, Receipt, Side
 use skyweave_error::{Error, Result};
 use skyweave_synth::Measurement;
 
+use super::objects::{objects_in, objects_of};
 use super::plan::{Part, Plan};
 use super::questions::{OPTICAL, Question, Subject};
 use super::shape::{DETECTIONS, Wanted};
@@ -28,6 +29,8 @@ pub(super) struct Answered {
     pub(super) version: Option<u64>,
     /// For a batch, one for each table that was wanted. For a question, its count or rows or both.
     pub(super) claims: Vec<Claim>,
+    /// For a batch, the object of each row, if those were wanted and came.
+    pub(super) objects: Vec<i64>,
     /// What was seen to be wrong without the reference.
     pub(super) mistake: Option<String>,
     pub(super) error: Option<Error>,
@@ -59,11 +62,47 @@ impl<'a> Caller<'a> {
         Ok(Batch { matches, ..self.plan.batch_of(part)? })
     }
 
-    /// Looks at the outcome of a batch, which left `late_ms` and ended `wait_ms` after it was due.
-    pub(super) fn look_at(&self, outcome: Result<Receipt>, late_ms: f64, wait_ms: f64) -> Answered {
+    /// Looks at the outcome of a `part`, which left `late_ms` and ended `wait_ms` after it was due.
+    pub(super) fn look_at(
+        &self,
+        (sky, part): (&Sky, &Part),
+        outcome: Result<Receipt>,
+        late_ms: f64,
+        mut wait_ms: f64,
+    ) -> Answered {
         let mut answered = Answered { late_ms, ..Answered::default() };
-        let error = outcome.and_then(|receipt| self.read(&receipt, &mut answered)).err();
+        let read = |receipt: Receipt| {
+            self.read(&receipt, &mut answered)?;
+            wait_ms += self.read_objects((sky, part), &receipt, &mut answered)?;
+            Ok(())
+        };
+        let error = outcome.and_then(read).err();
         Answered { wait_ms: error.is_none().then_some(wait_ms), error, ..answered }
+    }
+
+    /// A batch that was sent twice may have to ask for its objects. Says how long that took.
+    fn read_objects(
+        &self,
+        (sky, part): (&Sky, &Part),
+        receipt: &Receipt,
+        answered: &mut Answered,
+    ) -> Result<f64> {
+        let pipeline = &self.plan.pipeline;
+        if !pipeline.has_objects {
+            return Ok(0.0);
+        }
+        if let Some(objects) = objects_in(receipt, &part.spots)? {
+            answered.objects = objects;
+            return Ok(0.0);
+        }
+        let objects = receipt.objects.as_ref();
+        let objects =
+            objects.ok_or_else(|| Error::internal("a receipt came without its objects"))?;
+        let (began, query) =
+            (Instant::now(), objects.query(&pipeline.catalog(DETECTIONS), &part.key));
+        let tables = sky.query(query, Vec::new(), self.call(began)?)?.collect(self.call(began)?)?;
+        answered.objects = objects_of(&tables, &part.spots)?;
+        Ok(since_ms(began))
     }
 
     fn read(&self, receipt: &Receipt, answered: &mut Answered) -> Result<()> {

@@ -6,6 +6,7 @@ use skyweave_reference::{self as reference, Find, Source, TOLERANCE_ARCSEC, sepa
 use skyweave_synth::{Measurement, Spot};
 
 use super::calls::Answered;
+use super::objects::Replay;
 use super::plan::{Part, Plan};
 use super::playing::Played;
 use super::questions::{INFRARED, OPTICAL, Question, Subject};
@@ -53,14 +54,22 @@ impl Plan {
         let fault = played.stored.clone().map_or_else(Some, |it| all_rows.fault(&Claim::Rows(it)));
         let mut mistakes = Vec::from_iter(fault.map(|fault| format!("what is stored: {fault}")));
 
+        let mut founded = Vec::new();
         for field in 0..self.fields.len() {
             let batches =
                 stored.iter().filter(|batch| batch.part.field == field).copied().collect();
             let check = FieldCheck::new(self, field, batches)?;
             check.receipts(&mut mistakes);
+            if self.pipeline.has_objects {
+                founded.extend(check.objects(&mut mistakes));
+            }
             let asked = self.questions.iter().zip(&played.questions);
             let asked: Vec<_> = asked.filter(|(question, _)| question.field == field).collect();
             check.answers(&asked, &mut mistakes)?;
+        }
+        founded.sort_unstable();
+        if !founded.iter().flat_map(|(_, ids)| ids).is_sorted_by(|older, newer| older < newer) {
+            mistakes.push("the ids of new objects do not rise with their versions".into());
         }
         Ok(mistakes)
     }
@@ -100,6 +109,25 @@ impl<'a> FieldCheck<'a> {
             let faults = faults.chain(answered.mistake.clone());
             mistakes.extend(faults.map(|fault| format!("{}: {fault}", batch.part.key)));
         }
+    }
+
+    /// The version of each batch, and the ids of the objects that it founded.
+    fn objects(&self, mistakes: &mut Vec<String>) -> Vec<(u64, Vec<i64>)> {
+        let near = Wanted::ids(DETECTIONS, VISIT_RADIUS_ARCSEC);
+        let near = pairs(&self.detections, &self.detections, &near);
+        let mut replay = Replay::new(near.filter(|pair| pair.2 <= VISIT_RADIUS_ARCSEC));
+        let (mut by_version, mut founded) = (Vec::from_iter(0..self.batches.len()), Vec::new());
+        by_version.sort_by_key(|&at| self.batches[at].version);
+        for at in by_version {
+            let Stored { part, version, answered } = self.batches[at];
+            let first = self.owners.partition_point(|&owner| owner < at);
+            let given = answered.map_or(&[][..], |answered| &answered.objects);
+            match replay.take(first..first + part.spots.len(), given) {
+                Some(ids) => founded.push((version, ids)),
+                None => mistakes.push(format!("{}: a row has the wrong object", part.key)),
+            }
+        }
+        founded
     }
 
     /// What each batch is owed of `wanted`. The detections before `first_row` are left out.

@@ -4,13 +4,14 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Instant;
 
-use skyweave_client::{Batch, Call, Sky, Table};
+use skyweave_client::{Batch, Call, Radius, Sky, Table};
 use skyweave_error::{Error, Result, invalid};
 
 use super::plan::{Part, Plan};
 use super::shape::{DETECTIONS, Reference};
 use super::shares::Share;
 use super::tables::{input_of, spots_of, table_of};
+use crate::bench::VISIT_RADIUS_ARCSEC;
 use crate::load::{Loaded, share};
 use crate::threads::several_at_once;
 
@@ -91,6 +92,8 @@ impl Plan {
     pub(super) fn batch_of(&self, part: &Part) -> Result<Batch> {
         let rows = input_of(table_of(&part.spots, DETECTIONS, self.pipeline.measurements())?);
         let catalog = self.pipeline.catalog(DETECTIONS);
-        Ok(Batch { key: Some(part.key.clone()), ..Batch::new(&catalog, rows) })
+        let associate =
+            self.pipeline.has_objects.then_some(Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?);
+        Ok(Batch { key: Some(part.key.clone()), associate, ..Batch::new(&catalog, rows) })
     }
 }

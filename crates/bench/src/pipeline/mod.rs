@@ -7,6 +7,7 @@
 mod calls;
 mod checking;
 mod loading;
+mod objects;
 mod outcome;
 mod plan;
 mod playing;

@@ -26,7 +26,7 @@ impl Outcome {
         let pipeline = &plan.pipeline;
         let rows: usize = plan.parts.iter().map(|part| part.spots.len()).sum();
         let mut lines = vec![format!(
-            "{} batches of {:.0} rows and {} columns on {} fields in {:.1} s, each answered by {} tables{}",
+            "{} batches of {:.0} rows and {} columns on {} fields in {:.1} s, each answered by {} tables{}{}",
             plan.parts.len(),
             rows as f64 / plan.parts.len() as f64,
             pipeline.columns,
@@ -34,6 +34,7 @@ impl Outcome {
             pipeline.duration.as_secs_f64(),
             plan.wanted.len(),
             if pipeline.is_ids_only { " of ids alone" } else { "" },
+            if pipeline.has_objects { " and object ids" } else { "" },
         )];
 
         let visits = slowest_of_each_instant(plan, played);

@@ -16,7 +16,7 @@ use crate::sender::since_ms;
 use crate::threads::{join, sleep_until};
 
 /// So many threads look at receipts, after their waits have been timed.
-const READERS: usize = 4;
+const READERS: usize = 16;
 
 /// A part's place, its outcome, and how long after it was due it left and ended.
 type Ended = (usize, Result<Receipt>, f64, f64);
@@ -24,11 +24,20 @@ type Ended = (usize, Result<Receipt>, f64, f64);
 impl Caller<'_> {
     /// Sends `parts`, which are in the order in which they are due, and says what became of each.
     pub(super) fn send_all(&self, ways: &[Sky], start: Instant, parts: &[&Part]) -> Vec<Answered> {
+        let way_of = |connection: usize| &ways[connection % ways.len()];
         let (ended, outcomes) = channel();
         let outcomes = Mutex::new(outcomes);
         let read = || {
-            let look = |(place, outcome, late_ms, wait_ms)| {
-                (place, self.look_at(outcome, late_ms, wait_ms))
+            let look = |(place, outcome, late_ms, wait_ms): Ended| {
+                (
+                    place,
+                    self.look_at(
+                        (way_of(parts[place].connection), parts[place]),
+                        outcome,
+                        late_ms,
+                        wait_ms,
+                    ),
+                )
             };
             Vec::from_iter(std::iter::from_fn(|| outcomes.lock().recv().ok()).map(look))
         };
@@ -39,8 +48,7 @@ impl Caller<'_> {
         let mut answers: Vec<(usize, Answered)> = thread::scope(|scope| {
             let readers = [(); READERS].map(|()| scope.spawn(read));
             for (connection, own) in by_connection {
-                let (outbox, ended) =
-                    (Outbox::new(ways[connection % ways.len()].clone()), ended.clone());
+                let (outbox, ended) = (Outbox::new(way_of(connection).clone()), ended.clone());
                 let send = move |(place, part): (usize, &Part)| {
                     self.send(&outbox, (place, part), start + part.due, ended.clone());
                 };

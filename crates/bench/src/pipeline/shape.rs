@@ -46,6 +46,8 @@ pub struct Pipeline {
     pub columns: usize,
     /// Whether to ask only for the ids of every pair: no columns, nearest rows or filter.
     pub is_ids_only: bool,
+    /// Whether each detection gets the id of a lasting object.
+    pub has_objects: bool,
     /// How often somebody reads the light curve of a detection.
     pub light_curves_per_second: f64,
     /// How often the astronomers ask.
@@ -111,6 +113,7 @@ impl Pipeline {
             batches_per_second,
             columns: 110,
             is_ids_only: false,
+            has_objects: sender == Sender::Camera,
             light_curves_per_second,
             queries_per_second,
             timeout: Duration::from_secs(60),

@@ -86,6 +86,17 @@ fn the_check_of_a_camera_catches_a_wrong_pair_a_lost_batch_and_a_wrong_order() {
         mistakes(&|played| played.questions.iter_mut().for_each(|it| it.claims[0] = stranger));
     assert_eq!(found.lines().count(), plan.questions.len());
     assert!(mistakes(&|played| played.parts[7].version = None).contains("what is stored"));
+    let one_each = |played: &mut Played| {
+        played
+            .parts
+            .iter_mut()
+            .flat_map(|it| &mut it.objects)
+            .zip(1..)
+            .for_each(|(id, own)| *id = own);
+    };
+    assert!(mistakes(&one_each).contains("wrong object"));
+    let all_one = |played: &mut Played| played.parts.iter_mut().for_each(|it| it.objects.fill(1));
+    assert!(mistakes(&all_one).contains("do not rise"));
     let reverse = |played: &mut Played| {
         played.parts.iter_mut().for_each(|it| it.version = it.version.map(|old| u64::MAX - old));
     };

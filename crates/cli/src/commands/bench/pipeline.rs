@@ -46,9 +46,12 @@ pub(crate) struct Options {
     /// How many columns a detection has
     #[arg(long, value_name = "N", default_value_t = 110)]
     columns: usize,
-    /// Ask only for the ids of all pairs, with no columns, nearest rows or filter
+    /// Ask only for the ids of all pairs, with no columns, nearest rows, filter or objects
     #[arg(long)]
     ids_only: bool,
+    /// Leave out the object ids that a camera asks for, to see what they cost
+    #[arg(long)]
+    no_objects: bool,
     /// Which sky, and which fields in it
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -120,6 +123,7 @@ impl Options {
             batches_per_second: self.batches_per_second.unwrap_or(usual.batches_per_second),
             columns: self.columns,
             is_ids_only: self.ids_only,
+            has_objects: usual.has_objects && !self.ids_only && !self.no_objects,
             light_curves_per_second: self
                 .light_curves_per_second
                 .unwrap_or(usual.light_curves_per_second),
