@@ -88,7 +88,8 @@ pub struct Principal {
 /// Who sent a batch, as its commit records it, so that the ledger can judge whether they may.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Author {
-    pub(crate) user: Arc<str>,
+    /// The name that their token was issued to.
+    pub user: Arc<str>,
     pub(crate) is_operator: bool,
     pub(crate) is_curator: bool,
     pub(crate) takes_ownership: bool,

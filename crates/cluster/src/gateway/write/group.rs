@@ -32,7 +32,8 @@ const MOST_BYTES: usize = 1 << 20;
 
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
 /// the bits of the radius with which they ask for objects.
-pub(super) type Groups = Gathering<(Version, Shape, bool, Option<u64>), Member>;
+/// Last comes their user, if that one has more than their [share](super::shares).
+pub(super) type Groups = Gathering<(Version, Shape, bool, Option<u64>, Option<Arc<str>>), Member>;
 
 /// A batch in a group.
 pub(super) struct Member {
@@ -77,6 +78,8 @@ impl Gateway {
         let _credit = self.grant_credit(ingest, [(footprint[0], 0)].into_iter()).await?;
         let mut commit =
             commit_of(ingest, target.clone(), sorted.fingerprint, Epoch::default(), Vec::new());
+        let seat = ingest.author.as_ref().map(|author| self.writing.shares.seat(&author.user));
+        let seat = seat.unwrap_or_default();
         for _ in 0..MOST_FITTINGS {
             commit.fit = Some(self.fit(&commit, seen, ingest.may_evolve).await?);
             let kept = self.columns_kept_by(&commit);
@@ -97,7 +100,8 @@ impl Gateway {
             if let Some((created, shape)) = kept {
                 let is_urgent = Priority::current() == Priority::High;
                 let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
-                self.writing.groups.join((created, shape, is_urgent, bits), (member, bytes), run);
+                let kind = (created, shape, is_urgent, bits, seat.apart_for.clone());
+                self.writing.groups.join(kind, (member, bytes), run);
             } else {
                 Priority::current().runtime().spawn(run(vec![member]));
             }

@@ -26,6 +26,7 @@ mod relaying;
 mod renewal;
 mod repeats;
 mod reruns;
+mod shares;
 pub(super) mod staging;
 mod stand_ins;
 mod tables;
@@ -41,6 +42,7 @@ use self::flush::Flushing;
 use self::group::Groups;
 use self::pacing::Pacing;
 use self::relaying::Relaying;
+use self::shares::Shares;
 use self::tasks::Tasks;
 use self::turns::LocalTurns;
 use self::waits::Waits;
@@ -54,6 +56,7 @@ pub(super) struct Writing {
     flushing: Flushing,
     pacing: Pacing,
     relaying: Relaying,
+    shares: Shares,
     tasks: Tasks,
     turns: LocalTurns,
     waits: Waits,
