@@ -154,9 +154,17 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         ("greet", node.greet(hello).await.err()),
         (
             "stage",
-            node.stage(Stage { disk, epoch, staging, segments: Vec::new(), packings: Vec::new() })
-                .await
-                .err(),
+            node.stage(Stage {
+                disk,
+                epoch,
+                staging,
+                segments: Vec::new(),
+                packings: Vec::new(),
+                relay: None,
+                packed_rows: None,
+            })
+            .await
+            .err(),
         ),
         ("answer", node.answer(empty_work("optical", forged.1.layout.clone())).await.err()),
         ("read", node.read((staging.segment(0), None)).await.err()),

@@ -183,7 +183,7 @@ impl Node for RemoteNode {
         let Stage { disk, epoch, staging, segments, packings, relay, packed_rows } = stage;
         let (numbers, rows): (_, Vec<_>) = segments.into_iter().unzip();
         let request = Request::Stage { disk, epoch, staging, numbers, packings, relay };
-        Ok(self.send(&request, repack(&request, packed_rows, &rows)).await?.0)
+        self.send(&request, repack(&request, packed_rows, &rows)).await.map(|((), _)| ())
     }
 
     /// A commit's position is not worth a call: the next greeting brings it.
