@@ -10,13 +10,13 @@ use std::time::Duration;
 use futures::future::{FutureExt, select_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Holders, NodeId, Segment, State};
+use skyweave_ledger::{Holders, NodeId, Nodes, Segment, State};
 use skyweave_protocol::{Patience, Relay, Seal, Stage};
 use skyweave_store::{StagingId, fresh_id};
 use tokio::time::Instant;
 
-use super::copies::first_choice;
 use super::staging::{Group, Staging};
+use super::stand_ins::Chooser;
 use crate::gateway::Gateway;
 
 /// Two nodes may be unable to reach each other for long, and each attempt then costs a group a second.
@@ -66,7 +66,7 @@ impl Gateway {
         let Some(cell) = logs.first().map(|(log, _)| log.cell) else { return Ok(None) };
         let own = placement.nodes(cell).map_or(&[][..], |own| &own[..]);
         let is_suspect = |node| self.stager.is_suspect(members, node, Patience::BRIEF);
-        let mut nodes = first_choice(cell, own, members, is_suspect);
+        let mut nodes = Chooser { cell, own, members, is_suspect }.to_complete(Nodes::new(), &[]);
         if nodes.len() < 2 || !members.is_safe(&nodes) || nodes.iter().copied().any(is_suspect) {
             return Ok(None);
         }
