@@ -14,7 +14,7 @@ use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
-use crate::{FileKind, Filed, KeyFile, Ownership, Record, SegmentKey};
+use crate::{FileKind, Filed, KeyFile, Ownership, Record, SegmentKey, Stretches};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
@@ -89,18 +89,16 @@ pub struct Snapshot {
     pub segments: SegmentIndex,
     /// Only rows of these versions count,
     pub versions: Versions,
-    /// and none of these, which are in order and apart.
-    pub retracted: Vec<Versions>,
+    /// and none of these.
+    pub retracted: Stretches,
     /// Where each segment has the columns.
     pub shapes: Shapes,
 }
 
 impl Snapshot {
     /// Those of its `retracted` that have any of `versions`.
-    pub fn retracted_among(&self, versions: Versions) -> &[Versions] {
-        let later =
-            &self.retracted[self.retracted.partition_point(|of| of.newest < versions.oldest)..];
-        &later[..later.partition_point(|of| of.oldest <= versions.newest)]
+    pub fn retracted_among(&self, versions: Versions) -> Vec<Versions> {
+        self.retracted.among(versions)
     }
 
     /// Whether any of the versions of `segment` counts.
@@ -146,6 +144,9 @@ impl Catalog {
         for &batch in self.retracted.keys() {
             self.withdrawn.extend(self.unfiled_record(batch).map(|of| (batch, of.withdrawn())));
         }
+        for (&batch, &at) in &self.retracted {
+            self.history.add_retraction(batch, at, &self.withdrawn);
+        }
         self
     }
 
@@ -161,9 +162,9 @@ impl Catalog {
     pub(crate) fn retract(&mut self, record: &Record, at: Version) {
         let batch = record.batch.version;
         self.sums.add_retraction(batch, at);
-        self.history.add_retraction(batch, at);
         self.retracted.insert(batch, at);
         self.withdrawn.insert(batch, record.withdrawn());
+        self.history.add_retraction(batch, at, &self.withdrawn);
     }
 
     /// All that it has on the nodes: the segments of its rows, and then its key files.
@@ -278,40 +279,26 @@ impl Catalog {
         Snapshot {
             segments: segments.cloned().collect(),
             versions: Versions::only(batch.version),
-            retracted: Vec::new(),
+            retracted: Stretches::default(),
             shapes: self.shapes.clone(),
         }
     }
 
-    /// The versions of the batches that had been retracted by `version`, in order.
-    pub fn retracted_by(&self, version: Version) -> Vec<Version> {
-        let earlier = self.retracted.iter().filter(|(_, retraction)| **retraction <= version);
-        earlier.map(|(batch, _)| *batch).collect()
-    }
-
-    /// The same in stretches, within which this catalog has no other batch.
-    fn stretches_retracted_by(&self, version: Version) -> Vec<Versions> {
-        let mut stretches: Vec<Versions> = Vec::new();
-        for batch in self.retracted_by(version) {
-            let previous = self.withdrawn.get(&batch).map(|batch| batch.previous);
-            match stretches.last_mut().filter(|last| Some(last.newest) == previous) {
-                Some(last) => last.newest = batch,
-                None => stretches.push(Versions::only(batch)),
-            }
-        }
-        stretches
+    /// The batches `among` some versions that had been retracted by `version`, in order.
+    pub fn retracted_by(&self, version: Version, among: Versions) -> Vec<Version> {
+        let retracted = self.retracted.range(among.oldest..=among.newest);
+        retracted.filter(|(_, at)| **at <= version).map(|(batch, _)| *batch).collect()
     }
 
     /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
         self.sums.expire(horizon);
-        let retracted = self.retracted_by(horizon);
-        if retracted.is_empty() {
+        if self.retracted.is_empty() {
             return Vec::new();
         }
         let is_dead = |segment: &&Segment| {
             !segment.versions.is_mixed()
-                && retracted.binary_search(&segment.versions.oldest).is_ok()
+                && self.retracted.get(&segment.versions.oldest).is_some_and(|&at| at <= horizon)
         };
         let dead: Vec<_> = self.segments.iter().filter(is_dead).map(Segment::key).collect();
         dead.into_iter().filter_map(|key| self.segments.remove(key)).collect()

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
 use crate::digest::hash_batch;
-use crate::{Batch, Catalog, Version, not_looked_up};
+use crate::{Batch, Catalog, Stretches, Version, not_looked_up};
 
 /// What a record takes in memory, with its places in the indexes, besides its key and its parts.
 const BYTES_PER_RECORD: usize = 500;
@@ -71,6 +71,8 @@ pub(crate) struct History {
     arrivals: OrdMap<Version, Record>,
     /// The version of each retraction, with that of its batch.
     retractions: OrdSet<(Version, Version)>,
+    stretches: Stretches,
+    retracted_rows: u64,
     totals: Totals,
     unfiled_bytes: usize,
 }
@@ -98,12 +100,12 @@ impl Record {
 }
 
 impl History {
+    /// That of its batches alone. Its retractions are yet to be added.
     pub(crate) fn of(catalog: &Catalog) -> Self {
         let mut history = Self { totals: catalog.filed.totals, ..Self::default() };
         let mut batches = Vec::from_iter(&catalog.unfiled);
         batches.sort_unstable_by_key(|(_, batch)| batch.version);
         batches.into_iter().for_each(|(key, batch)| history.add_batch(key.clone(), batch.clone()));
-        catalog.retracted.iter().for_each(|(&batch, &at)| history.add_retraction(batch, at));
         history
     }
 
@@ -120,8 +122,16 @@ impl History {
         self.arrivals.insert(self.totals.last, record);
     }
 
-    pub(crate) fn add_retraction(&mut self, batch: Version, at: Version) {
+    pub(crate) fn add_retraction(
+        &mut self,
+        batch: Version,
+        at: Version,
+        withdrawn: &OrdMap<Version, Withdrawn>,
+    ) {
         self.retractions.insert((at, batch));
+        self.stretches.add(batch, withdrawn);
+        let rows = withdrawn.get(&batch).map_or(0, |batch| batch.rows);
+        self.retracted_rows = self.retracted_rows.wrapping_add(rows);
     }
 }
 
@@ -158,9 +168,21 @@ impl Catalog {
 
     /// How many rows it has at `version`, when its batches came to `totals`.
     pub fn rows_shown(&self, totals: Totals, version: Version) -> u64 {
-        let retracted = self.history.retractions.iter().take_while(|(at, _)| *at <= version);
-        let rows = retracted.filter_map(|(_, batch)| Some(self.withdrawn.get(batch)?.rows));
-        rows.fold(totals.rows, u64::saturating_sub)
+        let later = self.retracted_after(version).filter_map(|(_, of)| self.withdrawn.get(&of));
+        let gone = later.fold(self.history.retracted_rows, |rows, of| rows.wrapping_sub(of.rows));
+        totals.rows.saturating_sub(gone)
+    }
+
+    /// The version of each retraction after `version`, in order, with that of its batch.
+    pub fn retracted_after(&self, version: Version) -> impl Iterator<Item = (Version, Version)> {
+        self.history.retractions.range((Excluded((version, Version(u64::MAX))), Unbounded)).copied()
+    }
+
+    /// The batches that had been retracted by `version`.
+    pub(crate) fn stretches_retracted_by(&self, version: Version) -> Stretches {
+        let mut stretches = self.history.stretches.clone();
+        self.retracted_after(version).for_each(|(_, of)| stretches.remove(of, &self.withdrawn));
+        stretches
     }
 
     /// The version of its newest batch that is not retracted, or else that of its first.

@@ -153,8 +153,7 @@ impl Plan {
             (!is_gone).then(|| Slice {
                 segment: segment.id,
                 versions: segment.versions,
-                shown: (!is_whole)
-                    .then(|| Box::new(Shown { versions, retracted: retracted.to_vec() })),
+                shown: (!is_whole).then(|| Box::new(Shown { versions, retracted })),
                 keys: keys(segment),
                 rows: 0..segment.rows(),
                 holders: segment.holders.clone(),

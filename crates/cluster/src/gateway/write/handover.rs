@@ -110,7 +110,6 @@ fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Audit> {
 /// in the cells of `segments`. Margins commit with their rows, so no other cell can matter, but
 /// for the rows of log segments, which have no margins.
 fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Segment]) -> bool {
-    let is_between = |other: Version| brief.planned < other && other <= version;
     let matches = brief.visit.matches.iter().zip(&brief.matched);
     let mut names = matches.filter(|(_, matched)| matched.is_some()).map(|(of, _)| of);
     let has_same_columns = |name: &str| {
@@ -126,7 +125,7 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
         });
         right.created <= brief.planned
             && has_same_columns(name)
-            && !right.retracted.values().any(|&retraction| is_between(retraction))
+            && right.retracted_after(brief.planned).next().is_none_or(|(at, _)| at > version)
             && near.all(|of| of.versions.newest <= brief.planned || of.versions.oldest > version)
     };
     // A catalog forgets the segments that only expired versions had.

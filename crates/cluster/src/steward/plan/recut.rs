@@ -148,7 +148,6 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
             share.bytes += bytes;
             share.overhead_bytes += (old.len() + cells.len()) * overhead_bytes;
         }
-        let purged = owner.catalog.map(|catalog| catalog.retracted_by(state.calendar.horizon));
         let shape = merged_shape(owner, &old);
         let are_alike = old.iter().all(|segment| segment.shape == shape);
         let mut recipe = Recipe {
@@ -165,10 +164,11 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
                 .zip(&mut numbers)
                 .map(|(of, at)| (of, staging.segment(at)))
                 .collect(),
-            purged: purged.unwrap_or_default(),
+            purged: Vec::new(),
         };
-        let versions = recipe.versions();
-        recipe.purged.retain(|&version| versions.contains(version));
+        if let Some(catalog) = owner.catalog {
+            recipe.purged = catalog.retracted_by(state.calendar.horizon, recipe.versions());
+        }
         rewrites.push(Rewrite { owner: owner.created, recipe, nodes });
         if rewrites.len() == MOST_REWRITES {
             break;

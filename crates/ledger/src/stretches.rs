@@ -1,0 +1,90 @@
+//! A catalog's retracted batches, in the form that queries need.
+//!
+//! This is kept up to date as batches are retracted. So a query pays only for the retractions that
+//! came after its version, and for those within the segments that it reads.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use imbl::OrdMap;
+
+use crate::history::Withdrawn;
+use crate::{Version, Versions};
+
+/// What is known of each retracted batch, by its version.
+type Retracted = OrdMap<Version, Withdrawn>;
+
+/// Stretches of versions in which a catalog has only retracted batches. Cloning is cheap.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Stretches(OrdMap<Version, Version>);
+
+impl Stretches {
+    /// Those that have any of `versions`, in order.
+    pub fn among(&self, versions: Versions) -> Vec<Versions> {
+        if self.0.is_empty() {
+            return Vec::new();
+        }
+        let first = self.around(versions.oldest).unwrap_or(versions).oldest;
+        let stretches = self.0.range(first..).map(|(&oldest, &newest)| Versions { oldest, newest });
+        stretches.take_while(|stretch| stretch.oldest <= versions.newest).collect()
+    }
+
+    /// The one that has `version`.
+    pub(crate) fn around(&self, version: Version) -> Option<Versions> {
+        let (&oldest, &newest) = self.0.get_prev(&version)?;
+        (version <= newest).then_some(Versions { oldest, newest })
+    }
+
+    /// Adds `batch`, and joins it to the stretches of the catalog's batches on either side.
+    pub(crate) fn add(&mut self, batch: Version, retracted: &Retracted) {
+        let previous = |batch: Version| retracted.get(&batch).map(|batch| batch.previous);
+        let before = previous(batch).and_then(|previous| self.around(previous));
+        let next = self.0.get_next(&batch).map(|(&oldest, _)| oldest);
+        let after = next.filter(|&next| previous(next) == Some(batch));
+        let newest = after.and_then(|next| self.0.remove(&next)).unwrap_or(batch);
+        self.0.insert(before.map_or(batch, |stretch| stretch.oldest), newest);
+    }
+
+    /// Takes `batch` out again, for a version that still had it.
+    pub(crate) fn remove(&mut self, batch: Version, retracted: &Retracted) {
+        let Some(Versions { oldest, newest }) = self.around(batch) else { return };
+        self.0.remove(&oldest);
+        if let Some(own) = retracted.get(&batch).filter(|_| oldest < batch) {
+            self.0.insert(oldest, own.previous);
+        }
+        let next = retracted.range((Excluded(batch), Unbounded)).next();
+        if let Some((&next, _)) = next.filter(|_| batch < newest) {
+            self.0.insert(next, newest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The catalog has the versions 2, 4 and so on up to 12. A number's bits say which are retracted.
+    fn batches_of(bits: u64) -> impl DoubleEndedIterator<Item = Version> {
+        (0..6).filter(move |bit| bits >> bit & 1 == 1).map(|bit| Version(2 * bit + 2))
+    }
+
+    #[test]
+    fn stretches_have_just_the_retracted_batches_however_those_came_and_went() {
+        let known = |batch: Version| (batch, Withdrawn { previous: Version(batch.0 - 2), rows: 1 });
+        let retracted: Retracted = batches_of(63).map(known).collect();
+        for (first, later) in (0..64).flat_map(|first| (0..64).map(move |of| (first, of & !first)))
+        {
+            let mut stretches = Stretches::default();
+            batches_of(first).rev().for_each(|batch| stretches.add(batch, &retracted));
+            let before = stretches.clone();
+            batches_of(later).for_each(|batch| stretches.add(batch, &retracted));
+
+            let is_hidden = |&batch: &Version| !stretches.among(Versions::only(batch)).is_empty();
+            let both = first | later;
+            assert!(batches_of(63).filter(is_hidden).eq(batches_of(both)));
+            let all = stretches.among(Versions::through(Version(12)));
+            assert_eq!(all.len() as u32, (both & !(both << 1)).count_ones());
+            batches_of(later).for_each(|batch| stretches.remove(batch, &retracted));
+            assert_eq!(stretches, before);
+        }
+    }
+}
