@@ -11,7 +11,7 @@ import pytest
 import skyweave
 from tests import brute_force
 from tests.cluster.conftest import OPTICAL
-from tests.local_cluster import Cluster
+from tests.local_cluster import Cluster, eventually
 from tests.skies import crowds, knot
 
 # Every row of a knot is within ten arcseconds of every other.
@@ -89,3 +89,18 @@ def test_a_stored_batch_is_acknowledged_though_its_pairs_are_unreachable(cluster
     cluster.start(nodes)
     assert cluster.status()["healthy"]
     brute_force.assert_same(again.matches["optical"], brute_force.match(visit, OPTICAL, 3))
+
+
+def test_a_backlog_for_one_gateway_is_all_stored_and_nodes_pass_its_groups_on(cluster, name):
+    url, token = cluster.description["url"].split(",")[0], cluster.description["token"]
+    with skyweave.connect(url, token=token) as sky:
+        sky.ingest(name, VISIT.slice(0, 1))
+        sent = [sky.submit(name, VISIT.slice(row, 1), timeout=600) for row in range(1, 1000)]
+        assert len({future.result().version for future in sent}) == 999
+        assert sky.search(name).count() == 1000
+
+        def is_passed_on():
+            sky.ingest(name, VISIT.slice(0, 1))
+            return cluster.counter("skyweave_groups_passed_on_total")
+
+        eventually(is_passed_on)

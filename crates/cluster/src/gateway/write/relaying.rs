@@ -102,6 +102,7 @@ impl Gateway {
         }
         let stand_ins = nodes.iter().filter(|node| !own.contains(node)).count();
         metrics::counter!("skyweave_stand_ins_total").increment(stand_ins as u64);
+        metrics::counter!("skyweave_groups_passed_on_total").increment(1);
         let holders: Holders = nodes.iter().map(|&node| members.holder(node)).collect();
         let held = |(log, _)| Segment { holders: holders.clone(), ..log };
         Ok(Some(logs.into_iter().map(held).collect()))
