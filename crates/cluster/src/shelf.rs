@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use quick_cache::DefaultHashBuilder;
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit, WithObjectIds};
 use skyweave_store::{
@@ -53,7 +54,7 @@ impl Kept {
 type Part = (SegmentId, usize, Option<Selection>);
 
 /// The outline of each column of a segment that has been asked for, if it has one.
-type Outlines = HashMap<(SegmentId, usize), Option<Arc<Outline>>>;
+type Outlines = HashMap<(SegmentId, usize), Option<Arc<Outline>>, DefaultHashBuilder>;
 
 /// Some values, and whether they take memory of their own.
 struct Values {
@@ -67,7 +68,7 @@ pub(crate) struct Shelf {
     carried: HashMap<SegmentId, RecordBatch>,
     fetched: Fetched,
     /// The columns that have been read from the store, or from what was fetched.
-    in_use: RefCell<HashMap<Part, Values>>,
+    in_use: RefCell<HashMap<Part, Values, DefaultHashBuilder>>,
     outlines: RefCell<Outlines>,
     copied_bytes: Cell<usize>,
     /// Whether copies have been let go of. Whoever read them may still hold them.
@@ -236,11 +237,11 @@ impl Segments for Shelf {
         }
     }
 
-    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
-        let stored = self.store_of(segment).map(|store| store.blocks_with(segment, column, ids));
+    fn rows_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+        let stored = self.store_of(segment).map(|store| store.rows_with(segment, column, ids));
         match stored.transpose()?.flatten() {
             Some(blocks) => Ok(blocks),
-            None => Ok(ids.blocks_in(&self.read(segment, &[column])?[0])),
+            None => Ok(ids.rows_in(&self.read(segment, &[column])?[0])),
         }
     }
 

@@ -281,8 +281,10 @@ impl Filter {
             Some(sql) => unusable(sql, &cause),
             None => explain(cause),
         })?;
-        for (selected, passed) in selected.iter_mut().zip(passed.as_boolean()) {
-            *selected &= passed == Some(true);
+        let (flags, nulls) = (passed.as_boolean().values(), passed.nulls());
+        let passed = nulls.map_or_else(|| flags.clone(), |nulls| flags & nulls.inner());
+        for (selected, word) in selected.chunks_mut(64).zip(passed.bit_chunks().iter_padded()) {
+            (0..).zip(selected).for_each(|(bit, selected)| *selected &= word >> bit & 1 == 1);
         }
         Ok(())
     }

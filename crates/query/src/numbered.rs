@@ -69,11 +69,11 @@ impl Segments for WithObjectIds<'_> {
         self.with_ids(segment, columns, self.stored.read_once(segment, columns, selection)?)
     }
 
-    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+    fn rows_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
         if self.has_objects(segment, column) {
-            return Ok(ids.blocks_in(&self.read(segment, &[column])?[0]));
+            return Ok(ids.rows_in(&self.read(segment, &[column])?[0]));
         }
-        self.stored.blocks_with(segment, column, ids)
+        self.stored.rows_with(segment, column, ids)
     }
 
     fn outline(&self, segment: SegmentId, column: usize) -> Result<Option<Arc<Outline>>> {

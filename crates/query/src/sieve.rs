@@ -13,7 +13,7 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use skyweave_error::Result;
-use skyweave_store::{IdSet, Outline, SegmentId};
+use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId};
 
 use crate::{NumberFunction, Segments};
 
@@ -95,18 +95,26 @@ impl Sieve {
         }
     }
 
-    /// Clears the flags of the blocks in which no row can pass.
-    pub(crate) fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<()> {
+    /// Clears the flags of the blocks in which no row can pass. If it looks up ids, it also gives all
+    /// the rows of the other blocks that can pass, in order.
+    pub(crate) fn narrow(
+        &self,
+        may_pass: &mut [bool],
+        sifted: &Sifted<'_>,
+    ) -> Result<Option<Vec<u32>>> {
         match self {
-            _ if !may_pass.contains(&true) => Ok(()),
-            Self::Open => Ok(()),
-            Self::Both(both) => both.iter().try_for_each(|it| it.narrow(may_pass, sifted)),
+            _ if !may_pass.contains(&true) => Ok(None),
+            Self::Open => Ok(None),
+            Self::Both(both) => {
+                let first = both[0].narrow(may_pass, sifted)?;
+                Ok(first.into_iter().chain(both[1].narrow(may_pass, sifted)?).min_by_key(Vec::len))
+            }
             Self::Either(either) => {
                 let mut other = may_pass.to_vec();
                 either[0].narrow(may_pass, sifted)?;
                 either[1].narrow(&mut other, sifted)?;
                 may_pass.iter_mut().zip(other).for_each(|(may, other)| *may |= other);
-                Ok(())
+                Ok(None)
             }
             Self::Compared(comparison) => comparison.narrow(may_pass, sifted),
         }
@@ -129,15 +137,15 @@ impl Comparison {
         is_judged.then_some(Self { input, operator, values, has_large_integers, by_stored_type })
     }
 
-    fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<()> {
+    fn narrow(&self, may_pass: &mut [bool], sifted: &Sifted<'_>) -> Result<Option<Vec<u32>>> {
         let &Sifted { segments, segment, id, .. } = sifted;
-        let Some(column) = sifted.inputs[self.input] else { return Ok(()) };
+        let Some(column) = sifted.inputs[self.input] else { return Ok(None) };
         let passing = if self.values.data_type().is_string() {
             // Text has no bounds, and only ids have a table.
             self.passing(&DataType::Utf8).filter(|_| Some(column) == id)
         } else {
-            let Some(outline) = segments.outline(segment, column)? else { return Ok(()) };
-            let Some(passing) = self.passing(&outline.data_type) else { return Ok(()) };
+            let Some(outline) = segments.outline(segment, column)? else { return Ok(None) };
+            let Some(passing) = self.passing(&outline.data_type) else { return Ok(None) };
             let bounds = outline.least.iter().zip(&outline.greatest);
             for (may, (least, greatest)) in may_pass.iter_mut().zip(bounds) {
                 let next = passing.ordinals.partition_point(|range| range.end() < least);
@@ -145,13 +153,15 @@ impl Comparison {
             }
             (may_pass.contains(&true) && outline.is_scattered()).then_some(passing)
         };
-        if let Some(ids) = passing.as_ref().and_then(|passing| passing.ids.as_ref()) {
-            let found = segments.blocks_with(segment, column, ids)?;
-            for (block, may) in (0..).zip(may_pass) {
-                *may &= found.binary_search(&block).is_ok();
-            }
-        }
-        Ok(())
+        let Some(ids) = passing.as_ref().and_then(|passing| passing.ids.as_ref()) else {
+            return Ok(None);
+        };
+        let (mut rows, block) =
+            (segments.rows_with(segment, column, ids)?, |row: &u32| *row as usize / BLOCK_ROWS);
+        rows.retain(|row| may_pass[block(row)]);
+        may_pass.fill(false);
+        rows.iter().for_each(|row| may_pass[block(row)] = true);
+        Ok(Some(rows))
     }
 
     fn passing(&self, stored: &DataType) -> Option<Arc<Passing>> {

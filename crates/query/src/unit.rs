@@ -256,9 +256,9 @@ pub trait Segments {
         Ok(None)
     }
 
-    /// The blocks of a column that have any of `ids`.
-    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
-        Ok(ids.blocks_in(&self.read(segment, &[column])?[0]))
+    /// The rows of a column, in order, that may have any of `ids`.
+    fn rows_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+        Ok(ids.rows_in(&self.read(segment, &[column])?[0]))
     }
 
     /// An error once nobody waits for what is being made of them. Long work asks now and then.

@@ -80,8 +80,8 @@ impl Segments for Counted<'_> {
         if self.has_blocks { self.store.outline(segment, column) } else { Ok(None) }
     }
 
-    fn blocks_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
-        Ok(self.store.blocks_with(segment, column, ids)?.unwrap())
+    fn rows_with(&self, segment: SegmentId, column: usize, ids: &IdSet) -> Result<Vec<u32>> {
+        Ok(self.store.rows_with(segment, column, ids)?.unwrap())
     }
 
     fn check_wanted(&self) -> Result<()> {
@@ -409,7 +409,7 @@ fn a_self_match_of_a_few_rows_has_each_pair_once() {
 }
 
 #[test]
-fn ids_in_no_order_cost_a_block_for_each() {
+fn a_look_up_of_ids_in_no_order_reads_only_their_rows() {
     let store = store();
     let all = stored(&store, COMPRESSED, &field((10.0, 10.0), 1.0, 0..60_000, 0), 1);
     for rows in [&[5000][..], &[0, 59_999], &[7, 2000, 3000, 40_000, 50_000, 59_000]] {
@@ -418,7 +418,7 @@ fn ids_in_no_order_cost_a_block_for_each() {
             filtered(Query::search(Source::Upload(0)), &format!("object IN ({objects}, -1)"));
         let found = checked(&store, query, &unit(&all, None, false));
         assert_eq!(found.rows.len(), 4 * rows.len());
-        assert!(found.values_read <= 9 * BLOCK_ROWS * rows.len(), "{}", found.values_read);
+        assert!(found.values_read <= 9 * 4 * rows.len(), "{}", found.values_read);
     }
 }
 

@@ -33,6 +33,7 @@ mod scratch;
 mod scrub;
 mod selection;
 mod size;
+mod small_segments;
 mod spill;
 mod store;
 mod stored;

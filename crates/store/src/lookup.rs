@@ -19,6 +19,7 @@ use crate::BLOCK_ROWS;
 use crate::kind::Number;
 use crate::outline::rows_of_block;
 use crate::pack::damaged;
+use crate::vectors::vectorised;
 
 const ROWS_PER_BUCKET: usize = 32;
 const HEADING_BYTES: usize = 8;
@@ -27,7 +28,7 @@ const HEADING_BYTES: usize = 8;
 const LEAST_HASH_BITS: u32 = 13;
 
 /// A set of ids has this many flags for each id, so that few other ids get past its flags.
-const FLAGS_PER_ID: usize = 32;
+const FLAGS_PER_ID: usize = 64;
 
 /// Some ids that are looked for in many columns of their type.
 #[derive(Debug)]
@@ -50,16 +51,24 @@ impl IdSet {
         Some(Self { hashes, flags })
     }
 
-    /// The blocks of a column at hand that have any of them.
-    pub fn blocks_in(&self, column: &dyn Array) -> Vec<u32> {
-        let contains = |hash: &u64| {
-            self.flags[*hash as usize & (self.flags.len() - 1)]
-                && self.hashes.binary_search(hash).is_ok()
-        };
-        let has_any = |&block: &u32| {
-            hashes_in(column, block as usize).is_none_or(|hashes| hashes.iter().any(contains))
-        };
-        (0..column.len().div_ceil(BLOCK_ROWS) as u32).filter(has_any).collect()
+    /// The rows of a column at hand that may have any of them. Only nulls are named for nothing.
+    pub fn rows_in(&self, column: &dyn Array) -> Vec<u32> {
+        let (mut rows, flags) = (Vec::new(), &self.flags[..]);
+        for block in 0..column.len().div_ceil(BLOCK_ROWS) {
+            let all = rows_of_block(block, column.len()).map(|row| row as u32);
+            let Some(hashes) = hashes_in(column, block) else {
+                rows.extend(all);
+                continue;
+            };
+            for (row, hash) in all.zip(hashes) {
+                if flags[hash as usize & (flags.len() - 1)]
+                    && self.hashes.binary_search(&hash).is_ok()
+                {
+                    rows.push(row);
+                }
+            }
+        }
+        rows
     }
 }
 
@@ -193,5 +202,10 @@ fn hashes_of(ids: &dyn Array) -> Option<Vec<u64>> {
         let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
         hash ^ hash >> 31
     };
-    Some(Number::of(ids.data_type())?.ordinals(ids).into_iter().map(mix).collect())
+    let mut hashes = Number::of(ids.data_type())?.ordinals(ids);
+    let each = &mut hashes[..];
+    vectorised!(for hash in each {
+        *hash = mix(*hash);
+    });
+    Some(hashes)
 }

@@ -65,7 +65,13 @@ mod tests {
         let names = [(); 100].map(|()| store.packs.fresh_name(StagingId::fresh(), 0..=0, Epoch(1)));
         for name in names {
             let (directory, file) = (Directory::default(), Mapping::simulated(&[]));
-            let pack = Pack { stamp: Stamp::default(), directory, memory_bytes: 50 << 20, file };
+            let pack = Pack {
+                stamp: Stamp::default(),
+                directory,
+                small: Vec::new(),
+                memory_bytes: 50 << 20,
+                file,
+            };
             open.insert(name, Arc::new(pack));
         }
         assert!((1..=10).contains(&names.iter().filter(|name| open.get(name).is_some()).count()));

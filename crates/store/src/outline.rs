@@ -47,7 +47,7 @@ impl Outline {
     }
 
     /// Whether it looks like ids in no order, of which the bounds of blocks say next to nothing. A
-    /// store then keeps a table for [`Store::blocks_with`](crate::Store::blocks_with).
+    /// store then keeps a table for [`Store::rows_with`](crate::Store::rows_with).
     pub fn is_scattered(&self) -> bool {
         let spans = self.least.iter().zip(&self.greatest).map(|(least, greatest)| greatest - least);
         let blocks = self.least.len() as u128;

@@ -19,6 +19,7 @@ use std::ops::RangeInclusive;
 
 use crate::earlier::{self, SIGNED_FORMAT, UNSIGNED_FORMAT};
 use crate::reader::Reader;
+use crate::small_segments::{self, OpenColumn, SmallSegment};
 use crate::stored::{Entry, StoredColumn};
 use crate::{DiskFile, Mapping, NewSegment, SegmentId, Stamp};
 
@@ -62,6 +63,16 @@ type Listing<E> = Vec<(u32, Vec<E>)>;
 impl Directory {
     /// Reads the directory of a pack that `signer` must have signed, or else of one of format 2.
     pub(crate) fn read(reader: &mut Reader, signer: Option<Span>) -> io::Result<Self> {
+        Self::read_with(reader, signer, Self::decode, |earlier| earlier)
+    }
+
+    /// What `decode` makes of a directory of today's format, or `convert` of an earlier one.
+    fn read_with<T>(
+        reader: &mut Reader,
+        signer: Option<Span>,
+        decode: fn(&[u8]) -> Option<T>,
+        convert: fn(Self) -> T,
+    ) -> io::Result<T> {
         let cut_short = || damaged("it is cut short");
         let end = reader.stamp.bytes.checked_sub(TRAILER_BYTES).ok_or_else(cut_short)?;
         let mut bytes = Vec::new();
@@ -82,9 +93,14 @@ impl Directory {
         let start = end.checked_sub(u64::from_le_bytes(length)).ok_or_else(cut_short)?;
         bytes.clear();
         let found = reader.pass(start..end, |part| bytes.write_all(part))?;
-        let decode = if format == FORMAT { Self::decode } else { earlier::directory };
         (checksum_word(found, signer, format) == checksum)
-            .then(|| decode(&bytes))
+            .then(|| {
+                if format == FORMAT {
+                    decode(&bytes)
+                } else {
+                    earlier::directory(&bytes).map(convert)
+                }
+            })
             .flatten()
             .ok_or_else(|| damaged("its directory fails its checksum, or is another pack's"))
     }
@@ -100,7 +116,11 @@ impl Directory {
     /// Adds a segment whose columns follow those of the last.
     fn add(&mut self, number: u32, entries: Vec<Entry>) {
         let last = self.segments.iter().rev().find_map(|segment| segment.columns.last());
-        let mut end = last.map_or(0, |column| column.whole.bytes.end);
+        self.add_at(last.map_or(0, |column| column.whole.bytes.end), number, entries);
+    }
+
+    pub(crate) fn add_at(&mut self, start: u64, number: u32, entries: Vec<Entry>) {
+        let mut end = start;
         let columns = entries.into_iter().map(|entry| {
             let column = StoredColumn::at(end, entry);
             end = column.whole.bytes.end;
@@ -204,7 +224,9 @@ impl<'a> Writer<'a> {
 /// A pack that is mapped for reading.
 pub(crate) struct Pack {
     pub(crate) stamp: Stamp,
+    /// Its segments, but for the `small` ones.
     pub(crate) directory: Directory,
+    pub(crate) small: Vec<SmallSegment>,
     /// About what its directory and all its indexes take.
     pub(crate) memory_bytes: u64,
     pub(crate) file: Mapping,
@@ -213,12 +235,43 @@ pub(crate) struct Pack {
 impl Pack {
     pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<Span>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
-        let directory = Directory::read(&mut reader, signer)?;
+        let (directory, small) =
+            Directory::read_with(&mut reader, signer, small_segments::split, |all| {
+                (all, Vec::new())
+            })?;
         let columns = directory.segments.iter().flat_map(|segment| &segment.columns);
         let index_bytes = columns.map(|column| column.entry.index.map_or(0, |(bytes, _)| bytes));
-        let memory_bytes =
-            index_bytes.map(|it| MEMORY_PER_COLUMN + MEMORY_PER_INDEX_BYTE * it).sum();
-        Ok(Self { stamp: reader.stamp, directory, memory_bytes, file: reader.file.map()? })
+        let memory_bytes = index_bytes
+            .map(|it| MEMORY_PER_COLUMN + MEMORY_PER_INDEX_BYTE * it)
+            .chain(small.iter().map(SmallSegment::memory_bytes))
+            .sum();
+        Ok(Self { stamp: reader.stamp, directory, small, memory_bytes, file: reader.file.map()? })
+    }
+
+    fn small(&self, number: u32) -> Option<&SmallSegment> {
+        self.small.binary_search_by_key(&number, |it| it.number).ok().map(|at| &self.small[at])
+    }
+
+    /// How many columns a segment has, if it is here.
+    pub(crate) fn column_count(&self, number: u32) -> Option<usize> {
+        let of_larger = || Some(self.directory.segment(number)?.columns.len());
+        self.small(number).map(SmallSegment::column_count).or_else(of_larger)
+    }
+
+    pub(crate) fn column(&self, number: u32, column: usize) -> Option<OpenColumn<'_>> {
+        match self.small(number) {
+            Some(small) => small.column(column).map(OpenColumn::Decoded),
+            None => self.directory.segment(number)?.columns.get(column).map(OpenColumn::Kept),
+        }
+    }
+
+    /// The number and the bytes of each segment, in order.
+    pub(crate) fn sizes(&self) -> Vec<(u32, u64)> {
+        let larger = self.directory.segments.iter().map(|it| (it.number, it.bytes()));
+        let mut all =
+            Vec::from_iter(larger.chain(self.small.iter().map(|it| (it.number, it.bytes))));
+        all.sort_unstable();
+        all
     }
 }
 
@@ -260,11 +313,11 @@ mod tests {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(bytes).unwrap();
         let Ok(pack) = Pack::open(Box::new(file), Some(SPAN)) else { return false };
-        assert!(pack.directory.segment(5).is_none());
+        assert!(pack.column_count(5).is_none());
         let mut is_whole = true;
         for (number, rows) in segments() {
             for (index, column) in rows.columns().iter().enumerate() {
-                match pack.directory.segment(number).unwrap().columns[index].view(&pack.file) {
+                match pack.column(number, index).unwrap().view(&pack.file) {
                     Ok((found, _)) => assert_eq!(&found, column),
                     Err(_) => is_whole = false,
                 }

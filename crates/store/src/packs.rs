@@ -265,7 +265,9 @@ impl Packs {
             return Ok(pack);
         }
         let pack = Pack::open(self.disk.open(&name.to_string())?, name.signer());
-        self.note_directory(name, stamp, pack.as_ref().map(|pack| &pack.directory));
+        let contents =
+            |pack: &Pack| (Contents::Segments(pack.sizes().into()), pack.directory.is_outdated);
+        self.note_contents(name, stamp, pack.as_ref().map(contents));
         let pack = Arc::new(pack?);
         self.open.insert(name, pack.clone());
         // If a sweep has removed it meanwhile, the mapping must not hold on to its space.
@@ -281,8 +283,19 @@ impl Packs {
         stamp: Stamp,
         read: Result<&Directory, &io::Error>,
     ) {
+        self.note_contents(name, stamp, read.map(|it| (it.into(), it.is_outdated)));
+    }
+
+    /// Notes what a pack holds, and whether it has an earlier format.
+    fn note_contents(
+        &self,
+        name: PackName,
+        stamp: Stamp,
+        read: Result<(Contents, bool), &io::Error>,
+    ) {
+        let is_outdated = matches!(read, Ok((_, true)));
         let contents = match read {
-            Ok(directory) => directory.into(),
+            Ok((contents, _)) => contents,
             Err(cause) if is_damage(cause) || cause.kind() == ErrorKind::Unsupported => {
                 Contents::Unreadable
             }
@@ -298,7 +311,7 @@ impl Packs {
                 *notes = Notes::found(stamp);
             }
             notes.is_unchecked |= is_back;
-            notes.is_outdated = read.is_ok_and(|directory| directory.is_outdated);
+            notes.is_outdated = is_outdated;
             notes.contents = contents;
         });
     }

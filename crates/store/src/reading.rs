@@ -12,6 +12,7 @@ use crate::column::Column;
 use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
+use crate::small_segments::OpenColumn;
 use crate::stored::{Form, StoredColumn};
 use crate::watchdog::using;
 use crate::{IdSet, Mapping, Outline, SegmentId, Selection, Stamp, Store, Usage};
@@ -68,9 +69,11 @@ impl Reading {
 }
 
 impl Source {
-    fn columns(&self) -> impl Iterator<Item = &StoredColumn> {
-        let segment = self.pack.directory.segment(self.number).into_iter();
-        segment.flat_map(|segment| self.columns.iter().map(|&column| &segment.columns[column]))
+    fn columns(&self) -> impl Iterator<Item = io::Result<OpenColumn<'_>>> {
+        self.columns.iter().map(|&column| {
+            let lacking = || io::Error::other(format!("it has no column {column}"));
+            self.pack.column(self.number, column).ok_or_else(lacking)
+        })
     }
 
     fn each<T>(
@@ -78,12 +81,17 @@ impl Source {
         read: impl Fn(&StoredColumn, &Mapping) -> io::Result<T>,
     ) -> io::Result<Vec<T>> {
         // A mapped file waits for the disk when its bytes are touched.
-        self.columns().map(|column| using(|| read(column, &self.pack.file))).collect()
+        let mut all = Vec::with_capacity(self.columns.len());
+        for column in self.columns() {
+            all.push(using(|| read(&*column?, &self.pack.file))?);
+        }
+        Ok(all)
     }
 
     /// Asks the disk for all the large columns at once.
     fn read_ahead(&self) {
-        let large = self.columns().filter(|column| column.entry.bytes >= LEAST_READ_AHEAD_BYTES);
+        let large =
+            self.columns().flatten().filter(|column| column.entry.bytes >= LEAST_READ_AHEAD_BYTES);
         large.for_each(|column| using(|| self.pack.file.read_ahead(&column.whole.bytes)));
     }
 
@@ -161,16 +169,16 @@ impl Store {
         })
     }
 
-    /// What [`IdSet::blocks_in`] would give for a column, at the cost of about a block
+    /// What [`IdSet::rows_in`] would give for a column, at the cost of about a block
     /// for each that is found. None if the column has no table for this.
-    pub fn blocks_with(
+    pub fn rows_with(
         &self,
         segment: SegmentId,
         column: usize,
         ids: &IdSet,
     ) -> Result<Option<Vec<u32>>> {
         self.find_blocks(segment, &[column], |source| {
-            Ok(source.each(|column, file| column.blocks_with(file, ids))?.pop().flatten())
+            Ok(source.each(|column, file| column.rows_with(file, ids))?.pop().flatten())
         })
     }
 
@@ -203,7 +211,7 @@ impl Store {
     /// About how much memory [`Store::copy`] would take. Reads no column of a sound file.
     pub fn bytes_of(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<u64> {
         self.find(segment, columns, |source| {
-            Ok(source.columns().map(StoredColumn::decoded_bytes).sum())
+            source.columns().map(|column| Ok(column?.decoded_bytes())).sum()
         })
     }
 
@@ -266,9 +274,11 @@ impl Store {
         let at_once = || {
             let (name, is_suspect) = self.packs.next_for(segment, &[])?;
             let pack = self.packs.if_mapped(name).filter(|_| !is_suspect)?;
-            let stored = &pack.directory.segment(segment.number)?.columns;
-            let is_cut = |it: &&StoredColumn| !matches!(it.entry.form, Form::Stream);
-            columns.iter().try_for_each(|&column| stored.get(column).filter(is_cut).map(drop))?;
+            pack.column_count(segment.number)?;
+            // A stream may be used in place.
+            let stored = pack.directory.segment(segment.number).map_or(&[][..], |it| &it.columns);
+            let mut wanted = columns.iter().filter_map(|&column| stored.get(column));
+            wanted.all(|it| !matches!(it.entry.form, Form::Stream)).then_some(())?;
             attempt(Source { name, pack, number: segment.number, columns: columns.to_vec() }).ok()
         };
         at_once().map_or_else(|| self.find(segment, Some(columns), &attempt), Ok)
@@ -315,16 +325,13 @@ impl Store {
         is_suspect: bool,
     ) -> io::Result<Option<Source>> {
         let pack = self.packs.map(name)?;
-        let Some(segment) = pack.directory.segment(number) else { return Ok(None) };
-        let count = segment.columns.len();
+        let Some(count) = pack.column_count(number) else { return Ok(None) };
         let columns = columns.map_or_else(|| (0..count).collect(), <[usize]>::to_vec);
-        if let Some(column) = columns.iter().find(|&&column| column >= count) {
-            return Err(io::Error::other(format!("it has no column {column}")));
-        }
         let source = Source { name, pack, number, columns };
         if is_suspect {
             // These columns may be sound, but they may also be on a bad sector.
-            Reader::cached(self.packs.disk.open(&name.to_string())?)?.verify(source.columns())?;
+            let mut reader = Reader::cached(self.packs.disk.open(&name.to_string())?)?;
+            source.columns().try_for_each(|column| reader.verify([&*column?]))?;
         }
         Ok(Some(source))
     }

@@ -213,8 +213,8 @@ impl StoredColumn {
         self.entry.index.map_or(Ok(None), |_| Ok(self.opened(file)?.1.clone()))
     }
 
-    /// The blocks that have any of `ids`, unless it has no table by which to find them.
-    pub(crate) fn blocks_with(&self, file: &Mapping, ids: &IdSet) -> io::Result<Option<Vec<u32>>> {
+    /// The rows that have any of `ids`, unless it has no table by which to find them.
+    pub(crate) fn rows_with(&self, file: &Mapping, ids: &IdSet) -> io::Result<Option<Vec<u32>>> {
         let opened = self.entry.index.map(|_| self.opened(file)).transpose()?;
         let Some(lookup) = opened.and_then(|(index, _)| index.lookup.as_ref()) else {
             return Ok(None);
@@ -223,8 +223,9 @@ impl StoredColumn {
         if named.is_empty() {
             return Ok(Some(named));
         }
-        let found = ids.blocks_in(&self.copy_some(file, &Selection::Blocks(named[..].into()))?);
-        Ok(Some(found.into_iter().map(|place| named[place as usize]).collect()))
+        let named = Selection::Blocks(named.into());
+        let found = ids.rows_in(&self.copy_some(file, &named)?);
+        Ok(Some(found.into_iter().map(|row| named.in_segment(row as usize) as u32).collect()))
     }
 
     fn opened(&self, file: &Mapping) -> io::Result<&(Index, Option<Arc<Outline>>)> {

@@ -19,6 +19,8 @@ const ROWS_PER_PROBE: usize = 64;
 pub(super) struct Choice {
     keys: Arc<Outline>,
     are_wanted: Vec<bool>,
+    /// If a filter looks up ids, the only rows that can pass it.
+    rows: Option<Vec<u32>>,
 }
 
 impl Choice {
@@ -43,12 +45,16 @@ impl Choice {
                 keys.least[block] < slice.keys.end && keys.greatest[block] >= slice.keys.start;
             in_keys && in_rows.contains(&block)
         }));
+        let mut rows = None;
         for filter in task.filters(side) {
             let inputs = filter.columns.iter().map(|&it| slice.stored(it, layout)).collect();
             let (segment, id) = (slice.segment, slice.stored(layout.id, layout));
-            filter.sieve().narrow(&mut are_wanted, &Sifted { segments, segment, inputs, id })?;
+            let found = filter
+                .sieve()
+                .narrow(&mut are_wanted, &Sifted { segments, segment, inputs, id })?;
+            rows = rows.into_iter().chain(found).min_by_key(Vec::len);
         }
-        Ok(Some(Self { keys, are_wanted }))
+        Ok(Some(Self { keys, are_wanted, rows }))
     }
 
     /// Only those that may have a row in `region`. A costly one is left for the test of rows, which
@@ -90,6 +96,15 @@ impl Choice {
     /// Whether reading so many blocks costs less than reading the whole, which copies no plain numbers.
     pub(super) fn are_few(&self, blocks: usize) -> bool {
         2 * blocks <= self.are_wanted.len()
+    }
+
+    /// The wanted rows if a look-up has found that they are few, or else the [blocks](Self::blocks).
+    pub(super) fn part(&self) -> Option<Selection> {
+        let few = self.rows.as_ref().filter(|rows| ROWS_PER_PROBE * rows.len() <= self.keys.rows);
+        let is_wanted = |row: &u32| self.are_wanted[*row as usize / BLOCK_ROWS];
+        let rows =
+            few.map(|rows| Selection::Rows(rows.iter().copied().filter(is_wanted).collect()));
+        rows.or_else(|| self.blocks())
     }
 
     /// The wanted blocks, if they are few.

@@ -73,9 +73,8 @@ impl Task {
         if !self.is_receipt() || slices_of(units).any(|(_, slice)| slice.rows.start > 0) {
             return PIECE_BYTES;
         }
-        let wants_curves = self.is_self_match() && self.columns_built(Side::Right).count() > 1;
         // A group sets room aside for all its nodes at once, and cannot afford so much.
-        let counterparts = if wants_curves && !self.binding().is_for_group {
+        let counterparts = if self.wants_curves() && !self.binding().is_for_group {
             MOST_POINTS_OF_A_CURVE
         } else {
             MOST_COUNTERPARTS
@@ -87,6 +86,21 @@ impl Task {
     /// About how large the answer to `units` is.
     pub fn expected_bytes(&self, units: &[Unit]) -> usize {
         self.bytes_for(units, 1.0, 0.0)
+    }
+
+    /// The same, if the left rows have as long light curves as they could, and those are wanted.
+    pub fn bytes_with_curves(&self, units: &[Unit]) -> usize {
+        self.bytes_for(units, 1.0, if self.wants_curves() { MOST_POINTS_OF_A_CURVE } else { 0.0 })
+    }
+
+    fn wants_curves(&self) -> bool {
+        self.is_self_match() && self.columns_built(Side::Right).count() > 1
+    }
+
+    /// Whether a match tells rows apart by their places in their batches.
+    fn reads_identities(&self) -> bool {
+        self.is_self_match()
+            || self.binding().query.join.as_ref().is_some_and(|it| !it.is_every_pair())
     }
 
     /// Room for `slack` times the rows that are expected, or else for so many `counterparts` of each.

@@ -80,7 +80,7 @@ impl<'a> Run<'a> {
     ) -> Result<Self> {
         let (choice, region) =
             (Choice::of(task, Side::Left, slice, segments)?, &task.binding().query.region);
-        let part = choice.and_then(|choice| choice.within(region.as_ref()).blocks());
+        let part = choice.and_then(|choice| choice.within(region.as_ref()).part());
         Self::open(task, Side::Left, slice, segments, part)
     }
 

@@ -17,6 +17,10 @@ use crate::{Segments, Side, Slice, Task};
 /// With fewer rows than this for each left row, picking out the near ones would cost more than it saves.
 const LEAST_ROWS_PER_PROBE: usize = 8;
 
+/// The same if only ids and positions are read, which need no decoding. Each other column saves as much
+/// as [`LEAST_ROWS_PER_PROBE`] times all of those.
+const LEAST_PLAIN_ROWS_PER_PROBE: usize = 256;
+
 /// Units pick their own rows until, between them, they have been through a slice's keys so many times.
 const MOST_PASSES: usize = 4;
 
@@ -91,11 +95,15 @@ impl<'a> Searched<'a> {
     ) -> Result<Option<Selection>> {
         let (slice, keys_read) = (&self.slices[number], &self.opened[number].keys_read);
         let (rows, layout) = (slice.rows.len(), self.task.layout(self.side));
+        let others = self.task.columns_built(self.side).filter(|&it| it != layout.id).count()
+            + self.task.filters(self.side).count()
+            + usize::from(self.task.reads_identities());
+        let least_rows = LEAST_PLAIN_ROWS_PER_PROBE / (1 + LEAST_ROWS_PER_PROBE * others);
         let is_worth_it = !blocks.is_some_and(Selection::is_empty)
             && radius <= Angle::WIDEST_WINDOW
             && slice.widening().is_none()
             && keys_read.get() < MOST_PASSES * rows
-            && probing.keys.len() * LEAST_ROWS_PER_PROBE <= rows;
+            && probing.keys.len() * least_rows.max(LEAST_ROWS_PER_PROBE) <= rows;
         let Some(key) = slice.stored(layout.key(), layout).filter(|_| is_worth_it) else {
             return Ok(None);
         };

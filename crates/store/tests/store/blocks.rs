@@ -242,7 +242,7 @@ fn ids_that_are_text_or_unsigned_have_a_table_too() {
             std::slice::from_ref(&column),
         );
         let ids = IdSet::of(&column.slice(3 * BLOCK_ROWS - 1, 2)).unwrap();
-        assert_eq!(real.store.blocks_with(id(0), 0, &ids), Ok(Some(vec![2, 3])));
+        assert_eq!(real.store.rows_with(id(0), 0, &ids), Ok(Some(vec![3071, 3072])));
     }
 }
 
@@ -257,12 +257,12 @@ fn ids_in_no_order_are_found_by_a_table_that_damage_cannot_make_miss_one() {
     store.stage_as(COMPRESSED, Epoch(1), &[(id(0), rows)]).unwrap();
     let id_of = |row: usize| IdSet::of(&column.slice(row, 1)).unwrap();
     for row in (0..column.len()).filter(|&row| row % 7 == 0 && column.is_valid(row)) {
-        let found = store.blocks_with(id(0), 0, &id_of(row)).unwrap().unwrap();
-        assert!(found.contains(&((row / BLOCK_ROWS) as u32)), "row {row}");
-        assert_eq!(found, id_of(row).blocks_in(&column));
+        let found = store.rows_with(id(0), 0, &id_of(row)).unwrap().unwrap();
+        assert!(found.contains(&(row as u32)), "row {row}");
+        assert_eq!(found, id_of(row).rows_in(&column));
     }
     let absent = IdSet::of(&Int64Array::from(vec![1 << 40, 1 << 41])).unwrap();
-    assert_eq!(store.blocks_with(id(0), 0, &absent), Ok(Some(vec![])));
+    assert_eq!(store.rows_with(id(0), 0, &absent), Ok(Some(vec![])));
 
     let flip = |place: usize| {
         Arc::make_mut(&mut disk.state().files.last_mut().unwrap().bytes)[place] ^= 1;
@@ -271,8 +271,8 @@ fn ids_in_no_order_are_found_by_a_table_that_damage_cannot_make_miss_one() {
     // The first half is mostly blocks, and the second mostly the table.
     for place in bytes / 2..bytes {
         flip(place);
-        let found = open().blocks_with(id(0), 0, &id_of(2001));
-        refused += usize::from(found.map(|found| assert_eq!(found, Some(vec![1]))).is_err());
+        let found = open().rows_with(id(0), 0, &id_of(2001));
+        refused += usize::from(found.map(|found| assert_eq!(found, Some(vec![2001]))).is_err());
         flip(place);
     }
     assert!((100..1000).contains(&refused), "{refused}");

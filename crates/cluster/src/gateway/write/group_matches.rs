@@ -142,6 +142,9 @@ impl Gateway {
         for (wanted, askers) in all {
             let asked = (&wanted, Vec::from_iter(askers.keys().copied()));
             match self.plan_match(&group, asked, &mut lefts, (state, &ticket)).await {
+                // Most of it would not fit, and would be found again by each batch.
+                Ok(Some(it))
+                    if it.bytes_with_curves() > 2 * MOST_BYTES_OF_A_BATCH * askers.len() => {}
                 Ok(matching) => planned.extend(matching.map(|matching| (matching, askers))),
                 Err(error) => tracing::debug!(%error, "cannot plan a group's match"),
             }

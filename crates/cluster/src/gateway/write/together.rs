@@ -46,6 +46,12 @@ impl Matching {
         each.fold(0, usize::saturating_add)
     }
 
+    /// How large it may be in a deep field.
+    pub(super) fn bytes_with_curves(&self) -> usize {
+        let each = self.units.iter().map(|(_, units)| self.job.plan.task.bytes_with_curves(units));
+        each.fold(0, usize::saturating_add)
+    }
+
     fn carried_by(&self, units: &[Unit]) -> HashMap<SegmentId, RecordBatch> {
         let rows = |id| Some((id, self.left.rows.get(&id)?.clone()));
         slices_of(units).filter_map(|(_, slice)| rows(slice.segment)).collect()
