@@ -41,8 +41,8 @@ pub fn with_vectors<T>(work: impl FnOnce() -> T) -> T {
                 }
             };
         }
-        try_level!(512: "avx512f", "avx512dq", "avx512vl", "avx512bw", "bmi2");
-        try_level!(256: "avx2", "bmi2");
+        try_level!(512: "avx512f", "avx512dq", "avx512vl", "avx512bw", "bmi1", "bmi2", "popcnt");
+        try_level!(256: "avx2", "bmi1", "bmi2", "popcnt");
     }
     work()
 }

@@ -7,9 +7,10 @@
 mod blocks;
 mod classes;
 mod comparison;
+mod grid;
 mod nearest;
 mod pairs;
-mod patch;
+mod patches;
 mod sweep;
 mod tree;
 mod widened;

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use super::MOST_MEASURED;
-use super::patch::Patch;
+use super::patches::Patches;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
 use crate::reach::Reach;
@@ -17,6 +17,9 @@ const CANDIDATES_PER_BLOCK: usize = 1024;
 
 /// An even sky fills windows with up to 2.8 candidates for each pair. Many more mean a crowd.
 const USUAL_CANDIDATES_PER_PAIR: usize = 8;
+
+/// Counting this many pairs in a grid takes about as long as measuring one.
+const UNLISTED_PER_MEASURED: usize = 16;
 
 /// Pairs of rows, as columns.
 #[derive(Debug, Default)]
@@ -86,7 +89,7 @@ pub(super) fn pairs_among(
     wanted: impl Fn(usize, usize) -> bool,
     measure: impl Fn(&mut Pairs),
 ) -> Pairs {
-    join::<false>([probing, searched], radius, enough, wanted, measure)
+    join([probing, searched], radius, enough, wanted, measure, None)
 }
 
 /// As [`pairs_within`] for every pair, but many of them are only counted, which is far quicker.
@@ -97,54 +100,52 @@ pub fn count_within(
     enough: usize,
 ) -> Pairs {
     let measure = |pairs: &mut Pairs| pairs.measure(probing, searched, radius);
-    join::<true>([probing, searched], radius, enough, |_, _| true, measure)
+    let patches = Patches::new(probing, searched, radius);
+    join([probing, searched], radius, enough, |_, _| true, measure, patches)
 }
 
 #[inline(always)]
-fn join<const COUNTS: bool>(
+fn join(
     [probing, searched]: [Points<'_>; 2],
     radius: Angle,
     enough: usize,
     wanted: impl Fn(usize, usize) -> bool,
     measure: impl Fn(&mut Pairs),
+    mut patches: Option<Patches<'_>>,
 ) -> Pairs {
-    let (reach, mut patch) = (Reach::new(radius), Patch::default());
+    let reach = Reach::new(radius);
     let mut sweep = Sweep::new(searched.keys);
     let mut tree = None;
     let mut pairs = Pairs::default();
     let (mut row, mut candidates) = (0, 0);
     while row < probing.keys.len() {
-        let found = pairs.probing.len() + pairs.unlisted;
+        let found = pairs.probing.len();
         let block_end = candidates + enough.clamp(1, CANDIDATES_PER_BLOCK);
-        while row < probing.keys.len() && candidates < block_end {
-            if COUNTS && tree.is_none() && row >= patch.probes.end {
-                candidates += patch.move_to(row, [probing, searched], (radius, reach), &mut sweep);
-                if patch.is_mapped {
-                    pairs.unlisted += patch.count(probing, |row, partner| {
-                        candidates += 1;
-                        pairs.probing.push(row as u32);
-                        pairs.searched.push(partner as u32);
-                    });
-                    row = patch.probes.end;
-                    continue;
-                }
+        let (end, grid) = patches.as_mut().map_or((probing.keys.len(), None), |of| of.move_to(row));
+        let mut consider = |row: usize, partner: usize| {
+            if searched.is_selected(partner) && wanted(row, partner) {
+                pairs.probing.push(row as u32);
+                pairs.searched.push(partner as u32);
             }
-            let mut consider = |partner: usize| {
-                candidates += 1;
-                if searched.is_selected(partner) && wanted(row, partner) {
-                    pairs.probing.push(row as u32);
-                    pairs.searched.push(partner as u32);
-                }
-            };
+        };
+        if let Some(grid) = grid {
+            let most = block_end - candidates;
+            let counted = grid.count(probing, row..end, most, &mut consider);
+            (row, candidates) = (counted.end, candidates + counted.candidates);
+            pairs.unlisted += counted.unlisted;
+        }
+        while row < end && candidates < block_end {
             match &tree {
                 _ if !probing.is_selected(row) => {}
                 None => drop(sweep.candidates(probing.keys[row], reach, |partner| {
-                    consider(partner);
+                    candidates += 1;
+                    consider(row, partner);
                     ControlFlow::Continue(())
                 })),
                 Some(tree) => {
                     let measured = Tree::search(tree, probing.position(row), radius, |_, pile| {
-                        pile.iter().for_each(|&partner| consider(partner as usize));
+                        candidates += pile.len();
+                        pile.iter().for_each(|&partner| consider(row, partner as usize));
                         radius
                     });
                     candidates += measured;
@@ -153,7 +154,8 @@ fn join<const COUNTS: bool>(
             row += 1;
         }
         measure(&mut pairs);
-        if pairs.probing.len() >= enough || candidates >= MOST_MEASURED {
+        pairs.measured = candidates + pairs.unlisted / UNLISTED_PER_MEASURED;
+        if pairs.probing.len() >= enough || pairs.measured >= MOST_MEASURED {
             break;
         }
         let waste = candidates.saturating_sub(USUAL_CANDIDATES_PER_PAIR * (found + row));
@@ -161,6 +163,6 @@ fn join<const COUNTS: bool>(
             tree = Some(Tree::new(searched, |_, _| Ordering::Equal));
         }
     }
-    (pairs.rows_done, pairs.measured) = (row, candidates);
+    pairs.rows_done = row;
     pairs
 }

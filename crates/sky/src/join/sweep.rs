@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 
 use crate::Key;
 use crate::reach::Reach;
-use crate::window::{Window, seek};
+use crate::window::seek;
 
 /// Sorted keys, and where in them the last search began. Searches are quickest in order of key.
 pub(super) struct Sweep<'a> {
@@ -25,18 +25,10 @@ impl<'a> Sweep<'a> {
         reach: Reach,
         mut visit: impl FnMut(usize) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        reach.windows(key, |window| self.scan(window, &mut visit))
-    }
-
-    /// Visits every row in `window`.
-    #[inline]
-    pub(super) fn scan(
-        &mut self,
-        window: Window,
-        visit: &mut impl FnMut(usize) -> ControlFlow<()>,
-    ) -> ControlFlow<()> {
-        self.cursor = seek(self.keys, self.cursor, window.low);
-        window.scan(self.keys, self.cursor, visit)
+        reach.windows(key, |window| {
+            self.cursor = seek(self.keys, self.cursor, window.low);
+            window.scan(self.keys, self.cursor, &mut visit)
+        })
     }
 
     /// Up to `rows` rows on either side of `key` in the sort order. Most are near it on the sky.

@@ -102,26 +102,6 @@ proptest! {
 }
 
 #[test]
-fn nearly_all_pairs_of_a_dense_field_are_counted_without_being_listed() {
-    for (ra, dec) in [(266.4, -29.0), (0.0, 20.0), (30.0, 80.0), (10.0, 89.0)] {
-        let spiral = |count: u32| {
-            let step =
-                |row| ((f64::from(row) / f64::from(count)).sqrt(), 2.399_963 * f64::from(row));
-            Rows::around(
-                Position::new(ra, dec).unwrap(),
-                100.0,
-                &Vec::from_iter((0..count).map(step)),
-            )
-        };
-        let (left, right, radius) = (spiral(5000), spiral(12_000), Angle::from_arcsec(3.0));
-        let pairs = pairs_within(left.points(), right.points(), radius, usize::MAX, |_, _| true);
-        let counted = count_within(left.points(), right.points(), radius, usize::MAX);
-        assert_eq!(counted.unlisted + counted.probing.len(), pairs.probing.len());
-        assert!(counted.unlisted > 9 * counted.probing.len(), "{} at {dec}", counted.unlisted);
-    }
-}
-
-#[test]
 fn a_crowd_inside_a_ring_of_near_misses_is_not_measured_in_one_call() {
     let (centre, radius) = (Position::new(10.0, 5.0).unwrap(), Angle::from_arcsec(1.0));
     let circle = |arcsec| {

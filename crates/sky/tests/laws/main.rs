@@ -4,6 +4,7 @@
 #![cfg(test)]
 
 mod cells;
+mod dense;
 mod join;
 mod keys;
 mod margins;
