@@ -1,6 +1,6 @@
 //! The slices that a cell's units read, if rows move or have errors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skyweave_ledger::{Segment, SegmentIndex};
@@ -92,12 +92,18 @@ impl Plan {
         if far.len() > MOST_NEEDS {
             far = Vec::from_iter(&roughly);
         }
+        let copied = Angle::from_arcsec(WIDEST_MARGINS * margin.arcsec() + 1.0);
+        let widest = index.containing(cell).map(|own| own.cell).next().unwrap_or(cell);
+        // An outlier that reaches the cell from afar is needed by itself, and is in none of its margins.
+        let is_lone = |need: &&Need| {
+            let is_one_key = need.area.is_point() && need.distance == Angle::default();
+            is_one_key && !widest.may_be_reached_from(need.area.keys().start, copied)
+        };
+        let (lone, far): (Vec<_>, Vec<_>) = far.into_iter().partition(is_lone);
         let near = far.into_iter().flat_map(|need| segments_near(index, need));
         let mut others = BTreeMap::from_iter(near.map(|segment| (segment.id, segment)));
 
         // The margins can be used unless they have copies of the other segments' rows.
-        let copied = Angle::from_arcsec(WIDEST_MARGINS * margin.arcsec() + 1.0);
-        let widest = index.containing(cell).map(|own| own.cell).next().unwrap_or(cell);
         let is_copied = |other: &&Segment| {
             other.log.is_none()
                 && !other.cell.contains(cell)
@@ -108,11 +114,22 @@ impl Plan {
             false => Need::farthest(needs.iter().filter(|need| need.from_cell <= margin)),
         };
         let mut slices = self.within(distance, cell, side);
+        let mut keys_wanted = BTreeMap::new();
+        for Need { area, .. } in lone {
+            others.extend(index.tail_overlapping(*area).map(|log| (log.id, log)));
+            keys_wanted.extend(index.containing(*area).map(|home| ((home.id, *area), home)));
+        }
         // More of these log segments is needed than lies within that distance.
         slices.retain(|slice| slice.numbering.is_none() || !others.contains_key(&slice.segment));
         slices.iter().for_each(|slice| _ = others.remove(&slice.segment));
         let at_home = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
         slices.extend(self.slices(side, others.into_values(), at_home));
+        let whole = BTreeSet::from_iter(slices.iter().map(|slice| slice.segment));
+        for ((id, key), home) in keys_wanted {
+            if home.home_rows > 0 && !whole.contains(&id) {
+                slices.extend(self.slices(side, [home].into_iter(), |_| key.keys()));
+            }
+        }
         slices
     }
 }

@@ -85,10 +85,17 @@ pub fn are_all_within(values: &[f64], allowed: &RangeInclusive<f64>, may_be_nan:
     )
 }
 
+/// Up to 9% more than the length of `(x, y)`, and never less. A root would be most of the cost of a row's bound.
+#[inline(always)]
+pub(crate) fn at_least_hypot(x: f64, y: f64) -> f64 {
+    let (x, y) = (x.abs(), y.abs());
+    if x > y { x + 0.4143 * y } else { y + 0.4143 * x }
+}
+
 /// How fast and how vague a row is, or a bound on that for many rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
-    /// Its speed.
+    /// Its speed, or a little more.
     pub mas_per_year: f64,
     /// The major semi-axis of its error at its own epoch.
     pub error_arcsec: f64,
@@ -124,7 +131,7 @@ impl Astrometry<'_> {
         let Extents([speeds, errors, pm_errors]) = extents;
         let both = |one, other| self.part(one, rows).iter().zip(self.part(other, rows));
         for (speed, (east, north)) in speeds.iter_mut().zip(both(PmEast, PmNorth)) {
-            *speed = (east * east + north * north).sqrt().max(0.0);
+            *speed = at_least_hypot(*east, *north).max(0.0);
         }
         for (error, circle) in errors.iter_mut().zip(self.part(Error, rows)) {
             *error = *circle;
@@ -159,7 +166,7 @@ impl Astrometry<'_> {
     }
 
     /// How well a row's position is known in `year`, or else at its own epoch.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn covariance(&self, row: usize, year: Option<f64>) -> Covariance {
         use Quantity::*;
         let value = |quantity: Quantity| self[quantity].get(row).copied().unwrap_or_default();

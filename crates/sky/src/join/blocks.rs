@@ -68,8 +68,8 @@ pub fn blocks_around(
     first_keys: &[Key],
     last_keys: &[Key],
 ) -> Vec<bool> {
-    /// Marking the surroundings of a cell costs about as much as joining this many rows.
-    const ROWS_PER_CELL: usize = 128;
+    /// Marking the surroundings of so many cells costs far less than reading one block.
+    const CELLS_PER_BLOCK: usize = 2;
     let cells_of = |order: u8| {
         let mut rest = sorted;
         std::iter::from_fn(move || {
@@ -79,7 +79,7 @@ pub fn blocks_around(
         })
     };
     let are_few =
-        |&order: &u8| cells_of(order).nth(4 + sorted.len() / (4 * ROWS_PER_CELL)).is_none();
+        |&order: &u8| cells_of(order).nth(4 + CELLS_PER_BLOCK * first_keys.len()).is_none();
     let order = (0..=Reach::new(radius).deepest_wider_order()).take_while(are_few).last();
     let mut are_near = vec![false; first_keys.len()];
     for cell in cells_of(order.unwrap_or(0)).flat_map(|cell| cell.surroundings(radius)) {

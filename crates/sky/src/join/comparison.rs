@@ -1,6 +1,7 @@
 //! What makes a pair when rows move or have errors, and how far apart such a pair may be stored.
 
 use super::{Classed, Pairs};
+use crate::astrometry::at_least_hypot;
 use crate::covariance::Estimate;
 use crate::separations::{self, PAIRS_AT_ONCE};
 use crate::{Agreement, Angle, Extent, Position, with_vectors};
@@ -56,7 +57,7 @@ impl Limit {
         let (own, grown) = (extent.error_arcsec, (extent.error_mas_per_year * scale).max(0.0));
         Leeway {
             drift_arcsec: padded(extent.mas_per_year * scale),
-            blur_arcsec: padded(factor * (own * own + grown * grown).sqrt()).min(cap),
+            blur_arcsec: padded(factor * at_least_hypot(own, grown)).min(cap),
         }
     }
 
@@ -87,15 +88,7 @@ impl Comparison {
         separation: Angle,
     ) -> Agreement {
         let year = self.year(sides, rows);
-        let estimate = |side: usize| {
-            let (Classed { points, astrometry, .. }, row) = (sides[side], rows[side] as usize);
-            Estimate {
-                stored: points.position(row),
-                step: year.map_or([0.0; 2], |year| astrometry.step(row, year)),
-                covariance: astrometry.covariance(row, year),
-            }
-        };
-        Agreement::of([estimate(0), estimate(1)], separation)
+        Agreement::of([sides[0].estimate(rows[0], year), sides[1].estimate(rows[1], year)], separation)
     }
 
     /// Measures the candidates that follow the measured `pairs`, and keeps those that pass.
@@ -180,6 +173,15 @@ impl Comparison {
             }
         }
         moved
+    }
+}
+
+impl Classed<'_> {
+    #[inline(always)]
+    fn estimate(&self, row: u32, year: Option<f64>) -> Estimate {
+        let (Self { points, astrometry, .. }, row) = (self, row as usize);
+        let step = if let Some(year) = year { astrometry.step(row, year) } else { [0.0; 2] };
+        Estimate { stored: points.position(row), step, covariance: astrometry.covariance(row, year) }
     }
 }
 
