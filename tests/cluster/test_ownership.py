@@ -89,6 +89,7 @@ class User:
             "search": lambda: sky.search(table).to_arrow(),
             "batch": lambda: sky.search(table, batch=KEY).to_arrow(),
             "match": lambda: sky.match(NEARBY, table, 1).to_arrow(),
+            "group": lambda: sky.group(table, 1).to_arrow(),
             "sql": lambda: sky.sql(select).to_arrow(),
             "subquery": lambda: sky.sql(f'SELECT (SELECT max(id) FROM "{table}") AS n').to_arrow(),
             "receipt": lambda: sky.receipt(table, KEY).key,
