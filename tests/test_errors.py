@@ -78,6 +78,19 @@ def test_a_self_match_pairs_no_row_with_itself(sky, catalogs, find):
     assert pairs.count() == len(wanted)
 
 
+def test_an_outer_match_and_a_condition_on_pairs_go_by_sigma_too(sky, catalogs):
+    passes = LEFT["rho"].to_numpy()[:, None] < RIGHT["rho"].to_numpy()
+    wanted = within(LEFT, RIGHT, np.where(passes, distances("left"), 9), 3, "left", keep="left")
+    matched = {right for _, right in wanted}
+    wanted |= {(None, row): None for row in RIGHT["id"].to_pylist() if row not in matched}
+    pairs = sky.match(
+        *catalogs, sigma=3, at_epoch="left", keep="both", where="left.rho < right.rho"
+    )
+    check(pairs.to_arrow(), wanted)
+    widest = max(filter(None, wanted.values()))
+    assert pairs.plot_separations().get_xlim() == pytest.approx((0, widest))
+
+
 def test_a_receipt_has_the_same_pairs(sky, name, catalogs):
     asked = {str(n): Match(sigma=3, catalog=catalogs[1], **kind) for n, kind in enumerate(KINDS)}
     visits = [with_errors(stars(seed, 100), vague=[seed**2]) for seed in range(10, 16)]

@@ -23,7 +23,7 @@ ORDER = [("left_id", "ascending"), ("right_id", "ascending")]
 
 
 def scene(seed):
-    """Stars round a corner of the sky's faces, and detections of one in six. A few of each reach far."""
+    """Stars round a corner of some faces, and detections of some. A few of each reach far."""
     rng = np.random.default_rng(seed)
     outliers = rng.choice([3, 60, 600])
     fast, vague = 10 ** rng.uniform(2, 4.2, outliers), 10 ** rng.uniform(0, 1.5, outliers // 3)

@@ -50,6 +50,12 @@ def density(counts: pa.Table, order: int, title: str, ax: Axes | None) -> Axes:
     return ax
 
 
+def widest_separation(batches: Iterable[pa.RecordBatch]) -> float:
+    """The greatest `sep_arcsec`, or 0 if there is none."""
+    each = (batch["sep_arcsec"].drop_null().to_numpy().max(initial=0) for batch in batches)
+    return float(max(each, default=0))
+
+
 def separations(
     batches: Iterable[pa.RecordBatch], radius_arcsec: float, bins: int, title: str, ax: Axes | None
 ) -> Axes:

@@ -163,7 +163,7 @@ class Result:
         """Draws a histogram of a match's separations, as they stream by. It needs matplotlib.
 
         Args:
-            bins: How many bins lie between 0 and the match's radius.
+            bins: How many bins lie between 0 and the match's radius, or else its widest pair.
             ax: The axes to draw on. By default, a new figure's.
 
         >>> sky.match("optical", "infrared", radius=2.0).plot_separations().get_title()
@@ -173,8 +173,10 @@ class Result:
 
         if self._radius_arcsec is None:
             raise InvalidInput("only a match has separations to plot; call this on Sky.match(...)")
-        bins, batches = _arguments.integer("bins", bins, 1, 10_000), self.batches(timeout=timeout)
-        return _plots.separations(batches, self._radius_arcsec, bins, self._label, ax)
+        bins, widest = _arguments.integer("bins", bins, 1, 10_000), self._radius_arcsec
+        if widest == float("inf"):
+            widest = _plots.widest_separation(self.batches(timeout=timeout))
+        return _plots.separations(self.batches(timeout=timeout), widest, bins, self._label, ax)
 
     def __len__(self) -> int:
         if self._length is None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -877,7 +878,7 @@ class Sky:
                 check_distinct(uploads, tables)
             answer = native.query(question, tables, allow_partial, call)
         pairing = question.pairing if isinstance(question, Question) else None
-        radius = pairing.radius_arcsec if pairing else None
+        radius = pairing and (math.inf if pairing.radius_arcsec is None else pairing.radius_arcsec)
         result = Result(answer, *limits, radius)
         if skip_invalid:
             result._skipped = {side: skipped for side, (_, skipped) in sent.items()}
