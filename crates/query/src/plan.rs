@@ -167,6 +167,6 @@ impl Plan {
 }
 
 /// The keys that select a segment's rows without its margin.
-fn home_keys(segment: &Segment) -> Range<Key> {
+pub(crate) fn home_keys(segment: &Segment) -> Range<Key> {
     if segment.log.is_some() { EVERY_KEY } else { segment.cell.keys() }
 }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skyweave_ledger::{Segment, SegmentIndex};
-use skyweave_sky::{Angle, Cell, EVERY_KEY};
+use skyweave_sky::{Angle, Cell};
 
+use crate::plan::home_keys;
 use crate::reach::{Need, Reach, Widening};
 use crate::{Find, Plan, Side, Slice, Usage};
 
@@ -122,8 +123,7 @@ impl Plan {
         // More of these log segments is needed than lies within that distance.
         slices.retain(|slice| slice.numbering.is_none() || !others.contains_key(&slice.segment));
         slices.iter().for_each(|slice| _ = others.remove(&slice.segment));
-        let at_home = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
-        slices.extend(self.slices(side, others.into_values(), at_home));
+        slices.extend(self.slices(side, others.into_values(), home_keys));
         let whole = BTreeSet::from_iter(slices.iter().map(|slice| slice.segment));
         for ((id, key), home) in keys_wanted {
             if home.home_rows > 0 && !whole.contains(&id) {

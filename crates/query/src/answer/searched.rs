@@ -6,12 +6,13 @@ use std::rc::Rc;
 
 use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
-use skyweave_sky::join::rows_near;
+use skyweave_sky::join::{rows_near, with_rows_near_outliers};
 use skyweave_sky::{Angle, Points};
 use skyweave_store::Selection;
 
 use super::blocks::Choice;
 use super::run::{ROWS_PER_PICKED, Run, once, read, values};
+use crate::reach::Widening;
 use crate::{Segments, Side, Slice, Task};
 
 /// With fewer rows than this for each left row, picking out the near ones would cost more than it saves.
@@ -79,6 +80,7 @@ impl<'a> Searched<'a> {
             choice.are_few(blocks_asked_for.get()).then_some(Selection::Blocks(blocks))
         });
         let blocks = near.clone().or_else(|| choice?.blocks());
+        let radius = slice.widening().map_or(radius, |widening| widening.usual);
         match self.pick(number, probing, radius, blocks.as_ref())?.or(near) {
             Some(part) => load(Some(part)),
             None => once(shared, || load(blocks)).cloned(),
@@ -101,7 +103,6 @@ impl<'a> Searched<'a> {
         let least_rows = LEAST_PLAIN_ROWS_PER_PROBE / (1 + LEAST_ROWS_PER_PROBE * others);
         let is_worth_it = !blocks.is_some_and(Selection::is_empty)
             && radius <= Angle::WIDEST_WINDOW
-            && slice.widening().is_none()
             && keys_read.get() < MOST_PASSES * rows
             && probing.keys.len() * least_rows.max(LEAST_ROWS_PER_PROBE) <= rows;
         let Some(key) = slice.stored(layout.key(), layout).filter(|_| is_worth_it) else {
@@ -110,7 +111,15 @@ impl<'a> Searched<'a> {
         let keys = values::<UInt64Type>(&read(self.segments, slice, blocks, &[key])?[0])?;
         keys_read.set(keys_read.get() + keys.len());
         let in_segment = |row: u32| blocks.map_or(row, |it| it.in_segment(row as usize) as u32);
-        let near = rows_near(probing, radius, &keys, keys.len() / ROWS_PER_PICKED);
+        let most = keys.len() / ROWS_PER_PICKED;
+        let mut near = rows_near(probing, radius, &keys, most);
+        if let Some(Widening { outliers, .. }) =
+            slice.widening().filter(|it| !it.outliers.is_empty())
+        {
+            near = near.and_then(|rows| {
+                with_rows_near_outliers(rows, probing.keys, outliers, &keys, most)
+            });
+        }
         Ok(near.map(|rows| Selection::Rows(rows.into_iter().map(in_segment).collect())))
     }
 

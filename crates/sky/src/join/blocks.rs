@@ -32,18 +32,24 @@ pub fn blocks_near_outliers(
     first_keys: &[Key],
     last_keys: &[Key],
 ) -> Vec<bool> {
+    match circles_of(outliers, probing) {
+        Some(circles) => blocks_within_reach(circles.into_iter(), first_keys, last_keys),
+        None => vec![true; first_keys.len()],
+    }
+}
+
+/// Where rows are needed because of `outliers`. None if any of them reaches too far for windows of keys.
+fn circles_of(outliers: &[(Key, Angle, Angle)], probing: &[Key]) -> Option<Vec<(Key, Reach)>> {
     let (mut sweep, is_sorted) = (Sweep::new(probing), outliers.is_empty() || probing.is_sorted());
     let is_of_concern = |&&(key, distance, _): &&(Key, Angle, Angle)| {
         !is_sorted
             || distance > Angle::WIDEST_WINDOW
             || sweep.candidates(key, Reach::new(distance), |_| ControlFlow::Break(())).is_break()
     };
-    let outliers = Vec::from_iter(outliers.iter().filter(is_of_concern));
-    if outliers.iter().any(|(.., radius)| *radius > Angle::WIDEST_WINDOW) {
-        return vec![true; first_keys.len()];
-    }
-    let circles = outliers.into_iter().map(|&(key, _, radius)| (key, Reach::new(radius)));
-    blocks_within_reach(circles, first_keys, last_keys)
+    let circle = |&(key, _, radius): &(Key, Angle, Angle)| {
+        (radius <= Angle::WIDEST_WINDOW).then(|| (key, Reach::new(radius)))
+    };
+    outliers.iter().filter(is_of_concern).map(circle).collect()
 }
 
 fn blocks_within_reach(
@@ -107,6 +113,28 @@ pub fn rows_near(
         sweep.candidates(probing.keys[row], reach, add).continue_value()?;
     }
     // They come in long runs that are in order already, which this sort makes use of.
+    rows.sort();
+    rows.dedup();
+    Some(rows)
+}
+
+/// Adds to some `rows` of sorted `keys` those that [outliers](blocks_near_outliers) call for, unless that
+/// makes more than `most`.
+pub fn with_rows_near_outliers(
+    mut rows: Vec<u32>,
+    probing: &[Key],
+    outliers: &[(Key, Angle, Angle)],
+    keys: &[Key],
+    most: usize,
+) -> Option<Vec<u32>> {
+    let mut sweep = Sweep::new(keys);
+    for (key, reach) in circles_of(outliers, probing)? {
+        let add = |near: usize| {
+            rows.push(near as u32);
+            if rows.len() > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        sweep.candidates(key, reach, add).continue_value()?;
+    }
     rows.sort();
     rows.dedup();
     Some(rows)

@@ -88,7 +88,10 @@ impl Comparison {
         separation: Angle,
     ) -> Agreement {
         let year = self.year(sides, rows);
-        Agreement::of([sides[0].estimate(rows[0], year), sides[1].estimate(rows[1], year)], separation)
+        Agreement::of(
+            [sides[0].estimate(rows[0], year), sides[1].estimate(rows[1], year)],
+            separation,
+        )
     }
 
     /// Measures the candidates that follow the measured `pairs`, and keeps those that pass.
@@ -181,7 +184,11 @@ impl Classed<'_> {
     fn estimate(&self, row: u32, year: Option<f64>) -> Estimate {
         let (Self { points, astrometry, .. }, row) = (self, row as usize);
         let step = if let Some(year) = year { astrometry.step(row, year) } else { [0.0; 2] };
-        Estimate { stored: points.position(row), step, covariance: astrometry.covariance(row, year) }
+        Estimate {
+            stored: points.position(row),
+            step,
+            covariance: astrometry.covariance(row, year),
+        }
     }
 }
 

@@ -15,7 +15,9 @@ mod sweep;
 mod tree;
 mod widened;
 
-pub use blocks::{blocks_around, blocks_near, blocks_near_outliers, rows_near};
+pub use blocks::{
+    blocks_around, blocks_near, blocks_near_outliers, rows_near, with_rows_near_outliers,
+};
 pub use classes::{Classed, Classes};
 pub use comparison::{Comparison, Leeway, Limit, When};
 pub use nearest::{Nearest, Neighbour, RunRow};
