@@ -3,9 +3,11 @@
 python -m bench.astrometry oracles --nway PATH/nway.py    # needs `stilts` too
 python -m bench.astrometry calibration -o calibration.png
 python -m bench.astrometry speed --nway PATH/nway.py
+    python -m bench.astrometry night
 """
 
 import argparse
+import itertools
 import resource
 import subprocess
 import tempfile
@@ -26,6 +28,7 @@ from astropy.table import Table
 from scipy.spatial.distance import mahalanobis
 
 import skyweave
+from tests.local_cluster import Cluster
 
 Columns = dict[str, Any]
 IDS = ["left_id", "right_id"]
@@ -177,7 +180,7 @@ def least_seconds(works: dict[str, Callable[[], Any]]) -> dict[str, float]:
     return seconds
 
 
-def speed(sky: skyweave.Sky, folder: Path, options: argparse.Namespace) -> None:
+def moving_field() -> tuple[Columns, Columns]:
     """Three million stars with motions like Gaia's, and the same 16 years later."""
     rng, rows = np.random.default_rng(2), 3_000_000
     ra, dec = rng.uniform([[40], [-5]], [[50], [5]], (2, rows))
@@ -187,6 +190,47 @@ def speed(sky: skyweave.Sky, folder: Path, options: argparse.Namespace) -> None:
     stars = {"id": np.arange(rows), "ra": ra, "dec": dec, "pmra": east, "pmdec": north}
     x, y = np.array([east, north]) * 16 / 3.6e6 + rng.normal(0, 0.05 / 3600, (2, rows))
     later = {"id": stars["id"], "ra": ra + x / np.cos(np.radians(dec)), "dec": dec + y}
+    return stars, later
+
+
+def visit_of(later: Columns, number: int) -> Columns:
+    """About 10,000 detections in a field of 10 square degrees."""
+    ra, dec = np.random.default_rng(number).uniform([42, -3], [48, 3])
+    some = {name: values[number % 30 :: 30] for name, values in later.items()}
+    inside = np.hypot(some["ra"] - ra, some["dec"] - dec) < 1.75
+    return {name: values[inside] for name, values in some.items()}
+
+
+def night(_sky: skyweave.Sky, folder: Path, _: argparse.Namespace) -> None:
+    """Visits with an epoch and without, in turns, on a cluster of five nodes on this machine."""
+    stars, later = moving_field()
+    with Cluster(folder / "cluster", "--nodes=5") as cluster, cluster.connect() as sky:
+        sky.ingest("stars", stars, epoch=2016)
+        files = [Path(f"/proc/{process['pid']}/stat") for process in cluster.processes()]
+
+        def processor_seconds() -> float:
+            ticks = (file.read_text().rpartition(")")[2].split()[11:13] for file in files)
+            return sum(int(user) + int(system) for user, system in ticks) / 100
+
+        waits: dict[int | None, list[float]] = {None: [], 2032: []}
+        spent = dict.fromkeys(waits, 0.0)
+        for turn, epoch in itertools.product(range(11), waits):
+            visits = [visit_of(later, 30 * turn + number) for number in range(30)]
+            before = processor_seconds()
+            for visit in visits:
+                began = time.perf_counter()
+                sky.ingest(f"night_{epoch}", visit, epoch=epoch, match="stars", radius=1)
+                waits[epoch].append(1000 * (time.perf_counter() - began))
+            spent[epoch] += (processor_seconds() - before) * (turn > 0)
+        for epoch, each in waits.items():
+            p50, p99 = np.percentile(each[30:], [50, 99])
+            print(f"epoch {epoch}: p50 {p50:.1f} ms, p99 {p99:.1f} ms,", end=" ")
+            print(f"{1000 * spent[epoch] / len(each[30:]):.1f} ms of the servers' processors")
+
+
+def speed(sky: skyweave.Sky, folder: Path, options: argparse.Namespace) -> None:
+    """The processor time of each kind of match, for a whole catalog and for one visit."""
+    stars, later = moving_field()
     sky.ingest("stars", stars, epoch=2016, error=0.001)
     sky.ingest(
         "vague", stars | {"e": np.where(stars["id"] == 9, 3600, 0.001)}, epoch=2016, error="e"
@@ -204,9 +248,7 @@ def speed(sky: skyweave.Sky, folder: Path, options: argparse.Namespace) -> None:
             "find": "best",
         },
     }
-    in_visit = (np.hypot(ra - 45, dec) < 1.75) & (stars["id"] % 30 == 0)
-    visit = {name: values[in_visit] for name, values in later.items()}
-    sky.ingest("visit", visit, epoch=2032, error=0.05)
+    sky.ingest("visit", visit_of(later, 0), epoch=2032, error=0.05)
     for left in "later", "visit":
         works = {
             f"{left} {name}": sky.match(left, "stars", **kind).to_arrow
@@ -231,8 +273,8 @@ def speed(sky: skyweave.Sky, folder: Path, options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    """Runs one of the three in an empty store."""
-    parts = {part.__name__: part for part in (oracles, calibration, speed)}
+    """Runs one of the parts in an empty store."""
+    parts = {part.__name__: part for part in (oracles, calibration, speed, night)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("part", choices=parts)
     parser.add_argument("--nway", type=Path, help="nway.py, of version 4.8.0")
