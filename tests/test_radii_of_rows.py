@@ -19,6 +19,10 @@ A = with_errors(stars(1, 900, spread_arcsec=200), 2, vague=[30, 9000, 200])
 B = with_errors(stars(2, 2500, spread_arcsec=200), 2, vague=[100_000, 40, 900])
 APART = "separation_arcsec(a.ra, a.dec, b.ra, b.dec)"
 LIMITS = {
+    f"{APART} / b.r < 3 AND {APART} < 4000": lambda a, b: np.where(
+        b < 0, 4000, np.minimum(3 * b, 4000)
+    ),
+    f"{APART} / power(a.r * a.r + b.r * b.r, 0.5) < 3": lambda a, b: 3 * np.hypot(a, b),
     f"{APART} < 3 * a.r": lambda a, b: 3 * a + np.zeros_like(b),
     "b.r / 900 + 0.001 >= distance(b.ra, b.dec, a.ra, a.dec)": lambda a, b: 4 * b + 3.6,
     "in_cone(a.ra, a.dec, b.ra, b.dec, abs(b.r) / 1000)": lambda a, b: 3.6 * abs(b),

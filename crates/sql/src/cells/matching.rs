@@ -51,8 +51,9 @@ pub(crate) fn onto_cells<'a>(
         let (nearness, radii) = radii::of(term, inputs)?;
         Some(((place, across(nearness, inputs)?), radii))
     };
-    let found =
-        nearest.zip(Some([None, None])).or_else(|| terms.iter().enumerate().find_map(by_row));
+    let is_bounded = nearest.as_ref().is_some_and(|(_, it)| it.radius <= Radius::WIDEST.angle());
+    let own_radii = terms.iter().enumerate().filter(|_| !is_bounded).find_map(by_row);
+    let found = own_radii.or(nearest.zip(Some([None, None])));
     let Some(((place, nearness), radii)) = found else {
         return Ok(if terms.iter().any(|term| measures_distance(term)) {
             Planning::Hindered(

@@ -25,25 +25,58 @@ pub(super) fn of<'a>(
     inputs: [&LogicalPlan; 2],
 ) -> Option<(Nearness<'a>, [Option<Expr>; 2])> {
     let (arguments, limit, arcsec_per_unit) = match (sky_call(condition), condition) {
-        (Some((SkyFunction::InCone, arguments)), _) => (&arguments[..4], &arguments[4], 3600.0),
+        (Some((SkyFunction::InCone, arguments)), _) => {
+            (&arguments[..4], arguments[4].clone(), 3600.0)
+        }
         (_, Expr::BinaryExpr(BinaryExpr { left, op, right })) => {
             let (measured, limit) = match op {
                 Operator::Lt | Operator::LtEq => (left, right),
                 Operator::Gt | Operator::GtEq => (right, left),
                 _ => return None,
             };
-            let (arguments, measure) = measure(as_written(measured))?;
-            (arguments, &**limit, 1.0 / measure(Angle::from_arcsec(1.0)))
+            let (measured, limit) = undivided(as_written(measured), limit)?;
+            let (arguments, measure) = measure(measured)?;
+            (arguments, limit, 1.0 / measure(Angle::from_arcsec(1.0)))
         }
         _ => return None,
     };
-    let bound = Bound::of(limit, inputs, DEEPEST)
+    let bound = Bound::of(&limit, inputs, DEEPEST)
         .filter(|_| arcsec_per_unit.is_normal() && !limit.is_volatile())?;
     let Bound { mut radii, constant } = bound.times(arcsec_per_unit);
     let first = radii.iter_mut().flatten().next()?;
     *first = first.clone() + lit(constant);
     let positions = [&arguments[..2], &arguments[2..]];
     Some((Nearness { positions, radius: TYPICAL_RADIUS, is_exact: false }, radii))
+}
+
+/// `distance / error < k` as `distance < k * error`. Any other comparison stays as it is.
+fn undivided<'a>(measured: &'a Expr, limit: &Expr) -> Option<(&'a Expr, Expr)> {
+    let (Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }), Some(k)) =
+        (measured, factor(limit))
+    else {
+        return Some((measured, limit.clone()));
+    };
+    let mut error = cast(Expr::clone(right), DataType::Float64);
+    if under_root(right).is_none() {
+        // Every distance passes if it is divided by a negative number.
+        error = when(error.clone().lt(lit(0.0)), lit(f64::INFINITY)).otherwise(error).ok()?;
+    }
+    right.any_column_refs().then(|| (&**left, error * lit(k)))
+}
+
+/// What `value` is the square root of, if it is one.
+fn under_root(value: &Expr) -> Option<&Expr> {
+    match value {
+        Expr::Cast(converted) if converted.field.data_type().is_floating() => {
+            under_root(&converted.expr)
+        }
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("sqrt", [square]) => Some(square),
+            ("power", [square, half]) if number(half) == Some(0.5) => Some(square),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 /// The size of some value is at most the sum of these. None of them is null or negative.
@@ -68,6 +101,14 @@ impl Bound {
             return Some(bound);
         }
         let part = |value: &Expr| Self::of(value, inputs, depth.checked_sub(1)?);
+        // The root of a sum is at most the sum of the roots.
+        if let Some(square) = under_root(value) {
+            let Self { radii, constant } = part(square)?;
+            return Some(Self {
+                radii: radii.map(|radius| radius.map(sqrt)),
+                constant: constant.sqrt(),
+            });
+        }
         match value {
             Expr::Alias(alias) => part(&alias.expr),
             Expr::Cast(converted) if converted.field.data_type().is_floating() => {
@@ -85,15 +126,7 @@ impl Bound {
                 }
             }
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                // The root of a sum is at most the sum of the roots.
-                ("sqrt", [square]) => {
-                    let Self { radii, constant } = part(square)?;
-                    Some(Self {
-                        radii: radii.map(|radius| radius.map(sqrt)),
-                        constant: constant.sqrt(),
-                    })
-                }
-                ("abs" | "greatest" | "least", values) => values
+                ("abs" | "add" | "subtract" | "greatest" | "least", values) => values
                     .iter()
                     .try_fold(Self::default(), |sum, value| Some(sum.plus(part(value)?))),
                 _ => None,
