@@ -46,4 +46,4 @@ On a cluster, a match of two whole catalogs then fetches the neighbouring segmen
 - **Coarse segments for the fast rows,** which every node keeps, would mend it everywhere. This is the next step.
 - **A bound for each block** could come from the outlines of the three columns, which are stored already.
 
-None of these was built or measured.
+None of these was built or measured. [A list of outliers](0202-listing-the-outliers.md) has since replaced the first two bounds, and [the join was rebuilt](0203-what-a-moving-join-costs.md).

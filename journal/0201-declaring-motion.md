@@ -15,6 +15,12 @@ So a layout records whether its sender declared anything.
 - A motion that was only recognised is used once a match asks for an epoch. A row that moves and has no epoch makes the catalog's bound infinite. Every such match then reads that row and names it,
   unless a filter leaves it out. A row that is still and has no epoch is refused only if its epoch is needed and it is read.
 
+## The epoch of a file
+
+A VOTable's `COOSYS` and a FITS header's `EPOCH` may say when the positions were measured. To use that for every file would give catalogs a column that nobody wants, and change the receipts of existing programs.
+So it is used only for a table that has motions and no epoch, and it counts as recognised, not as declared. An `EPOCH` of 1950 or 2000 is passed over, because that keyword is also the old name of `EQUINOX`.
+The year is not kept in the column's metadata, where a later file with another epoch would silently have been given the first one's.
+
 ## A motion is not added later
 
 The ledger has no bounds for the rows that a catalog already has. A match at an epoch is therefore refused if a catalog has Gaia's columns but was not created with them, as by an earlier release.

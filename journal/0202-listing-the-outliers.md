@@ -25,6 +25,19 @@ When the list is full, its mildest rank is dropped, and raises the usual bound. 
 A cell's plan is a list of needs. The first is the cell with the usual reach. A left outlier adds a circle around itself, and a right outlier that can reach the cell adds its own key.
 A need that the cell and its margin serve costs nothing, so a fast star in the middle of a cell moves no rows between nodes. The node gets the same list, and reads an outlier's block only if a left row is near enough to it.
 
+## What it gains
+
+A visit of 10,000 rows was matched at five sigma with 3 million stars, without and with one star whose error is a degree. The figures are processor time on a busy machine.
+
+| | without, ms | with, ms |
+|---|--:|--:|
+| the list, as first built (query at opt-level 1) | 35 | 114 |
+| a far outlier is read by its key alone, blocks are chosen more finely, and single rows are picked (opt-level 3) | 17 | 17 |
+
+The first row surprised us, for the plan was right. But the outlier's segment was a neighbour's, and margins have copies of a neighbour's rows, so the cell gave up its margins and read all its neighbours at home.
+Nearly all their blocks were then read, we think because the rough choice of blocks marked the surroundings of cells a degree wide. An outlier that is too far away to be in any margin is now a slice of one key, beside the margins.
+The three changes of the second row were not timed one by one. On ten nodes, a fast and a vague row in the middle of a cell make no node fetch a row, which a test checks.
+
 ## What we nearly got wrong
 
 - The first design kept the bounds with what each column has held. A change to that voids concurrent commits, because it may change types. Each part of a bulk load brings new outliers,
@@ -42,5 +55,5 @@ Epochs are rounded outwards to an eighth of a year, so a survey pays that about 
 ## What is left
 
 - Rows that are retracted stay in the list and in the bound.
-- When an outlier does cross the edge of a cell, the node fetches whole neighbouring segments, and not just the rows within reach.
+- When an outlier does cross the edge of a cell, a node that lacks the other segment fetches all of it, and not just the rows within reach.
 - A batch lists 1,024 of its rows and one in 256 more. A supplement of 5,000 fast stars, sent as a batch of its own, therefore raises the usual bound although the catalog's list has room.

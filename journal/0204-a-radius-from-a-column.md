@@ -18,6 +18,13 @@ The condition as it was written still decides, so the bound only has to err towa
 The ledger has [extremes](0202-listing-the-outliers.md) only for declared columns, and noting them for every column would make every catalog pay. So the gateway first asks each unit for its 256 largest radii,
 and builds the same extremes from those. From there on it is a match by errors, with a simpler test.
 
+## What it gains
+
+A thousand rows against 100,000, with radii of 1.5" to 6", take 0.05 s, which is what a constant radius takes. Trying every pair of the same tables took 17 s in the same build, whose SQL was not optimised.
+Our first version missed the form that astronomers write most, `separation / error < 3`. Dividing by a negative error lets every pair pass, so such a row's radius is infinite.
+
+One corner differs from trying every pair. If a sum of both sides under a root is negative, as with a variance of −999, the root is NaN, and SQL would pair that row with every row on the sky. Here it is paired only within the bound.
+
 ## What it costs
 
 The scout reads the radius's columns of the whole side, after its filters. For a few targets against a huge catalog that has the radii, that is far more than the match itself.

@@ -20,6 +20,12 @@ and the node counts only the others. With a filter on the right side the node mu
 
 A group of batches is matched once, at its newest version. Each batch has another density in its own catalog, so such a match is left to each batch alone.
 
+## Checks
+
+On 95,070 pairs of a made-up field, `p_match` is within 2e-7 of NWAY's, and takes 0.28 s of processor time against NWAY's 15 s, which includes starting Python.
+With the density measured, the probabilities at 10,000 stars per square degree are right within their counting errors. At a million they are too high by up to 0.02.
+That field is only 3 square degrees, so many of its pixels are partly empty, which makes the density too low. With the density given, a test finds each fifth of the range right within 0.03.
+
 ## A row with a million candidates
 
 One row's pairs may not fit in a piece, and cannot be divided among the right segments as plain pairs are. We first meant to refuse such a row. But a row with an error of a degree is just the one that must not be clipped.

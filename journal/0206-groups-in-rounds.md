@@ -25,4 +25,5 @@ The first pass counts the rows of each part of each batch, and a running sum giv
 
 ## What it costs
 
+Two catalogs of 3 million rows each take 9 s of processor time, which is 16 times their match. In a profile at opt-level 1, 37% of it was the look-up of rows in the hash table.
 Every pair passes through one gateway twice, and both ways round. That is the limit, and components on the nodes are the next step. A pile of n rows at one position costs n² pairs.

@@ -498,6 +498,7 @@ These are the [known issues](../docs/known-issues.md).
 - [How far a match with proper motion must look](0200-the-reach-of-moving-rows.md)
 - [Declaring an epoch and a proper motion](0201-declaring-motion.md)
 - [One fast or vague row must not widen everybody's search](0202-listing-the-outliers.md)
+- [What a moving join costs](0203-what-a-moving-join-costs.md)
 - [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
 - [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
 - [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
