@@ -1,6 +1,9 @@
 //! The adaptive tiling that all catalogs share, and the decision of when a cell splits.
 
-use imbl::HashSet;
+use std::hash::{BuildHasherDefault, Hasher};
+
+use imbl::GenericHashSet;
+use imbl::shared_ptr::DefaultSharedPtr;
 use serde::{Deserialize, Serialize};
 
 use crate::{Angle, Cell, Key, Radius};
@@ -25,7 +28,26 @@ const FACE_EDGE: Angle = Angle::from_degrees(58.632);
 /// whatever cell a segment was cut for contains the cells that tile it later. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tiling {
-    split: HashSet<Cell>,
+    split: GenericHashSet<Cell, BuildHasherDefault<CellHasher>, DefaultSharedPtr>,
+}
+
+/// Finding a row's home takes a look-up for each order, and the usual hasher would be most of that.
+#[derive(Default)]
+struct CellHasher(u64);
+
+impl Hasher for CellHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        bytes.iter().for_each(|&byte| self.write_u64(byte.into()));
+    }
+
+    fn write_u64(&mut self, word: u64) {
+        let product = u128::from(self.0 ^ word) * 0x9e37_79b9_7f4a_7c15;
+        self.0 = (product >> 64) as u64 ^ product as u64;
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
 }
 
 impl Tiling {
