@@ -5,6 +5,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::RwLock;
 
@@ -128,11 +129,15 @@ pub(crate) struct Packs {
     pub(crate) label: Label,
     notes: RwLock<BTreeMap<PackName, Notes>>,
     open: OpenPacks,
+    /// How many packs this process has created, and how many of their names are durable.
+    created: AtomicU64,
+    named_durably: AtomicU64,
 }
 
 impl Packs {
     pub(crate) fn on(disk: Arc<dyn Disk>, label: Label) -> io::Result<Self> {
-        let packs = Self { disk, label, notes: RwLock::default(), open: OpenPacks::new()? };
+        let (notes, created, named_durably) = Default::default();
+        let packs = Self { disk, label, notes, open: OpenPacks::new()?, created, named_durably };
         packs.list_where(|_| true)?;
         Ok(packs)
     }
@@ -357,7 +362,7 @@ impl Packs {
     }
 
     pub(crate) fn drafts(&self) -> Drafts<'_> {
-        Drafts { packs: self, written: Vec::new() }
+        Drafts { packs: self, written: Vec::new(), last_created: u64::MAX }
     }
 }
 
@@ -369,6 +374,8 @@ fn finished((name, notes): (&PackName, &Notes)) -> Option<PackName> {
 pub(crate) struct Drafts<'a> {
     packs: &'a Packs,
     written: Vec<(PackName, Notes)>,
+    /// Which of the process's packs the newest of these is.
+    last_created: u64,
 }
 
 impl Drafts<'_> {
@@ -381,6 +388,7 @@ impl Drafts<'_> {
         self.packs.notes.write().insert(name, Notes { is_draft: true, ..Notes::default() });
         let write = || {
             let file = self.packs.disk.create(&name.to_string())?;
+            self.last_created = self.packs.created.fetch_add(1, SeqCst) + 1;
             let mut writer = Writer::new(&*file);
             fill(&mut writer)?;
             let contents = Contents::from(&writer.finish(name.span())?);
@@ -394,7 +402,13 @@ impl Drafts<'_> {
 
     /// Makes the packs durable and visible, and says how large they are.
     pub(crate) fn publish(mut self) -> io::Result<u64> {
-        self.packs.disk.sync_folder()?;
+        // Another writer's sync of the folder will do, if it began after these files were created and
+        // has ended. Nobody waits for one, since that writer may be a thread of low priority.
+        if self.packs.named_durably.load(SeqCst) < self.last_created {
+            let created = self.packs.created.load(SeqCst);
+            self.packs.disk.sync_folder()?;
+            self.packs.named_durably.fetch_max(created, SeqCst);
+        }
         let bytes = self.written.iter().map(|(_, notes)| notes.stamp.bytes).sum();
         self.packs.notes.write().extend(self.written.drain(..));
         Ok(bytes)
@@ -417,5 +431,36 @@ impl Drop for Drafts<'_> {
                 self.abandon(name);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Store;
+    use crate::memory::Memory;
+
+    #[test]
+    fn a_sync_of_the_folder_serves_only_earlier_packs_and_only_if_it_succeeds() {
+        let disk = Memory::default();
+        let store = Store::on(Arc::new(disk.clone())).unwrap();
+        let write = || {
+            let mut drafts = store.packs.drafts();
+            let name = store.packs.fresh_name(StagingId::fresh(), 0..=0, Epoch(1));
+            drafts.write(name, |_| Ok(())).unwrap();
+            (name, drafts)
+        };
+        let syncs_to_publish = |(name, drafts): (PackName, Drafts<'_>)| {
+            let before = disk.state().operations;
+            drafts.publish().unwrap();
+            assert!(disk.after_power_loss(false).stamp(&name.to_string()).unwrap().bytes > 0);
+            disk.state().operations - before
+        };
+        let [failing, first, second] = [(); 3].map(|()| write());
+        disk.state().failing = 0..usize::MAX;
+        failing.1.publish().unwrap_err();
+        disk.state().failing = 0..0;
+        assert_eq!(syncs_to_publish(first), 1);
+        assert_eq!([second, write()].map(syncs_to_publish), [0, 1]);
     }
 }
