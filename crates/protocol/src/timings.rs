@@ -1,9 +1,10 @@
 //! Where a request's time went.
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// The phases of a request, in order, and how long each took.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

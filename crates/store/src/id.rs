@@ -52,7 +52,7 @@ impl fmt::Display for ClusterId {
 }
 
 /// A store's identity. A folder that is wiped while it is closed comes back as another disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskId(pub Uuid);
 
 /// One attempt to store a batch. A second attempt has another id, so the two never mix.

@@ -15,6 +15,9 @@ use skyweave_store::Scratch;
 /// Sorting fewer takes less time than waking a thread and merging its run afterwards.
 const LEAST_ROWS_PER_CHUNK: usize = 16_384;
 
+/// Each segment is gathered from two pieces of every chunk, and a crowded field has hundreds of segments.
+const MOST_CHUNKS: usize = 4;
+
 /// A visit is in the sender's memory three times over. A gateway can put a larger one on disk.
 const MOST_BYTES: usize = 128 << 20;
 
@@ -39,7 +42,8 @@ impl Sorted {
         if intake.layout != *layout {
             return Err(invalid!("the visit changes the catalog's columns; send it to a gateway"));
         }
-        let chunk_rows = row_count.div_ceil(workers.cores()).max(LEAST_ROWS_PER_CHUNK);
+        let chunk_rows =
+            row_count.div_ceil(workers.cores().min(MOST_CHUNKS)).max(LEAST_ROWS_PER_CHUNK);
         let (mut chunks, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while let Some(mut batch) = batches.try_next().await? {
             bytes += intake.weigh(&batch)?;

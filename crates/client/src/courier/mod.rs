@@ -6,6 +6,7 @@
 mod charts;
 mod cutting;
 mod delivering;
+mod slowness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::charts::Reach;
 use self::charts::{Charts, Known, are_in_reach};
 use self::cutting::Sorted;
 use self::delivering::Round;
+use self::slowness::Slowness;
 use crate::gateways::{GatewayPeer, Gateways};
 
 /// A chart is stale when a cell has split. It takes a crowd that needs many splits to try more often.
@@ -53,6 +55,7 @@ pub struct Courier {
     least_rows: u64,
     routing: Hedge,
     delivering: Arc<Hedge>,
+    slowness: Arc<Slowness>,
 }
 
 /// A visit that is on its nodes' disks and has been matched there, but is not committed.
@@ -72,7 +75,14 @@ impl Courier {
     pub fn new(reach: Reach, workers: Workers, least_rows: u64) -> Self {
         let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, GIVE_UP_AFTER);
         let delivering = Arc::new(Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER));
-        Self { charts: Charts::new(reach), workers, least_rows, routing, delivering }
+        Self {
+            charts: Charts::new(reach),
+            workers,
+            least_rows,
+            routing,
+            delivering,
+            slowness: Arc::default(),
+        }
     }
 
     /// Gets ready for the visits of `catalog`, which the first of them would otherwise set off.
@@ -155,8 +165,14 @@ impl Courier {
             let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
             let at_most = MOST_SPELLS * Patience::SHORT.storing(bytes).at_most;
             let (hedge, layout) = (self.delivering.clone(), chart.layout.clone());
-            let round =
-                Arc::new(Round { nodes: nodes.clone(), hedge, cuts, layout, brief: brief.clone() });
+            let round = Arc::new(Round {
+                nodes: nodes.clone(),
+                slowness: self.slowness.clone(),
+                hedge,
+                cuts,
+                layout,
+                brief: brief.clone(),
+            });
             let start = |order| {
                 let delivered = AbortOnDropHandle::new(tokio::spawn(round.clone().deliver(order)));
                 async { delivered.await.map_err(Error::internal)? }
