@@ -1,5 +1,6 @@
 //! Our errors on their way through DataFusion, and its own in our terms.
 
+use arrow::error::ArrowError;
 use datafusion::common::DataFusionError;
 use skyweave_error::{Error, invalid};
 
@@ -14,9 +15,15 @@ pub fn carry(error: Error) -> DataFusionError {
 /// The error that was carried, or else the statement's fault: it would fail the same way again.
 pub fn explain(failure: DataFusionError) -> Error {
     let root = failure.find_root();
-    if let DataFusionError::External(cause) = root
-        && let Some(error) = cause.downcast_ref::<Error>()
-    {
+    let cause = match root {
+        DataFusionError::External(cause) => Some(&**cause),
+        DataFusionError::IoError(cause) => cause.get_ref(),
+        DataFusionError::ArrowError(cause, _) if let ArrowError::IoError(_, cause) = &**cause => {
+            cause.get_ref()
+        }
+        _ => None,
+    };
+    if let Some(error) = cause.and_then(|cause| cause.downcast_ref::<Error>()) {
         return error.clone();
     }
     if let DataFusionError::ResourcesExhausted(_) = root {
@@ -30,7 +37,7 @@ pub fn explain(failure: DataFusionError) -> Error {
 /// What [`explain`] makes of a pool's refusal. Only the pool knows whether others were to blame.
 pub fn needs_more_memory() -> Error {
     invalid!(
-        "the statement needs more memory than it may have, to sort, group or join; add a LIMIT, a region or a filter, or choose fewer columns"
+        "the statement needs more memory than it may have (a third of a gateway's --working-memory), for a step that cannot use the disk, such as a window or one huge group; add a LIMIT, a region or a filter, or choose fewer columns"
     )
 }
 

@@ -9,7 +9,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Catalog, Layout, State, Version};
 use skyweave_protocol::{Heading, Reply, Rows};
 use skyweave_query::{Query, Task};
-use skyweave_store::Charge;
+use skyweave_store::{Charge, Scratch};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -35,8 +35,10 @@ pub trait Cluster: Send + Sync {
 pub struct Memory {
     /// Where they reserve it.
     pub pool: Arc<dyn MemoryPool>,
-    /// The most that the pool will ever give. A join that is expected to need more is refused.
+    /// The most that the pool will ever give.
     pub most_bytes: usize,
+    /// Where they put what does not fit.
+    pub scratch: Arc<Scratch>,
 }
 
 /// The tables that one statement sees, and the means to read them.

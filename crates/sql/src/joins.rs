@@ -55,7 +55,8 @@ fn on_gateway(join: Join, hindrance: Option<&str>, context: &Context) -> Result<
 
     let mib = |bytes: f64| bytes / f64::from(1 << 20);
     let most_bytes = context.memory.most_bytes as f64;
-    let problem = if held_bytes > most_bytes {
+    // A join that has keys can be divided by them, and done a part at a time.
+    let problem = if join.on.is_empty() && held_bytes > most_bytes {
         Some(format!(
             "hold about {:.0} MiB, where a statement may have {:.0} MiB",
             mib(held_bytes),

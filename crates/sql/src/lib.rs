@@ -26,6 +26,7 @@ mod listing;
 mod null_keys;
 mod planned;
 mod session;
+mod spilling;
 mod subqueries;
 mod tables;
 mod tap;

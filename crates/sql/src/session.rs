@@ -11,8 +11,12 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use skyweave_query::{Language, aggregates, session_config};
 
 use crate::null_keys::PlainKeys;
+use crate::spilling::SpillFiles;
 use crate::uniqueness::ForgetUniqueness;
 use crate::{Context, exact};
+
+/// A merge of spilled runs would otherwise take all the memory that the operators after it need.
+const MOST_FILES_MERGED: usize = 32;
 
 /// DataFusion's rules for joins and subqueries that we do without.
 const UNTRUSTED_JOIN_RULES: [&str; 9] = [
@@ -45,6 +49,8 @@ pub(crate) fn session(
     options.sql_parser.enable_ident_normalization = false;
     options.sql_parser.map_string_types_to_utf8view = false;
     options.execution.enable_recursive_ctes = false;
+    // Every sort sets this much aside, however few its rows.
+    options.execution.sort_spill_reservation_bytes = (memory.most_bytes / 256).min(1 << 20);
     // A column keeps its unit as metadata, which the two levels of plan do not pass on alike.
     options.execution.skip_physical_aggregate_schema_check = true;
     options.optimizer.join_reordering = false;
@@ -73,11 +79,15 @@ pub(crate) fn session(
     physical.insert(physical.len() - 1, Arc::new(exact::WaitForPeers));
     ForgetUniqueness::insert_into(&mut logical);
 
-    // DataFusion's spill files have no checksums, so a bad disk could change an answer.
-    let runtime =
-        RuntimeEnvBuilder::new().with_memory_pool(memory.pool.clone()).with_disk_manager_builder(
-            DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled),
-        );
+    let mut files = DiskManagerMode::Disabled;
+    if memory.scratch.has_folder() {
+        files = DiskManagerMode::Custom(Arc::new(SpillFiles(memory.scratch.clone())));
+        config.set_extension(memory.scratch.clone());
+    }
+    let disk = DiskManagerBuilder::default().with_max_spill_merge_fan_in(MOST_FILES_MERGED);
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_pool(memory.pool.clone())
+        .with_disk_manager_builder(disk.with_mode(files));
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(Arc::new(runtime.build()?))

@@ -13,7 +13,7 @@ use skyweave_error::Result;
 use crate::folder::create_durably;
 use crate::spill::{Place, Spill};
 use crate::watchdog::{is_server, unwritable, writing};
-use crate::{DiskCondition, ScratchRows, batch_bytes, budget};
+use crate::{DiskCondition, ScratchFile, ScratchRows, batch_bytes, budget};
 
 /// Whatever holds some memory or disk in a caller's name, until it is dropped.
 pub type Charge = Box<dyn Send + Sync>;
@@ -76,7 +76,7 @@ impl Scratch {
     pub fn keep(&self, rows: RecordBatch) -> Result<ScratchRows> {
         let bytes = batch_bytes(&rows);
         // Space that has no folder has nowhere else to keep them.
-        let may_stay = !budget::is_short() || self.space.folder.as_os_str().is_empty();
+        let may_stay = !budget::is_short() || !self.has_folder();
         if may_stay
             && self
                 .space
@@ -98,6 +98,19 @@ impl Scratch {
         writing(|| self.new_file())
             .and_then(|file| self.spill(&file, &rows))
             .map_err(|cause| unwritable(&self.space.folder, &cause))
+    }
+
+    /// Whether it has a disk at all.
+    pub fn has_folder(&self) -> bool {
+        !self.space.folder.as_os_str().is_empty()
+    }
+
+    /// An empty file, which is charged to this space's quota as it grows.
+    pub fn file(&self) -> Result<ScratchFile> {
+        let Space { folder, quota, .. } = &*self.space;
+        DiskCondition::now().unless_dead()?;
+        let file = writing(|| self.new_file()).map_err(|cause| unwritable(folder, &cause))?;
+        Ok(ScratchFile::new(file, folder.clone(), quota.clone()))
     }
 
     fn new_file(&self) -> io::Result<File> {

@@ -19,7 +19,7 @@ pub(crate) struct LimitOptions {
     /// Memory for uploads, and for the sorts, groups and joins of SQL [default: 1024]
     #[arg(long, value_name = "MIB")]
     working_memory: Option<u32>,
-    /// Disk for uploads that do not fit in that [default: 12288]
+    /// Disk for whatever does not fit in that [default: 12288]
     #[arg(long, value_name = "MIB")]
     upload_disk: Option<u32>,
     /// End a call whose client has neither sent nor read for this long [default: 600]

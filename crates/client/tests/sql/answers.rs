@@ -132,7 +132,7 @@ fn what_would_not_fit_in_memory_or_time_is_refused() {
     let many = "(SELECT t.id FROM t, (SELECT id FROM t LIMIT 5000) few)";
     assert_refused(
         &store,
-        &format!("EXPLAIN SELECT 1 FROM {many} a JOIN {many} b USING (id)"),
+        &format!("EXPLAIN SELECT 1 FROM {many} a JOIN {many} b ON a.id < b.id"),
         "would have to hold",
     );
     let wide = format!("(SELECT id, '{}' AS text FROM {many})", "x".repeat(250));

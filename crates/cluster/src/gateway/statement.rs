@@ -230,10 +230,10 @@ impl Leaves {
     }
 
     fn context(self: Arc<Self>, uploads: Vec<Upload>, stop: CancellationToken) -> Arc<Context> {
-        // One run may have a third of the whole.
-        let most_bytes = self.gateway.settings.limits.working_memory_bytes / 3;
+        let most_bytes = self.pool.most_bytes;
+        let scratch = Arc::new(self.gateway.scratch.charged_to(self.ticket.clone()));
         let (memory, pinned) =
-            (Memory { pool: self.pool.clone(), most_bytes }, self.pinned.clone());
+            (Memory { pool: self.pool.clone(), most_bytes, scratch }, self.pinned.clone());
         Context::new(self, pinned, uploads, memory, stop)
     }
 }

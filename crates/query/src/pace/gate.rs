@@ -33,6 +33,8 @@ pub(super) enum Appetite {
     Batch(usize),
     /// All that it has been given so far.
     All,
+    /// The same, but it answers by itself for the memory of all but so many.
+    Runs(usize),
 }
 
 /// The cost of one row, from the widths of its columns and the number of rows so far.
@@ -95,12 +97,11 @@ impl Gate {
             Appetite::Slice => cost.times(rows),
             Appetite::Batch(most) => Cost::of_bytes(cost.times(most).bytes),
             Appetite::All => cost.times(self.rows),
+            Appetite::Runs(most) => {
+                Cost { bytes: cost.times(self.rows.min(most)).bytes, ..cost.times(self.rows) }
+            }
         };
-        if at_once.steps > MOST_STEPS_AT_ONCE {
-            return Err(carry(invalid!(
-                "a window, an order or a join's key would take too long to compute; give it fewer rows, a simpler expression, or a narrow frame of ROWS"
-            )));
-        }
+        check_steps(at_once)?;
         self.held.try_resize(at_once.bytes.saturating_sub(FREE_BYTES))?;
         self.steps_since_pause += cost.times(rows).steps;
         let left = batch.num_rows() - rows;
@@ -112,11 +113,21 @@ impl Gate {
     fn admit(&mut self, batch: RecordBatch) -> (RecordBatch, Cost) {
         match self.appetite {
             Appetite::Slice => self.widths = Widths::of(&batch),
-            Appetite::Batch(_) | Appetite::All => self.widths.widen(&batch),
+            _ => self.widths.widen(&batch),
         }
         self.rows += batch.num_rows();
         (batch, (self.weigh)(&self.widths, self.rows))
     }
+}
+
+/// Refuses work that would go on for too long `at_once`.
+pub(super) fn check_steps(at_once: Cost) -> Result<()> {
+    if at_once.steps > MOST_STEPS_AT_ONCE {
+        return Err(carry(invalid!(
+            "a window, an order or a join's key would take too long to compute; give it fewer rows, a simpler expression, or a narrow frame of ROWS"
+        )));
+    }
+    Ok(())
 }
 
 /// Operators count all of a batch's memory against each slice of it that they hold.
@@ -127,7 +138,7 @@ pub(crate) fn copy(rows: &RecordBatch) -> Result<RecordBatch> {
 }
 
 /// Gives way once. Tokio's own yield would wait for a scheduler, and a node's stage runs under none.
-async fn pause() {
+pub(super) async fn pause() {
     let mut has_paused = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_paused, true) {

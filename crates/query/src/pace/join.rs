@@ -17,10 +17,10 @@ use futures::{FutureExt, TryFutureExt};
 use skyweave_store::batch_bytes;
 
 use super::cost::{Cost, SLICE_STEPS, weigh};
-use super::gate::{Appetite, gate};
+use super::gate::{Appetite, check_steps, gate};
 use super::source::{begun, source};
 use super::widths::Widths;
-use super::{Plan, over};
+use super::{Plan, buckets, over};
 use crate::carry;
 
 /// Room for later texts and lists to be longer than the first. More is paid for from the pool.
@@ -30,6 +30,9 @@ const GUESSED_BYTES: usize = 2 << 10;
 /// if a row may have many. The worst case is rare, and is allowed this many slices' worth of steps.
 const PATIENCE: usize = 32;
 const STEPS_PER_TRY: usize = 8;
+
+/// The most that DataFusion's hash table takes for each row.
+const TABLE_BYTES_PER_ROW: usize = 44;
 
 /// Keys are counted by their hashes, in up to this many counters.
 const MOST_COUNTERS: usize = 1 << 16;
@@ -41,9 +44,14 @@ pub(super) fn is_join(operator: &Plan) -> bool {
 }
 
 /// What gives the rows of `join`, in batches of no great size.
-pub(super) fn pace(join: Plan, context: &Arc<TaskContext>) -> Plan {
+/// Its sides may be the buckets that so many `divisions` of larger ones have left.
+pub(super) fn pace(join: Plan, divisions: u32, context: &Arc<TaskContext>) -> Plan {
     let properties = join.properties().clone();
-    let ready = prepare(join, context.clone()).map_ok(Arc::new).map_err(Arc::new).boxed().shared();
+    let ready = prepare(join, divisions, context.clone())
+        .map_ok(Arc::new)
+        .map_err(Arc::new)
+        .boxed()
+        .shared();
     source(properties, move |partition| {
         let run = ready.clone().map(move |ready| {
             let ready = ready.map_err(DataFusionError::Shared)?;
@@ -61,7 +69,7 @@ struct Ready {
 }
 
 /// Reads the left side, which the join would have begun with anyway.
-async fn prepare(join: Plan, context: Arc<TaskContext>) -> Result<Ready> {
+async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Result<Ready> {
     let (left, right) = (join.children()[0].clone(), join.children()[1].clone());
     let (hash, nested) =
         (join.downcast_ref::<HashJoinExec>(), join.downcast_ref::<NestedLoopJoinExec>());
@@ -73,19 +81,36 @@ async fn prepare(join: Plan, context: Arc<TaskContext>) -> Result<Ready> {
     let pads = hash.is_some_and(|hash| matches!(hash.join_type(), JoinType::Left | JoinType::Full));
     let padding =
         Cost::of_bytes(if pads { Widths::of_nulls(&right.schema()).row_bytes() } else { 0 });
-    let whole = move |widths: &Widths, _| computed(&left_keys, widths) + padding;
-    let mut reading =
-        gate(&left, Appetite::All, whole.clone(), &context).execute(0, context.clone())?;
-    let held = MemoryConsumer::new("a join's left side").register(context.memory_pool());
-    let (mut batches, mut widths, mut rows) = (Vec::new(), Widths::of_nulls(&left.schema()), 0);
+    let whole = move |widths: &Widths| computed(&left_keys, widths) + padding;
+    let mut reading = left.execute(0, context.clone())?;
+    let scratch = hash.and_then(|hash| buckets::scratch_for(hash, divisions, &context));
+    let held = MemoryConsumer::new("a join's left side").with_can_spill(scratch.is_some());
+    let held = held.register(context.memory_pool());
+    let table = Cost::of_bytes(if scratch.is_some() { TABLE_BYTES_PER_ROW } else { 0 });
+    let (mut batches, mut widths) = (Vec::new(), Widths::of_nulls(&left.schema()));
+    let (mut rows, mut bytes) = (0, 0);
     while let Some(batch) = reading.try_next().await? {
-        held.try_grow(batch_bytes(&batch))?;
         widths.widen(&batch);
         rows += batch.num_rows();
+        bytes += batch_bytes(&batch);
         batches.push(batch);
+        let at_once = (whole(&widths) + table).times(rows);
+        let fits = check_steps(at_once).and_then(|()| held.try_resize(bytes + at_once.bytes));
+        if fits.is_err()
+            && let Some((hash, scratch)) = hash.zip(scratch.as_deref())
+        {
+            let left = stream::iter(batches).map(Ok).chain(reading).boxed();
+            let (partitions, own) =
+                (right.properties().partitioning.partition_count(), context.clone());
+            let right = stream::iter(0..partitions).map(move |of| right.execute(of, own.clone()));
+            let sides = [left, right.try_flatten().boxed()];
+            // The rows at hand are the first to be written.
+            held.free();
+            let join = buckets::divide(hash, sides, (scratch, divisions), &context).await?;
+            return Ok(Ready { join, context, held });
+        }
+        fits?;
     }
-    // The join reserves the rows themselves again.
-    held.try_resize(whole(&widths, rows).times(rows).bytes)?;
     let partners = match (hash, nested) {
         (Some(hash), _) => most_with_one_key(hash, &batches, rows)?,
         (_, Some(_)) => rows,
@@ -94,6 +119,8 @@ async fn prepare(join: Plan, context: Arc<TaskContext>) -> Result<Ready> {
     };
     let left = begun(&left, stream::iter(batches).map(Ok).boxed());
     let (right, expected) = sample(right, &context).await?;
+    // The join reserves the rows and their table again.
+    held.resize(whole(&widths).times(rows).bytes);
 
     let pair = move |right: &Widths, _| {
         let made = Cost::of_bytes(widths.row_bytes() + right.row_bytes());
@@ -143,7 +170,7 @@ fn most_with_one_key(join: &HashJoinExec, batches: &[RecordBatch], rows: usize) 
     Ok(counts.into_iter().max().unwrap_or(0))
 }
 
-fn computed(keys: &[Arc<dyn PhysicalExpr>], widths: &Widths) -> Cost {
+pub(super) fn computed(keys: &[Arc<dyn PhysicalExpr>], widths: &Widths) -> Cost {
     keys.iter().map(|key| weigh(key, widths).1).sum()
 }
 

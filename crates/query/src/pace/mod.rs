@@ -5,6 +5,7 @@
 //! cost. So before each operator stands a `gate`, which works that `cost` out from the expressions
 //! and from the `widths` of the values at hand, and lets through as many rows as suit it.
 
+mod buckets;
 mod cost;
 mod gate;
 mod join;
@@ -32,6 +33,9 @@ use gate::{Appetite, gate};
 use widths::Widths;
 pub(crate) use widths::{null_bytes, widest_bytes};
 
+/// A sort joins batches of up to a mebibyte in all. It sorts more one by one, and reserves what it merges.
+const ROWS_SORTED_AT_ONCE: usize = 1 << 17;
+
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// The rows of `plan`. The stream is pending now and then, even if its inputs never are.
@@ -45,7 +49,7 @@ pub fn execute_paced(plan: Plan, context: &Arc<TaskContext>) -> Result<SendableR
 
 fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     if join::is_join(&operator) {
-        return Ok(join::pace(operator, context));
+        return Ok(join::pace(operator, 0, context));
     }
     let mut expressions = Vec::new();
     operator.apply_expressions(&mut |expression| {
@@ -69,7 +73,7 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     } else if operator.is::<SortExec>() && operator.fetch().is_none() {
         let cost =
             move |widths: &Widths, _| expressions.iter().map(|key| weigh(key, widths).1).sum();
-        gate(input, Appetite::All, cost, context)
+        gate(input, Appetite::Runs(ROWS_SORTED_AT_ONCE), cost, context)
     } else if merges {
         gate(
             input,

@@ -138,7 +138,8 @@ impl Ticket {
 
     /// Memory for the operators of SQL, out of the user's share. They get an error past it.
     pub(crate) fn memory_pool(&self) -> Arc<Pool> {
-        Pool::new(self.accounts.working_memory.clone())
+        // One run may have a third of the whole.
+        Pool::new(self.accounts.working_memory.clone(), self.limits.working_memory_bytes / 3)
     }
 
     /// Call this just before a commit. If it succeeds, no deadline and no cancelling will end the
@@ -245,7 +246,7 @@ impl Ticket {
     }
 }
 
-/// Uploads are kept in the run's working memory, and then on its share of the disk.
+/// Uploads, and the rows that a statement works on, are kept in the run's working memory, and then on its share of the disk.
 impl Quota for Ticket {
     fn memory(&self, bytes: usize) -> Option<Charge> {
         Some(Box::new(self.upload_memory.try_take(bytes)?))
@@ -254,15 +255,17 @@ impl Quota for Ticket {
     fn disk(&self, bytes: usize) -> Result<Charge> {
         let (disk, user) = (&self.accounts.upload_disk, &self.user);
         if let Some(holding) = disk.try_take(bytes) {
+            metrics::counter!("skyweave_spilled_bytes_total").increment(bytes as u64);
             return Ok(Box::new(holding));
         }
         if 3 * (disk.held() + bytes) > self.limits.upload_disk_bytes {
             return Err(invalid!(
-                "the upload is too large for the gateway's disk; match it in parts, or ingest it"
+                "the upload, or what must be sorted, grouped or joined, is too large for the gateway's disk, where a query may have {} MiB (a third of --upload-disk); do it in parts, or choose fewer columns",
+                (self.limits.upload_disk_bytes / 3) >> 20
             ));
         }
         Err(Error::overloaded(format!(
-            "the uploads of user {user} fill their share of the gateway's disk; try again"
+            "the queries of user {user} fill their share of the gateway's disk; try again"
         )))
     }
 }
