@@ -3,7 +3,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
 use skyweave_ledger::Ids;
 
 use crate::{Side, Task};
@@ -27,6 +27,16 @@ impl Task {
 }
 
 fn passing(test: &dyn PhysicalExpr, is_id: &dyn Fn(&Column) -> bool) -> Ids {
+    if let Some(among) = test.downcast_ref::<InListExpr>()
+        && !among.negated()
+        && among.expr().downcast_ref().is_some_and(is_id)
+    {
+        let each = among.list().iter().map(|item| {
+            let id = item.downcast_ref::<Literal>();
+            id.and_then(|id| compared(Operator::Eq, id.value())).unwrap_or(Ids::ANY)
+        });
+        return each.fold(Ids::NONE, Ids::spanning);
+    }
     let Some(test) = test.downcast_ref::<BinaryExpr>() else { return Ids::ANY };
     let (left, operator, right) = (&**test.left(), *test.op(), &**test.right());
     let if_id = |column: &dyn PhysicalExpr, operator: Operator, value: &dyn PhysicalExpr| {

@@ -44,17 +44,20 @@ impl Keys {
         }))
     }
 
-    /// Whether a probing row has one of the keys, if they are known.
-    pub(crate) fn test(&self, probed: &Schema) -> Option<Arc<dyn PhysicalExpr>> {
+    /// The key of a probing row.
+    pub(crate) fn probing(&self) -> &Arc<dyn PhysicalExpr> {
+        &self.probing
+    }
+
+    /// Whether `key`, of a row that has the `probed` columns, is one of the keys, if they are known.
+    pub(crate) fn test(
+        &self,
+        key: Arc<dyn PhysicalExpr>,
+        probed: &Schema,
+    ) -> Option<Arc<dyn PhysicalExpr>> {
         match &self.all.get()?[..] {
             [] => Some(lit(false)),
-            keys => in_list(
-                self.probing.clone(),
-                keys.iter().cloned().map(lit).collect(),
-                &false,
-                probed,
-            )
-            .ok(),
+            keys => in_list(key, keys.iter().cloned().map(lit).collect(), &false, probed).ok(),
         }
     }
 

@@ -8,11 +8,13 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result as SqlResult;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_plan::coop::make_cooperative;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, displayable,
@@ -21,7 +23,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Reply;
 use skyweave_query::{
-    Binding, Find, Keep, Output, Side, Stage, Task, carry, execute_paced, explain, relabel,
+    Binding, Find, Keep, Output, Side, Stage, Task, Test, carry, execute_paced, explain, relabel,
 };
 
 use super::Scan;
@@ -73,7 +75,10 @@ impl CellsExec {
 
     pub(crate) fn task(&self) -> Result<Task> {
         let (mut binding, mut stage) = (self.binding.clone(), self.stage.clone());
-        if let Some(wanted) = self.keys.as_ref().and_then(|keys| keys.test(&stage.schema())) {
+        let on_stage = |keys: &Arc<Keys>| keys.test(keys.probing().clone(), &stage.schema());
+        if let Some((filter, pushdown)) = self.filter_by_keys().zip(binding.pushdown.as_mut()) {
+            pushdown.filters.insert(0, filter);
+        } else if let Some(wanted) = self.keys.as_ref().and_then(on_stage) {
             let filtered: Arc<dyn ExecutionPlan> =
                 Arc::new(FilterExec::try_new(wanted, stage.clone()).map_err(explain)?);
             if Stage::new(filtered.clone()).is_ok() {
@@ -86,6 +91,23 @@ impl CellsExec {
             pushdown.stage = Some(Stage::new(stage)?);
         }
         Task::new(binding)
+    }
+
+    /// A filter that lets only the join's keys through, if they are a stored column. The nodes then read
+    /// only the blocks that may have them, as for any look-up.
+    fn filter_by_keys(&self) -> Option<(Side, Test)> {
+        let keys = self.keys.as_ref()?;
+        let place = place_below(&self.stage, keys.probing())?;
+        let output = self.binding.pushdown.as_ref()?.outputs[place];
+        let Output::Column(side, _) = output else { return None };
+        // Without its partners, a left row could get others, or come out as unmatched.
+        let join = self.binding.query.join.as_ref();
+        if side == Side::Right && join.is_some_and(|join| !join.is_every_pair()) {
+            return None;
+        }
+        let schema = Output::schema(&[output], &self.binding.layouts).ok()?;
+        let test = keys.test(Arc::new(Column::new(schema.field(0).name(), 0)), &schema)?;
+        Some((side, Test::new(&test, vec![output], &schema).ok()?))
     }
 
     /// The task's replies. Nothing begins until they are first asked for.
@@ -128,6 +150,18 @@ impl CellsExec {
         lines.extend(self.is_tally.then(|| "count".to_owned()));
         lines
     }
+}
+
+/// Which column of a piece `value` is, if it comes through the filters and projections of `stage`.
+fn place_below(stage: &Arc<dyn ExecutionPlan>, value: &Arc<dyn PhysicalExpr>) -> Option<usize> {
+    let place = value.downcast_ref::<Column>()?.index();
+    let [input] = stage.children()[..] else { return Some(place) };
+    if let Some(projection) = stage.downcast_ref::<ProjectionExec>() {
+        return place_below(input, &projection.expr()[place].expr);
+    }
+    let filter = stage.downcast_ref::<FilterExec>()?;
+    (filter.projection().is_none() && filter.fetch().is_none())
+        .then(|| place_below(input, value))?
 }
 
 fn properties(equivalences: EquivalenceProperties) -> Arc<PlanProperties> {
