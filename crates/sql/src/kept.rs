@@ -24,11 +24,11 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_error::Error;
+use skyweave_error::{Error, invalid};
 use skyweave_query::{carry, execute_paced, explain, relabel};
 use tokio::sync::OnceCell;
 
-use crate::cells::physical_plan;
+use crate::cells::{physical_plan, reads_inputs_twice};
 use crate::upload::copied_in_batches;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -42,13 +42,40 @@ pub(crate) fn optimise_in_parts(
     optimise: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     let mut copies = HashMap::new();
-    plan.apply_with_subqueries(|part| {
-        if may_vary(part) {
-            *copies.entry(part.clone()).or_default() += 1;
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
+    count_copies(&plan, 1, &mut copies)?;
     Parts { copies, readers: HashMap::new(), optimise }.optimise(plan, 1)
+}
+
+/// Counts the parts of `plan` that may vary, given that it is itself computed so many `times`.
+fn count_copies(
+    plan: &LogicalPlan,
+    times: usize,
+    copies: &mut HashMap<LogicalPlan, usize>,
+) -> Result<()> {
+    /// Each `FULL JOIN` on distance doubles the plan below it.
+    const MOST_TIMES: usize = 16;
+    if times > MOST_TIMES {
+        return Err(carry(invalid!(
+            "four FULL JOINs on distance may follow one another; save the first of them, and join that"
+        )));
+    }
+    let count = |part: &LogicalPlan| {
+        if may_vary(part) {
+            *copies.entry(part.clone()).or_default() += times;
+        }
+        if !reads_inputs_twice(part) {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        for input in part.inputs() {
+            count_copies(input, 2 * times, copies)?;
+        }
+        let within = |inner: &LogicalPlan| {
+            count_copies(inner, times, copies).map(|()| TreeNodeRecursion::Continue)
+        };
+        part.apply_subqueries(within)?;
+        Ok(TreeNodeRecursion::Jump)
+    };
+    plan.apply_with_subqueries(count).map(drop)
 }
 
 /// The columns and filters just above an operator count as part of it, so that less is kept.

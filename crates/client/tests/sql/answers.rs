@@ -128,7 +128,7 @@ fn what_would_not_fit_in_memory_or_time_is_refused() {
     );
     assert_refused(&store, &join("JOIN t b ON distance(~) < 2"), "radius is over one degree");
     assert_refused(&store, &join("JOIN t b ON distance(~) < a.ra * b.ra"), "by a constant");
-    assert_refused(&store, &join("FULL JOIN t b ON distance(~) < 0.1"), "FULL JOIN");
+    assert_refused(&store, &join("FULL JOIN t b ON distance(~) < 2"), "over one degree");
     let many = "(SELECT t.id FROM t, (SELECT id FROM t LIMIT 5000) few)";
     assert_refused(
         &store,

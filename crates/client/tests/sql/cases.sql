@@ -191,7 +191,7 @@ SELECT a.id, b.id FROM a JOIN b ON separation_arcsec(a.ra + a.mag / 36000, a.dec
 -- match (fed rows) with b; empty
 SELECT a.id, b.id FROM (SELECT ra, dec, max(id) AS id FROM a WHERE mag > 99 GROUP BY ra, dec) a JOIN b ON distance(a~b) < 0.001
 
--- NestedLoopJoinExec
+-- unmatched rows
 SELECT a.id, c.id FROM a FULL JOIN c ON separation_arcsec(a~c) <= 1
 
 -- within each row's radius; !NestedLoopJoinExec

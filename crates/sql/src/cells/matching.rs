@@ -67,7 +67,7 @@ pub(crate) fn onto_cells<'a>(
         return Ok(Planning::Hindered("its radius is over one degree; use a smaller one"));
     };
     let Some((find, keep, kept)) = kind_of_match(join) else {
-        return Ok(Planning::Hindered("it is a FULL JOIN; write it with LEFT JOIN and NOT EXISTS"));
+        return super::full::in_halves(join, name, context);
     };
     if nearness.is_exact {
         terms.remove(place);
@@ -154,7 +154,7 @@ fn across<'a>(nearness: Nearness<'a>, inputs: [&LogicalPlan; 2]) -> Option<Nearn
     Some(Nearness { positions: [[one, other], [other, one]].into_iter().find(fits)?, ..nearness })
 }
 
-fn measures_distance(term: &Expr) -> bool {
+pub(super) fn measures_distance(term: &Expr) -> bool {
     use SkyFunction::{Distance, InCone, SeparationArcsec};
     let is_distance =
         |part: &Expr| Ok(matches!(sky_call(part), Some((SeparationArcsec | Distance | InCone, _))));

@@ -2,6 +2,7 @@
 
 mod absorb;
 mod feed;
+mod full;
 mod leaf;
 mod matching;
 mod nearness;
@@ -11,6 +12,7 @@ mod regions;
 mod scan;
 
 pub(crate) use absorb::physical_plan;
+pub(crate) use full::reads_inputs_twice;
 pub(crate) use leaf::CellsExec;
 pub(crate) use matching::{Planning, onto_cells};
 pub(crate) use operand::{Origin, substitute};
