@@ -29,7 +29,7 @@ const SCALARS: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos 
     tanh trunc coalesce greatest least nullif btrim character_length contains ends_with left \
     lower ltrim right rtrim split_part starts_with strpos substr upper date_part date_trunc";
 
-const AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
+const AGGREGATES: &str = "array_agg avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
     covar_samp first_value last_value max median min percentile_cont regr_intercept regr_r2 \
     regr_slope stddev stddev_pop sum var var_pop";
 

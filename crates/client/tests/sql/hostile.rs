@@ -63,7 +63,6 @@ fn nothing_makes_a_value_of_any_size() {
         "replace(band, 'g', 'gg')",
         "concat(band, band)",
         "string_agg(band, '')",
-        "array_agg(band)",
         "random()",
     ] {
         assert_refused(&store, &format!("SELECT {call} FROM a"), "no function");

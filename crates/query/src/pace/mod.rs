@@ -23,6 +23,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 
@@ -74,6 +75,8 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
         let cost =
             move |widths: &Widths, _| expressions.iter().map(|key| weigh(key, widths).1).sum();
         gate(input, Appetite::Runs(ROWS_SORTED_AT_ONCE), cost, context)
+    } else if let Some(unnest) = operator.downcast_ref::<UnnestExec>() {
+        gate(input, Appetite::Slice, cost_of_unnesting(unnest), context)
     } else if merges {
         gate(
             input,
@@ -99,6 +102,27 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
         operator = Arc::new(filter.with_batch_size(1)?);
     }
     stop::heed_in_windows(over(operator, vec![input])?, context)
+}
+
+/// A row's other columns are repeated for each item of its longest list.
+fn cost_of_unnesting(unnest: &UnnestExec) -> impl gate::Weigh + use<> {
+    let made = unnest.schema();
+    let lists = Vec::from_iter(unnest.list_column_indices().iter().map(|list| {
+        let place = list.index_in_input_schema;
+        let item = made.fields().get(place).map(|item| item.data_type());
+        (place, item.and_then(|item| item.primitive_width().or(item.is_string().then_some(4))))
+    }));
+    let padding_bytes = Widths::of_nulls(&made).row_bytes();
+    move |widths: &Widths, _| {
+        // An item that is no number or text may be a single bit.
+        let items = |&(place, bytes): &(usize, Option<usize>)| {
+            bytes.map_or(8 * widths.0[place], |bytes| widths.0[place] / bytes)
+        };
+        let list_bytes: usize = lists.iter().map(|&(place, _)| widths.0[place]).sum();
+        let repeated_bytes = widths.row_bytes().saturating_sub(list_bytes).max(padding_bytes);
+        let most_items = lists.iter().map(items).max().unwrap_or(0);
+        Cost::of_bytes(list_bytes) + Cost::of_bytes(repeated_bytes).times(most_items)
+    }
 }
 
 fn over(operator: Plan, inputs: Vec<Plan>) -> Result<Plan> {

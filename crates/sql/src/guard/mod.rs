@@ -2,7 +2,7 @@
 //! only what it is known to get right.
 //!
 //! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
-//! `width`, `allowed`, `chance`, `order`, `copies`), and the plan before it is optimised (`weight`, `types`,
+//! `width`, `allowed`, `chance`, `lists`, `order`, `copies`), and the plan before it is optimised (`weight`, `types`,
 //! `frames`, `groups`, `quotients`). Whatever gets past all that is stopped while it is optimised
 //! (`passes`).
 
@@ -12,6 +12,7 @@ mod copies;
 mod dialect;
 mod frames;
 mod groups;
+mod lists;
 mod order;
 mod passes;
 mod quotients;

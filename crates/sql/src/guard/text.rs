@@ -14,6 +14,7 @@ use skyweave_query::{Language, check_comment_ends};
 use super::allowed::check_forms;
 use super::chance::check_chance;
 use super::dialect::{Metered, is_bare};
+use super::lists::{check_unnests_are_selected, spell_unnest};
 use super::order::check_limits_keep_their_order;
 use super::size::check_size;
 use crate::{adql, exact};
@@ -75,6 +76,8 @@ pub(crate) fn parse(
     check_size(&statement, tables)?;
     check_forms(&statement)?;
     check_chance(&statement, language)?;
+    check_unnests_are_selected(&statement)?;
+    spell_unnest(&mut statement);
     check_limits_keep_their_order(&statement).map(|()| (statement, is_explain))
 }
 

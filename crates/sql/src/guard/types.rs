@@ -18,6 +18,11 @@ use skyweave_query::{WIDE_KEY, carry, check_is_no_mixture, check_orders_no_mixtu
 /// Refuses the rest, in a plan that is still as it was written.
 pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
     let check = |operator: &LogicalPlan| {
+        if matches!(operator, LogicalPlan::Unnest(of) if !of.struct_type_columns.is_empty()) {
+            return Err(carry(invalid!(
+                "unnest takes a list; select a struct's fields by their names"
+            )));
+        }
         let schema = LazyCell::new(|| merge_schema(&operator.inputs()));
         let type_of = |value: &Expr| value.get_type(&*schema).ok();
         let check = |part: &Expr| problem(part, type_of).map(carry).map_or(Ok(Continue), Err);

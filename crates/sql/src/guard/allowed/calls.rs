@@ -9,6 +9,7 @@ use skyweave_error::{Result, invalid};
 use super::queries::sort_key;
 use super::windows::check_window;
 use super::{LEAVE_OUT, REWRITE, constant, is_number, refuse, refuse_text};
+use crate::guard::lists::is_unnest;
 use crate::tables::{Kind, find_function};
 
 pub(super) fn check_call(call: &Function) -> Result<()> {
@@ -32,7 +33,14 @@ pub(super) fn check_call(call: &Function) -> Result<()> {
         // It would take its arguments the other way round from those that have it.
         return refuse("position with a comma", "write position('x' IN name)");
     }
-    let (name, kind) = find_function(&written.value, over.is_some())?;
+    let (name, kind) = match is_unnest(call) {
+        true => ("unnest", Kind::Scalar),
+        false => find_function(&written.value, over.is_some())?,
+    };
+    // Each row would have a list as long as its frame.
+    if name == "array_agg" && over.is_some() {
+        return refuse("array_agg over a window", "use it with GROUP BY");
+    }
     let is_distinct = *duplicate_treatment == Some(DuplicateTreatment::Distinct);
     if kind == Kind::Scalar && (is_distinct || over.is_some() || filter.is_some()) {
         return Err(invalid!(
@@ -48,7 +56,7 @@ pub(super) fn check_call(call: &Function) -> Result<()> {
     let picks_a_row = kind == Kind::Aggregate && matches!(name, "first_value" | "last_value");
     let arguments = arguments(name, args)?;
     let refuse_clause = |clause: &str, remedy| refuse(&format!("{clause} in {name}"), remedy);
-    if is_distinct && (kind != Kind::Aggregate || arguments.len() != 1) {
+    if is_distinct && (kind != Kind::Aggregate || arguments.len() != 1 || name == "array_agg") {
         return refuse_clause("such DISTINCT", "use SELECT DISTINCT in a subquery");
     }
     if null_treatment.is_some() && !picks_a_row && kind != Kind::Window {
@@ -60,7 +68,9 @@ pub(super) fn check_call(call: &Function) -> Result<()> {
     check_keys(within_group)?;
     for clause in clauses {
         match clause {
-            FunctionArgumentClause::OrderBy(keys) if picks_a_row => check_keys(keys)?,
+            FunctionArgumentClause::OrderBy(keys) if picks_a_row || name == "array_agg" => {
+                check_keys(keys)?
+            }
             _ => return refuse_clause(&format!("'{:.80}'", clause.to_string()), LEAVE_OUT),
         }
     }
