@@ -133,12 +133,7 @@ impl Encoder for Separated {
     }
 
     fn end(&mut self, ending: Ending) -> Result<Vec<u8>> {
-        if !matches!(ending, Ending::NoneWanted) && overflowed(ending)? {
-            return Err(invalid!(
-                "there are more rows than MAXREC, which this format cannot say; raise it, or ask for votable"
-            ));
-        }
-        Ok(take(&mut self.head))
+        check_is_whole(ending).map(|()| take(&mut self.head))
     }
 }
 
@@ -205,6 +200,16 @@ impl Encoder for BreakingOff {
             ending => self.0.end(ending),
         }
     }
+}
+
+/// Fails if rows are missing, for a format that cannot say so.
+pub(crate) fn check_is_whole(ending: Ending) -> Result<()> {
+    if !matches!(ending, Ending::NoneWanted) && overflowed(ending)? {
+        return Err(invalid!(
+            "there are more rows than MAXREC, which this format cannot say; raise it, or ask for votable"
+        ));
+    }
+    Ok(())
 }
 
 fn overflowed(ending: Ending) -> Result<bool> {

@@ -7,8 +7,8 @@ mod joined;
 mod months;
 mod open;
 mod pages;
-mod times;
-mod write;
+pub(crate) mod times;
+pub(crate) mod write;
 
 pub(crate) use open::Files;
 pub(crate) use write::write;

@@ -18,7 +18,7 @@ use skyweave_error::{Result, invalid};
 use crate::batch::assemble;
 
 /// The schema that a file of these columns has.
-pub(super) fn written_schema(schema: &Schema) -> SchemaRef {
+pub(crate) fn written_schema(schema: &Schema) -> SchemaRef {
     use DataType as T;
     with_leaves(schema, |leaf| match leaf {
         T::Timestamp(TimeUnit::Second, zone) => T::Timestamp(TimeUnit::Millisecond, zone.clone()),
@@ -50,7 +50,7 @@ pub(super) fn with_int96_in_microseconds(
 }
 
 /// The same rows in the types of the `written` schema.
-pub(super) fn convert(batch: &RecordBatch, written: &SchemaRef) -> Result<RecordBatch> {
+pub(crate) fn convert(batch: &RecordBatch, written: &SchemaRef) -> Result<RecordBatch> {
     let columns = batch.columns().iter().zip(written.fields()).map(|(values, field)| {
         cast_exactly(values, field.data_type()).map_err(|cause| {
             invalid!("Parquet cannot hold the column `{}` ({cause}); cast it to text", field.name())

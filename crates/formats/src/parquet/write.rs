@@ -62,7 +62,7 @@ pub(crate) fn write(
     file.close().map(drop).map_err(failed)
 }
 
-fn properties(schema: &SchemaRef) -> Result<WriterProperties, ParquetError> {
+pub(crate) fn properties(schema: &SchemaRef) -> Result<WriterProperties, ParquetError> {
     // Identifiers and measurements hardly repeat, so only text is worth a dictionary.
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
@@ -90,7 +90,7 @@ fn encode(
     writers.into_iter().map(ArrowColumnWriter::close).collect()
 }
 
-fn failure(path: &Path, cause: ParquetError) -> Error {
+pub(crate) fn failure(path: &Path, cause: ParquetError) -> Error {
     if let ParquetError::External(inner) = &cause
         && let Some(cause) = inner.downcast_ref::<io::Error>()
     {

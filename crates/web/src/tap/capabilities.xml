@@ -53,6 +53,8 @@
       <mime>application/x-votable+xml;serialization=BINARY2</mime><alias>votable/b2</alias>
     </outputFormat>
     <outputFormat><mime>text/csv;header=present</mime><alias>csv</alias></outputFormat>
+    <outputFormat><mime>application/vnd.apache.parquet</mime><alias>parquet</alias></outputFormat>
+    <outputFormat><mime>application/fits</mime><alias>fits</alias></outputFormat>
     <uploadMethod ivo-id="ivo://ivoa.net/std/TAPRegExt#upload-inline"/>
     <!-- The only addresses that are taken are those of the results of the caller's own jobs. -->
     <uploadMethod ivo-id="ivo://ivoa.net/std/TAPRegExt#upload-http"/>

@@ -198,7 +198,7 @@ impl Job {
         };
         self.go_on(Phase::Executing);
         // A failure is the job's, and not a note at the end of its result.
-        let encoder = BreakingOff(query.format.encoder(answer.schema.clone()));
+        let encoder = BreakingOff(query.format.encoder(&answer.schema, caller)?);
         let content_type = encoder.content_type();
         let (mut bytes, mut memory) = (Vec::new(), self.memory.open(self.owner.clone()));
         let mut chunks = answer.encode(Box::new(encoder), query.most_rows);

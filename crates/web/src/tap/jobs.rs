@@ -10,7 +10,7 @@ use skyweave_protocol::User;
 
 use super::job::{Job, now};
 use crate::Parameters;
-use crate::stock::Stock;
+use crate::stock::{Holding, Stock};
 
 /// One user gets half of these at most, and half of the memory for parameters and results.
 const MOST_JOBS: usize = 512;
@@ -58,6 +58,11 @@ impl Jobs {
                 "you have no such job here: it has expired, or its gateway is another or has restarted; submit it again".into(),
             )
         })
+    }
+
+    /// Memory for a result, none so far, out of the share of `owner`.
+    pub(super) fn memory(&self, owner: &User) -> Holding<User> {
+        self.memory.open(owner.clone())
     }
 
     /// Newest first.

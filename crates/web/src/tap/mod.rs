@@ -5,6 +5,7 @@ mod identifiers;
 mod job;
 mod job_documents;
 mod jobs;
+mod outputs;
 mod query;
 mod tables;
 mod tap_schema;
@@ -49,7 +50,7 @@ async fn answer(caller: Caller, request: Request) -> Response {
     let response = async {
         let query = Query::new(&Parameters::read(request).await?, &caller)?;
         let answer = query.ask(&caller).await?;
-        let mut encoder = query.format.encoder(answer.schema.clone());
+        let mut encoder = query.format.encoder(&answer.schema, &caller)?;
         if is_heedless {
             encoder = Box::new(BreakingOff(encoder));
         }

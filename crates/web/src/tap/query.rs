@@ -6,6 +6,7 @@ use skyweave_protocol::{Heading, Rows};
 use skyweave_query::{Language, Statement};
 
 use super::identifiers::is_plain;
+use super::outputs::{FITS, Output, PARQUET};
 use super::{tables, tap_schema};
 use crate::encoders::Format;
 use crate::upload::File;
@@ -18,7 +19,7 @@ pub(super) struct Query {
     adql: String,
     /// Each table's full name, and its file.
     uploads: Vec<(String, File)>,
-    pub(super) format: Format,
+    pub(super) format: Output,
     pub(super) most_rows: u64,
 }
 
@@ -69,7 +70,7 @@ impl Query {
     }
 }
 
-fn format(parameters: &Parameters) -> Result<Format> {
+fn format(parameters: &Parameters) -> Result<Output> {
     // Beside `FORMAT`, astroquery says `format=votable` of the table that it uploads.
     let mut parameters = parameters.clone();
     if parameters.texts().any(|(name, _)| name == "FORMAT") {
@@ -84,9 +85,13 @@ fn format(parameters: &Parameters) -> Result<Format> {
         _ => (&*name, Serialization::TableData),
     };
     match name.parse() {
-        Ok(Format::VoTable) => Ok(Format::Tap(serialization)),
-        Ok(other) => Ok(other),
-        Err(()) => Err(invalid!("there is no format {name:.80}; ask for votable or csv")),
+        Ok(Format::VoTable) => Ok(Output::Text(Format::Tap(serialization))),
+        Ok(other) => Ok(Output::Text(other)),
+        Err(()) if matches!(name, "parquet" | PARQUET) => Ok(Output::Parquet),
+        Err(()) if matches!(name, "fits" | FITS) => Ok(Output::Fits),
+        Err(()) => {
+            Err(invalid!("there is no format {name:.80}; ask for votable, csv, parquet or fits"))
+        }
     }
 }
 
@@ -107,12 +112,12 @@ fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(
         let result = caller.site.jobs.find(&caller.user, id)?.result()?;
         let delimiter = match result.content_type.split(';').next().unwrap_or_default().parse() {
             Ok(Format::Separated(delimiter)) => Some(delimiter),
-            Ok(Format::Json) => {
+            Ok(Format::VoTable | Format::Tap(_)) => None,
+            Ok(Format::Json) | Err(()) => {
                 return Err(invalid!(
-                    "a result in JSON cannot be uploaded; run its job for a votable"
+                    "a result in Parquet, FITS or JSON cannot be uploaded; run its job for a votable"
                 ));
             }
-            _ => None,
         };
         File { bytes: result.bytes, delimiter }
     } else {

@@ -1,0 +1,45 @@
+"""TAP answers in Parquet and FITS too, whole or not at all."""
+
+import io
+
+import pyarrow.parquet as pq
+import pytest
+from astropy.table import Table
+
+from tests.local_cluster import eventually
+
+UPLOAD = "id,mag,band\n5853498713190525697,17.25,g\n2,,rr\n"
+READERS = {
+    "parquet": lambda file: pq.read_table(file).to_pydict(),
+    "fits": lambda file: {name: each.tolist() for name, each in Table.read(file).columns.items()},
+}
+
+
+def ask(site, format, query, path="sync", upload=UPLOAD, **more):
+    given = {"LANG": "ADQL", "QUERY": query, "UPLOAD": "t,param:t", "RESPONSEFORMAT": format}
+    files = {"t": ("t.csv", upload)}
+    return site.session().post(f"{site.http}/tap/{path}", given | more, files=files)
+
+
+@pytest.mark.parametrize("format", READERS)
+def test_an_answer_reads_back_exactly(anonymous, format):
+    query = "SELECT * FROM TAP_UPLOAD.t ORDER BY band"
+    job = ask(anonymous, format, query, "async", PHASE="RUN").url
+    eventually(lambda: anonymous.session().get(f"{job}/phase").text == "COMPLETED")
+    for answer in ask(anonymous, format, query), anonymous.session().get(f"{job}/results/result"):
+        assert format in answer.headers["Content-Type"]
+        table = READERS[format](io.BytesIO(answer.content))
+        assert table == {"id": [5853498713190525697, 2], "mag": [17.25, None], "band": ["g", "rr"]}
+    empty = ask(anonymous, format, "SELECT id FROM TAP_UPLOAD.t WHERE id < 0")
+    assert READERS[format](io.BytesIO(empty.content)) == {"id": []}
+    short = ask(anonymous, format, query, MAXREC=1)
+    assert short.status_code == 400 and "more rows than MAXREC" in short.text
+
+
+def test_parquet_is_streamed_where_fits_is_refused(anonymous):
+    upload = "n,text\n" + "".join(f"{n},{'x' * 500}\n" for n in range(400))
+    query = "SELECT a.n * 400 + b.n AS n, a.text FROM TAP_UPLOAD.t AS a, TAP_UPLOAD.t AS b"
+    table = pq.read_table(io.BytesIO(ask(anonymous, "parquet", query, upload=upload).content))
+    assert sorted(table["n"].to_pylist()) == list(range(160_000))
+    refusal = ask(anonymous, "fits", query, upload=upload)
+    assert refusal.status_code == 400 and "64 MiB" in refusal.text
