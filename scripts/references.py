@@ -15,7 +15,7 @@ PYTHON_CHAPTERS = {
     "Matching two tables": ["match"],
     "Opening a store": ["open", "connect"],
     "Storing and asking": ["Sky"],
-    "Answers": ["Result"],
+    "Answers": ["Result", "Partition"],
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
     "The tables of a receipt": ["Match"],
     "Private spaces": ["Space"],

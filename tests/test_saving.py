@@ -110,7 +110,7 @@ def test_a_name_is_free_only_once_what_has_it_is_dropped(sky, sides, name):
 
 
 def test_what_needs_positions_refuses_a_saved_result(sky, sides, name):
-    sky.search(sides[0]).save(name)
+    sky.search(sides[0], columns=["ra", "dec"]).save(name)
     for call in [
         lambda: sky.match(name, sides[1], radius=1),
         lambda: sky.match(sides[1], name, radius=1),

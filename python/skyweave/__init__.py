@@ -24,6 +24,7 @@ from skyweave.errors import (
 from skyweave.matches import Match
 from skyweave.matching import match
 from skyweave.opening import connect, open
+from skyweave.partitions import Partition
 from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
@@ -51,6 +52,7 @@ __all__ = [
     "Match",
     "NotFound",
     "OutcomeUnknown",
+    "Partition",
     "Polygon",
     "Prior",
     "Receipt",

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from functools import partial
 from typing import Any
 
 from skyweave import _arguments, _native
@@ -40,7 +41,10 @@ def open(
             None if margin is None else radius_arcsec("margin", margin),
             call,
         )
-    return Sky(native, os.fspath(folder), progress, timeout)
+    sky = Sky(native, os.fspath(folder), progress, timeout)
+    path = os.path.abspath(_arguments.path("folder", folder))
+    sky._reopen = partial(open, path, rows_per_cell=rows_per_cell, margin=margin, timeout=timeout)
+    return sky
 
 
 def connect(
@@ -75,4 +79,7 @@ def connect(
         text("token", token) if token else None,
         _arguments.path("authority", authority) if authority else None,
     )
-    return Sky(native, url, progress, timeout_seconds(timeout))
+    sky = Sky(native, url, progress, timeout_seconds(timeout))
+    authority = os.path.abspath(_arguments.path("authority", authority)) if authority else None
+    sky._reopen = partial(connect, url, token, authority=authority)
+    return sky

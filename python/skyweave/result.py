@@ -5,16 +5,18 @@ from __future__ import annotations
 import os
 from collections.abc import Generator, Iterator
 from contextlib import closing
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
 from skyweave import _arguments, _exiting, _html, _native
 from skyweave._call import Call
 from skyweave.errors import InvalidInput
+from skyweave.partitions import Partition, _to_dask
 
 if TYPE_CHECKING:
     import astropy.table
+    import dask.dataframe
     import mocpy
     import pandas
     from matplotlib.axes import Axes
@@ -52,6 +54,8 @@ class Result:
         self._length: int | None = None
         # The temporary store of `skyweave.match`, which lasts as long as its results do.
         self._scratch: object = None
+        # Opens its store or cluster in another process.
+        self._reopen: Any = None
 
     @property
     def version(self) -> int:
@@ -156,6 +160,34 @@ class Result:
         from skyweave._frames import to_astropy
 
         return to_astropy(self.to_arrow(timeout=timeout))
+
+    def partitions(self, count: int = 64, *, timeout: float | None = None) -> list[Partition]:
+        """Divides the rows into up to `count` parts, for Dask, Spark or other processes to read.
+
+        Together they have each row of this version once. A search, a match, a saved result and a
+        plain `SELECT` are divided by cells of the sky. SQL that aggregates, sorts or has a limit
+        is one part. A result that reads a table of your own must be saved first.
+
+        >>> parts = sky.search("optical").partitions(8)
+        >>> sum(len(part.to_arrow()) for part in parts)
+        3
+        """
+        count = _arguments.integer("count", count, 1, 10_000)
+        if self._scratch is not None or self._reopen is None:
+            raise InvalidInput("this result has no store that others can read; write it to a file")
+        with self._call(timeout) as call:
+            questions = self._answer.partitions(count, call)
+        return [Partition(self._reopen, question, self._timeout) for question in questions]
+
+    def to_dask(
+        self, partitions: int = 64, *, timeout: float | None = None
+    ) -> dask.dataframe.DataFrame:
+        """A lazy Dask frame with Arrow's types, whose workers each read their own `partitions`.
+
+        >>> len(sky.search("optical").to_dask())
+        3
+        """
+        return _to_dask(self.partitions(partitions, timeout=timeout), self.schema)
 
     def plot_separations(
         self, *, bins: int = 50, ax: Axes | None = None, timeout: float | None = None

@@ -1,5 +1,7 @@
 //! The lazy answer to a query, which can be read any number of times with the same result.
 
+mod partition;
+
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -66,8 +68,11 @@ impl Answer {
     ) -> Result<Self> {
         let headings = || uploads.iter().map(Input::heading).collect();
         let deadline = call.deadline;
-        let run =
-            || Run { time_left: time_left(deadline), ..Run::new(question.clone(), Want::Rows) };
+        let run = || Run {
+            time_left: time_left(deadline),
+            may_cut_saved: true,
+            ..Run::new(question.clone(), Want::Rows)
+        };
         let prepared =
             sky.ask(&mut call, |gateway| gateway.far.clone().prepare(run(), headings()))?;
         let is_match = matches!(question, Question::Query(_));
@@ -311,6 +316,7 @@ impl Answer {
             origin: self.origin,
             digest: self.digest,
             time_left,
+            may_cut_saved: true,
             ..Run::new(self.question.clone(), want)
         }
     }

@@ -13,8 +13,16 @@ pub(crate) fn left_out(
     gateways: usize,
     missing: &[Range<Key>],
 ) -> Vec<Vec<Range<Key>>> {
+    left_out_of_each(cuts, gateways.min(MOST_STRIPES), missing)
+}
+
+/// The same, for up to `count` stripes.
+pub(crate) fn left_out_of_each(
+    cuts: &[Key],
+    count: usize,
+    missing: &[Range<Key>],
+) -> Vec<Vec<Range<Key>>> {
     let edges = [&[EVERY_KEY.start], cuts, &[EVERY_KEY.end]].concat();
-    let count = gateways.min(MOST_STRIPES);
     let edge = |number: usize| edges[number * (cuts.len() + 1) / count];
     let stripes = (0..count).map(|number| edge(number)..edge(number + 1));
     let around = |Range { start, end }| {

@@ -283,6 +283,11 @@ pub struct Run {
     pub origin: Option<Origin>,
     /// What the catalogs held in that snapshot. It is checked with the `origin`.
     pub digest: Option<Digest>,
+    /// Whether a match may read a side that is a saved result into the gateway, and cut it as an upload.
+    /// That costs as much as the whole result, however small the region.
+    pub may_cut_saved: bool,
+    /// If set, preparing it gives the cuts for about so many parts, however small its answer.
+    pub partitions: Option<u16>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
@@ -309,6 +314,8 @@ impl Run {
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
         let (missing, id, time_left, save, origin, digest, user, principal) = Default::default();
         Self {
+            may_cut_saved: false,
+            partitions: None,
             question: question.into(),
             want,
             missing,

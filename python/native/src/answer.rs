@@ -50,6 +50,10 @@ impl Answer {
         export(python, self.0.schema(), batches)
     }
 
+    fn partitions(&self, python: Python<'_>, count: u16, waiter: Waiter) -> PyResult<Vec<Vec<u8>>> {
+        waiter.wait(python, || self.0.partitions(count, waiter.call()))
+    }
+
     fn rows(&self, waiter: Waiter) -> Rows {
         Rows { rows: Mutex::new(self.0.rows(waiter.call())), waiter }
     }

@@ -224,6 +224,10 @@ impl Sky {
         Ok((space.user, space.used_bytes, space.quota_bytes))
     }
 
+    fn partition(&self, partition: &[u8]) -> PyResult<Answer> {
+        client::Answer::of_partition(self.0.clone(), partition).map(Answer).map_err(raise)
+    }
+
     fn expire(&self, python: Python<'_>, oldest: u64, waiter: Waiter) -> PyResult<u64> {
         Ok(waiter.wait_for_change(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
     }

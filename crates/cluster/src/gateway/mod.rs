@@ -17,6 +17,7 @@ mod restore;
 mod routing;
 mod save;
 mod scouting;
+mod saved_sides;
 mod sharing;
 mod size;
 mod sorting;
@@ -323,11 +324,11 @@ impl Service for Gateway {
     async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
         let ticket = self.desk.unlisted_ticket(&run);
         let _place = self.desk.admit(&ticket, true).await?;
-        match run.question {
+        match run.question.clone() {
             Question::Groups(grouping) => self.prepare_grouping(grouping, ticket).await,
-            Question::Query(query) => self.prepare_query(query, &uploads, &ticket).await,
+            Question::Query(query) => self.prepare_query(query, &run, &uploads, &ticket).await,
             Question::Statement(statement) => {
-                self.prepare_statement(statement, &uploads, ticket).await
+                self.prepare_statement(statement, run.partitions, &uploads, ticket).await
             }
         }
     }

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
 use super::dispatch::Job;
+use super::saved_sides::take_as_uploads;
 use super::sharing::{Place, Ticket};
 use super::size::are_small;
 use super::sorting::Incoming;
@@ -42,14 +43,19 @@ pub(super) struct Reading<'a> {
 impl Gateway {
     pub(super) async fn prepare_query(
         &self,
-        query: Query,
+        mut query: Query,
+        run: &Run,
         uploads: &[Heading],
         ticket: &Ticket,
     ) -> Result<Prepared> {
         let (state, version) = self.pin_query(&query).await?;
         let state = state.seen_by(ticket.principal.as_ref());
+        let mut headings = uploads.to_vec();
+        if run.may_cut_saved {
+            take_as_uploads(&mut query, &mut headings, (&state, version))?;
+        }
         let (task, intakes) =
-            self.bind(query, uploads, (&state, version), Want::Rows, ticket).await?;
+            self.bind(query, &headings, (&state, version), Want::Rows, ticket).await?;
         let columns = |(number, heading): (usize, &Heading)| {
             let sides = [Side::Left, Side::Right].into_iter().zip(task.binding().query.sources());
             let ours = sides.filter(|(_, source)| **source == Source::Upload(number));
@@ -71,8 +77,8 @@ impl Gateway {
             digest: Some(state.digest_at(version)?),
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
-            cuts: if uploads.is_empty() {
-                self.cuts_for(&task.binding().query, &state, version)
+            cuts: if headings.is_empty() {
+                self.cuts_for(&task.binding().query, &state, version, run.partitions)
             } else {
                 Vec::new()
             },
@@ -81,9 +87,9 @@ impl Gateway {
 
     pub(super) async fn run_query(
         self: &Arc<Self>,
-        query: Query,
+        mut query: Query,
         run: Run,
-        uploads: Vec<Rows>,
+        mut uploads: Vec<Rows>,
         ticket: Arc<Ticket>,
         mut place: Place,
     ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
@@ -91,7 +97,13 @@ impl Gateway {
         let (state, version) = self.pin_query(&query).await?;
         let state = state.seen_by(ticket.principal.as_ref());
         stopwatch.lap("pin");
-        let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
+        let mut headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
+        if run.may_cut_saved {
+            for name in take_as_uploads(&mut query, &mut headings, (&state, version))? {
+                let saved = (name, headings[uploads.len()].clone());
+                uploads.push(self.rows_of_saved(saved, (&state, version), &ticket).await?);
+            }
+        }
         let (task, _) = self.bind(query, &headings, (&state, version), run.want, &ticket).await?;
         let task = Arc::new(task);
         if place.is_for_small && !are_small([task.clone()], &state, version) {

@@ -74,6 +74,7 @@ impl Gateway {
     pub(super) async fn prepare_statement(
         self: &Arc<Self>,
         statement: Statement,
+        partitions: Option<u16>,
         uploads: &[Heading],
         ticket: Arc<Ticket>,
     ) -> Result<Prepared> {
@@ -95,7 +96,7 @@ impl Gateway {
         let (schema, striped) = leaves.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
-            .map(|task| self.cuts_for(&task.binding().query, &state, version));
+            .map(|task| self.cuts_for(&task.binding().query, &state, version, partitions));
         let upload_columns = uploads.iter().map(names).collect();
         let (origin, digest) = (state.origin_at(version), Some(state.digest_at(version)?));
         let cuts = cuts.unwrap_or_default();

@@ -16,26 +16,45 @@ const LEAST_FULL_CELLS: u64 = 8;
 const MOST_CELLS_WEIGHED: usize = 512;
 
 impl Gateway {
-    /// The keys that divide the left rows of `query` about evenly, or none if they are few.
-    pub(super) fn cuts_for(&self, query: &Query, state: &State, version: Version) -> Vec<Key> {
+    /// The keys that divide the left rows of `query` about evenly, into so many `partitions`. Without
+    /// those, they are for stripes, and there are none if the rows are few.
+    pub(super) fn cuts_for(
+        &self,
+        query: &Query,
+        state: &State,
+        version: Version,
+        partitions: Option<u16>,
+    ) -> Vec<Key> {
         let (Source::Catalog(name), None) = (&query.left, &query.batch) else { return Vec::new() };
-        let left = state.catalogs.at(name, version).ok().filter(|left| !left.layout.is_saved());
+        let Ok(left) = state.catalogs.at(name, version) else { return Vec::new() };
         // These are chosen outside any turn, so they must be quick to find.
-        let Some(left) = left.filter(|_| !query.has_costly_region()) else { return Vec::new() };
-        let is_wanted =
-            |cell| query.region.as_ref().is_none_or(|region| region.overlap(cell) != Overlap::None);
-        let cells: Vec<Cell> = state.tiling.cells(is_wanted).collect();
-        let (step, mut rows) = (cells.len() / MOST_CELLS_WEIGHED + 1, 0);
-        let weigh = |&cell: &Cell| {
-            rows += left.segments.estimate_rows(cell) * step as u64;
-            (cell.keys().end, rows)
-        };
-        let rows_before: Vec<(Key, u64)> = cells.iter().step_by(step).map(weigh).collect();
-        if rows / LEAST_FULL_CELLS < self.settings.tiling.rows_per_cell {
+        let is_costly = query.has_costly_region();
+        if partitions.is_none() && (is_costly || left.layout.is_saved()) {
             return Vec::new();
         }
-        let cut =
-            |number| rows_before.iter().find(|(_, before)| *before >= rows * number / STRIPES);
-        (1..STRIPES).filter_map(cut).map(|(key, _)| *key).collect()
+        let (parts, mut rows) = (partitions.map_or(STRIPES, u64::from), 0);
+        let mut add = |cell: Cell, more: u64| {
+            rows += more;
+            (cell.keys().end, rows)
+        };
+        let rows_before: Vec<(Key, u64)> = if left.layout.is_saved() {
+            let home = |point: Cell| state.tiling.home(point.keys().start);
+            left.segments.iter().map(|of| add(home(of.cell), of.home_rows.into())).collect()
+        } else {
+            let region = query.region.as_ref().filter(|_| !is_costly);
+            let is_wanted =
+                |cell| region.is_none_or(|region| region.overlap(cell) != Overlap::None);
+            let cells: Vec<Cell> = state.tiling.cells(is_wanted).collect();
+            let step = cells.len() / MOST_CELLS_WEIGHED.max(4 * parts as usize) + 1;
+            let weigh = |&cell: &Cell| add(cell, left.segments.estimate_rows(cell) * step as u64);
+            cells.iter().step_by(step).map(weigh).collect()
+        };
+        if partitions.is_none() && rows / LEAST_FULL_CELLS < self.settings.tiling.rows_per_cell {
+            return Vec::new();
+        }
+        let cut = |number| {
+            rows_before.get(rows_before.partition_point(|(_, sum)| *sum < rows * number / parts))
+        };
+        (1..parts).filter_map(cut).map(|(key, _)| *key).collect()
     }
 }

@@ -1,0 +1,83 @@
+"""A result can be matched again once it is saved, and can be read in parts by other processes."""
+
+import pickle
+
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.skies import all_sky, crowds
+
+LEFT, RIGHT = crowds(1), crowds(2, first_id=10_000)
+WIDE = all_sky(3, 60_000)
+
+
+def rows(table):
+    return sorted(zip(*table.to_pydict().values(), strict=True), key=str)
+
+
+@pytest.fixture(scope="module")
+def sides(stored):
+    return stored(LEFT), stored(RIGHT)
+
+
+@pytest.fixture(scope="module")
+def wide(stored):
+    return stored(WIDE)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"find": "mutual"}, {"find": "nearest", "keep": "left", "columns": ["mag"]}]
+)
+def test_a_saved_search_matches_as_its_catalog_does(sky, sides, name, options):
+    left, right = sides
+    sky.search(left).save(name)
+    for saved, plain in [
+        ((name, right), (left, right)),
+        ((RIGHT, name), (right, left)),
+        ((name, name), (left, left)),
+    ]:
+        found, expected = (sky.match(*each, 2, **options).to_arrow() for each in (saved, plain))
+        assert len(expected) and rows(found) == rows(expected)
+
+
+def test_saved_pairs_are_matched_at_their_left_position(sky, sides, name):
+    sky.match(*sides, 1, find="nearest", columns=["ra", "dec"]).save(name)
+    matched = set(sky.search(name).to_arrow()["left_id"].to_pylist())
+    expected = [pair for pair in rows(sky.match(*sides, 3).to_arrow()) if pair[0] in matched]
+    assert expected and rows(sky.match(name, sides[1], 3).to_arrow()) == expected
+
+
+def test_partitions_have_each_row_of_their_version_once(sky, stored, sides, name):
+    catalog = stored(WIDE)
+    sky.search(catalog).save(name)
+    divided = [
+        sky.search(catalog, columns=["id"], region=skyweave.Cone(10, 10, 60)),
+        sky.match(*sides, 2, keep="left"),
+        sky.match(sides[0], sides[0], 2),
+        sky.sql(f"SELECT id, mag * 2 AS twice FROM {catalog} WHERE mag < 16"),
+    ]
+    others = [sky.search(name, columns=["id"]), sky.sql(f"SELECT count(*) FROM {catalog}")]
+    sky.ingest(catalog, all_sky(4, 1000))
+    for result in divided + others:
+        parts = pickle.loads(pickle.dumps(result.partitions(5)))
+        assert len(parts) <= 5 and (len(parts) > 1 or result in others)
+        assert rows(pa.concat_tables(part.to_arrow() for part in parts)) == rows(result.to_arrow())
+        assert sum(map(len, parts[0].batches())) == len(parts[0].to_arrow())
+    with pytest.raises(skyweave.InvalidInput, match="save it"):
+        sky.match(LEFT, sides[1], 1).partitions()
+
+
+def test_the_workers_of_a_dask_cluster_read_and_shuffle_a_result(sky, wide):
+    distributed = pytest.importorskip("distributed")
+    options = {"n_workers": 2, "threads_per_worker": 1, "host": "127.0.0.1"}
+    with (
+        distributed.LocalCluster(**options, dashboard_address="127.0.0.1:0") as workers,
+        distributed.Client(workers),
+    ):
+        mags = sky.search(wide, columns=["id", "mag"]).to_dask(4)
+        places = sky.sql(f"SELECT id - 1 AS id, ra FROM {wide}").to_dask(3)
+        assert (mags.npartitions, places.npartitions) == (4, 3)
+        joined = mags.merge(places, on="id").compute().sort_values("id")
+    assert joined["mag"].tolist() == WIDE["mag"][:-1].to_pylist()
+    assert joined["ra"].tolist() == WIDE["ra"][1:].to_pylist()
