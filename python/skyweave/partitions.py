@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True)
 class Partition:
-    """One of `Result.partitions()`. It can be pickled, and read by any process, any number of times.
+    """One of `Result.partitions()`. It can be pickled, and read by any process.
 
     It holds the cluster's address and your token, or else the path of the store, which its reader
     must be able to reach.
