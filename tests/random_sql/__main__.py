@@ -23,6 +23,7 @@ def main():
     parser.add_argument("--rows-per-cell", type=int, default=100)
     parser.add_argument("--cluster", action="store_true", help="use ten local nodes")
     parser.add_argument("--faults", action="store_true", help="and kill them meanwhile")
+    parser.add_argument("--working-memory", default=1024, help="the gateways', in MiB; 2 spills")
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=float("inf"), help="stop after this long")
     parser.add_argument("--shrink", type=float, default=20, help="seconds to simplify a failure")
@@ -31,7 +32,8 @@ def main():
     with ExitStack() as stack:
         folder, faults = stack.enter_context(tempfile.TemporaryDirectory()), None
         if options.cluster or options.faults:
-            cluster = Cluster(folder, "--nodes=10", f"--rows-per-cell={options.rows_per_cell}")
+            memory = f"--working-memory={options.working_memory}"
+            cluster = Cluster(folder, "--nodes=10", memory, f"--rows-per-cell={options.rows_per_cell}")
             sky = stack.enter_context(stack.enter_context(cluster).connect())
         else:
             sky = stack.enter_context(skyweave.open(folder, rows_per_cell=options.rows_per_cell))

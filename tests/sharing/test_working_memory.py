@@ -12,13 +12,13 @@ from tests.skies import all_sky
 OPTIONS = "--gateways=1", "--nodes=1", "--accept-weaker-promise", "--working-memory=120"
 ROWS = 400_000
 
-# A sort puts an error of its own in the place of the one that it was given. The others pass it on.
+# None of these can use the disk.
 STATEMENTS = {
-    "sort": "SELECT id FROM stars ORDER BY ra",
     "groups": "SELECT COUNT(DISTINCT ra), COUNT(DISTINCT dec) FROM stars",
-    "join": "SELECT COUNT(*) FROM stars AS a JOIN stars AS b ON a.ra = b.dec",
+    "medians": "SELECT MEDIAN(ra), MEDIAN(dec), MEDIAN(mag), MEDIAN(ra + dec) FROM stars",
+    "window": "SELECT id, ra, dec, mag, COUNT(*) OVER () FROM stars",
 }
-TOO_LARGE = "SELECT a.id FROM stars AS a, (SELECT TOP 20 ra FROM stars) AS b ORDER BY a.ra + b.ra"
+TOO_LARGE = "SELECT MEDIAN(a.ra + b.ra) FROM stars AS a, (SELECT TOP 20 ra FROM stars) AS b"
 
 # It is more than a statement may have, and comes in batches of just over 1 MiB.
 UPLOAD = pa.concat_tables([pa.table({"x": np.arange(140_000)})] * 45)
