@@ -33,7 +33,9 @@ def main():
         folder, faults = stack.enter_context(tempfile.TemporaryDirectory()), None
         if options.cluster or options.faults:
             memory = f"--working-memory={options.working_memory}"
-            cluster = Cluster(folder, "--nodes=10", memory, f"--rows-per-cell={options.rows_per_cell}")
+            cluster = Cluster(
+                folder, "--nodes=10", memory, f"--rows-per-cell={options.rows_per_cell}"
+            )
             sky = stack.enter_context(stack.enter_context(cluster).connect())
         else:
             sky = stack.enter_context(skyweave.open(folder, rows_per_cell=options.rows_per_cell))

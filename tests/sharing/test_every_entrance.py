@@ -36,6 +36,7 @@ def field(rows, row_bytes):
 
 def stock(cluster):
     with cluster.connect() as sky:
+        sky.share("stars", skyweave.EVERYONE, write=True)
         sky.ingest("sky", STARS)
         sky.ingest("cutouts", field(300, 100_000))
 

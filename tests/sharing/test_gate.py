@@ -36,8 +36,8 @@ MORE_ROWS = b"\1"
 
 def ingest_note(key, schema=None):
     schema = schema or STAR.schema.serialize().to_pybytes()
-    ingest = sized(b"stars") + sized(key.encode()) + b"\0\0\1" + bytes(8)
-    return b"\1" + ingest + sized(schema) + bytes(3)
+    ingest = sized(b"stars") + sized(key.encode()) + b"\0\0\1" + bytes(9)
+    return b"\1" + ingest + sized(schema) + bytes(4)
 
 
 @pytest.fixture(scope="module")
@@ -46,6 +46,7 @@ def cluster(shared_folder):
     with shared_folder("gate") as folder, Cluster(folder, *SMALL) as cluster, ExitStack() as stack:
         with cluster.connect() as sky:
             sky.ingest("stars", STAR)
+            sky.share("stars", skyweave.EVERYONE, write=True)
         # These wait out their deadlines while the other tests run.
         cluster.silent = []
         for process in map(lambda role: one(cluster, role), ["node", "gateway", "ledger"]):

@@ -73,6 +73,6 @@ def test_what_does_not_fit_in_memory_is_answered(cluster, statement):
 
 def test_what_does_not_fit_on_the_disk_is_refused_by_the_name_of_the_setting(cluster):
     statement = "SELECT a.* FROM a, (SELECT id FROM b LIMIT 100) few ORDER BY a.mag, few.id"
-    with cluster.connect() as sky:
-        with pytest.raises(skyweave.InvalidInput, match=r"200 MiB \(a third of --upload-disk"):
-            sky.sql(statement, timeout=300).head()
+    limit = r"200 MiB \(a third of --upload-disk"
+    with cluster.connect() as sky, pytest.raises(skyweave.InvalidInput, match=limit):
+        sky.sql(statement, timeout=300).head()
