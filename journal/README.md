@@ -458,6 +458,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Quotients in filters, and the types of ADQL's functions](0086-quotients-in-filters-and-adql.md)
 - [Long ids in ADQL's functions, and NaNs in filters](0270-long-ids-and-nans-in-arithmetic.md)
 - [Owners and private spaces](0271-owners-and-private-spaces.md)
+- [Sorts, groups and joins on disk](0272-statements-on-disk.md)
+- [Full joins, lists, saved sides and partitions](0273-full-joins-lists-and-partitions.md)
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [Following a catalog](0101-following-a-catalog.md)
 - [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
