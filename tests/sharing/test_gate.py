@@ -64,7 +64,7 @@ def link_to_gateway(cluster, user, rights="read", **options):
 
 
 def pass_of(cluster, user):
-    with link_to_gateway(cluster, user, "ingest") as link:
+    with link_to_gateway(cluster, user, "curate") as link:
         chart = link.ask(parcel(link.protocol(), CHART))
     return re.findall(rb"@([0-9a-f]{64})", chart)[-1].decode()
 
