@@ -4,6 +4,7 @@
 //! that the end is let through until the gateway gives a verdict, and at no other time.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -25,12 +26,14 @@ pub struct Doubt {
     attempts: Arc<Mutex<Vec<Attempt>>>,
     /// A receipt without its pairs, once a gateway has said that the batch is stored.
     acknowledged: Arc<Mutex<Option<Receipt>>>,
+    /// Set if the batch was never sent, and its key was found unused while it waited.
+    pub(crate) is_key_unused: Arc<AtomicBool>,
 }
 
 impl Doubt {
     /// For attempts that can store nothing, and so leave no doubt, but may bring the receipt.
     pub(crate) fn for_a_repeat(&self) -> Self {
-        Self { attempts: Arc::default(), acknowledged: self.acknowledged.clone() }
+        Self { acknowledged: self.acknowledged.clone(), ..Self::default() }
     }
 
     /// Makes one attempt, by giving `rows` to `send`.

@@ -1,17 +1,20 @@
 //! What a client tries, how often, and what it may then say. None of this blocks a thread.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{maybe_done, pending, select};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Rows, Service,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Courier;
 use crate::doubt::{Doubt, in_doubt};
@@ -19,7 +22,7 @@ use crate::gateways::{GatewayPeer, Gateways, Persistence};
 use crate::patch::Patch;
 use crate::sending::Sending;
 use crate::unused_keys::UnusedKeys;
-use crate::window::Windows;
+use crate::window::{Turn, Windows};
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
 const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
@@ -38,8 +41,13 @@ const MOST_ROWS_OF_A_SMALL_PART: u64 = 20_000;
 /// A batch waits for its turn for this part of its time. One that left later would end in doubt.
 const PART_FOR_A_TURN: f64 = 0.8;
 
+/// From half of that on, it asks whether its key is unused, as it must know if it is to be refused.
+/// A connection's backlog makes one such call in this part of the time.
+const PART_BETWEEN_EARLY_LOOKS: f64 = 0.25;
+
 /// An ingest that has failed, even by timing out, may take this long more to look up its key.
 const LAST_LOOK: Duration = Duration::from_millis(500);
+const TIME_BETWEEN_LAST_LOOKS: Duration = Duration::from_millis(100);
 
 /// The asynchronous core of a [`Sky`](crate::Sky). Any of its calls may be dropped half-way.
 pub struct Session {
@@ -50,7 +58,8 @@ pub struct Session {
     /// The latest version that a cluster has told this connection of.
     heard: Mutex<Option<Moment>>,
     windows: Windows,
-    unused_keys: UnusedKeys,
+    early_looks: UnusedKeys,
+    last_looks: UnusedKeys,
 }
 
 impl Session {
@@ -66,8 +75,8 @@ impl Session {
     }
 
     pub(crate) fn new(gateways: Gateways) -> Self {
-        let (keys_in_doubt, heard, windows, unused_keys) = Default::default();
-        Self { gateways, courier: None, keys_in_doubt, heard, windows, unused_keys }
+        let (keys_in_doubt, heard, windows, early_looks, last_looks) = Default::default();
+        Self { gateways, courier: None, keys_in_doubt, heard, windows, early_looks, last_looks }
     }
 
     /// Makes a call that does no harm twice, on whichever gateway will answer it.
@@ -155,10 +164,9 @@ impl Session {
             None => Persistence::of(LONG_PERSISTENCE),
         };
         let is_small = !is_load && row_count < Some(Courier::LEAST_ROWS);
-        let mut turn = is_small.then(|| self.windows.queue(&ingest.catalog));
-        if let Some(turn) = &mut turn {
-            let (queued, at_most) = (Instant::now(), persistence.in_all.mul_f64(PART_FOR_A_TURN));
-            timeout(at_most, turn.wait()).await.map_err(|_| turn.refusal())?;
+        let (mut turn, queued) = (None, Instant::now());
+        if is_small {
+            turn = Some(self.wait_for_turn(ingest, doubt, persistence.in_all).await?);
             persistence.in_all = persistence.in_all.saturating_sub(queued.elapsed());
         }
         let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
@@ -175,6 +183,31 @@ impl Session {
         sent
     }
 
+    /// A small batch's turn to be sent, if that comes early enough in the `time` that it has.
+    async fn wait_for_turn<'a>(
+        &'a self,
+        ingest: &'a Ingest,
+        doubt: &Doubt,
+        time: Duration,
+    ) -> Result<Turn<'a>> {
+        let (mut turn, at_most) =
+            (self.windows.queue(&ingest.catalog), time.mul_f64(PART_FOR_A_TURN));
+        let mut look = pin!(maybe_done(async {
+            sleep(at_most / 2).await;
+            let gap = time.min(LONG_PERSISTENCE).mul_f64(PART_BETWEEN_EARLY_LOOKS);
+            Box::pin(self.look_for_key(ingest, &self.early_looks, gap)).await
+        }));
+        let looking = look.as_mut().then(|()| pending::<()>());
+        if timeout(at_most, select(pin!(turn.wait()), looking).map(drop)).await.is_ok() {
+            return Ok(turn);
+        }
+        let refusal = turn.refusal();
+        drop(turn);
+        let _ = timeout(time - at_most, look.as_mut()).await;
+        doubt.is_key_unused.store(look.take_output() == Some(true), Relaxed);
+        Err(refusal)
+    }
+
     /// What the caller is told of a batch, once its sending has ended or has been given up.
     pub async fn conclude(
         &self,
@@ -185,7 +218,7 @@ impl Session {
     ) -> Result<Receipt> {
         let result = match sent.map_err(|error| doubt.conclude(error, &ingest.key)) {
             Err(error @ Error::Unavailable(_))
-                if may_be_resent && !self.is_unused(&ingest).await =>
+                if may_be_resent && !self.is_unused(&ingest, &doubt).await =>
             {
                 Err(in_doubt(&error, &ingest.key))
             }
@@ -265,13 +298,22 @@ impl Session {
 
     /// Whether no earlier call is known to have used this key. A caller who sends a key again to
     /// settle a doubt takes `Unavailable` to be about the batch, and not just about this call.
-    async fn is_unused(&self, Ingest { catalog, key, part, .. }: &Ingest) -> bool {
+    async fn is_unused(&self, ingest: &Ingest, doubt: &Doubt) -> bool {
+        let Ingest { catalog, key, part, .. } = ingest;
+        if part.is_some() || self.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone())) {
+            return false;
+        }
+        let look = self.look_for_key(ingest, &self.last_looks, TIME_BETWEEN_LAST_LOOKS);
+        doubt.is_key_unused.load(Relaxed) || timeout(LAST_LOOK, look).await == Ok(true)
+    }
+
+    /// Whether a gateway says that the key is unused, in one of `looks` that are `gap` apart.
+    async fn look_for_key(&self, ingest: &Ingest, looks: &UnusedKeys, gap: Duration) -> bool {
+        let Ingest { catalog, key, .. } = ingest;
         let ask = |keys: Vec<String>| {
             self.ask(move |gateway| gateway.far.clone().are_unused(catalog.clone(), keys.clone()))
         };
-        let look = self.unused_keys.include((catalog, key), ask);
-        let is_in_doubt = self.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone()));
-        part.is_none() && !is_in_doubt && matches!(timeout(LAST_LOOK, look).await, Ok(true))
+        looks.include((catalog, key), gap, ask).await
     }
 }
 
@@ -282,7 +324,7 @@ fn most_of(time_left: Option<Duration>) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::atomic::AtomicBool;
 
     use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
     use futures::{StreamExt, stream};

@@ -11,8 +11,6 @@ use skyweave_error::Result;
 use skyweave_protocol::MOST_KEYS_AT_ONCE;
 use tokio::time::{Instant, sleep_until};
 
-const TIME_BETWEEN_CALLS: Duration = Duration::from_millis(100);
-
 struct Question {
     key: String,
     catalog: String,
@@ -29,9 +27,11 @@ pub(crate) struct UnusedKeys {
 
 impl UnusedKeys {
     /// Whether a call to `ask` that began after this one says that `key` is unused.
+    /// Calls are made at least `gap` apart.
     pub(crate) async fn include<Asked: Future<Output = Result<Vec<bool>>>>(
         &self,
         (catalog, key): (&str, &str),
+        gap: Duration,
         ask: impl Fn(Vec<String>) -> Asked,
     ) -> bool {
         let is_unused = OnceLock::new();
@@ -40,7 +40,7 @@ impl UnusedKeys {
         let mut next_call = self.next_call.lock().await;
         while own.is_unused.get().is_none() {
             sleep_until(next_call.unwrap_or_else(Instant::now)).await;
-            *next_call = Some(Instant::now() + TIME_BETWEEN_CALLS);
+            *next_call = Some(Instant::now() + gap);
             let open = self.open_questions(catalog);
             let asked = ask(open.iter().map(|question| question.key.clone()).collect());
             let mut answers = asked.await.unwrap_or_default().into_iter();
@@ -79,7 +79,12 @@ mod tests {
         };
         let one = async |number: u64| {
             let (key, patience) = (number.to_string(), if number == 1 { 120 } else { 500 });
-            timeout(Duration::from_millis(patience), keys.include(("stars", &key), ask)).await.ok()
+            timeout(
+                Duration::from_millis(patience),
+                keys.include(("stars", &key), Duration::from_millis(100), ask),
+            )
+            .await
+            .ok()
         };
         let answers = join_all((0..5).map(one)).await;
         assert_eq!(answers, [Some(false), None, Some(false), Some(true), Some(false)]);
