@@ -27,3 +27,5 @@ before it returns. `test_the_caller_may_reuse_its_arrays_at_once` holds that.
 It is the calling thread, and the cost is for each column, not each row. On a build at optimisation level 1, a batch of 55 rows and 110 columns took 0.95 ms
 of that thread. In a profile, the largest parts were two Python loops over the fields, the copy, and taking the table through Arrow's C interface.
 The loops now go over the types alone, and a schema with no notes is no longer passed across to look for them. The machine was too busy to show what that gained.
+
+The threads were [later replaced](0210-a-thread-for-each-batch.md) by the second option above.

@@ -476,6 +476,10 @@ These are the [known issues](../docs/known-issues.md).
 - [The records of older batches move to files](0130-keys-in-files.md)
 - [The camera at its full rate, and what binds beyond it](0122-the-camera-at-its-full-rate.md)
 - [At their full length, the loads miss most of their targets](0123-the-loads-at-full-length.md)
+- [A backlog took a thread for each batch](0210-a-thread-for-each-batch.md)
+- [What a small batch costs a gateway](0211-what-a-small-batch-costs-a-gateway.md)
+- [A backlog waits in the client](0212-a-backlog-waits-in-the-client.md)
+- [What grows with a catalog's age](0213-what-grows-with-age.md)
 - [Keeping many batches under way from one Python process](0135-submit.md)
 - [`submit` raised a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
