@@ -187,7 +187,7 @@ def test_a_jobs_result_keeps_its_columns_as_an_upload_or_is_refused(anonymous):
     for columns, text in tables.items():
         for format in ("csv", "tsv"):
             assert upload_result(columns, format).text == text
-    assert "in JSON cannot be uploaded" in upload_result("1", "json").text
+    assert "JSON cannot be uploaded" in upload_result("1", "json").text
 
 
 def test_json_tells_infinities_and_nans_from_nulls(anonymous):
