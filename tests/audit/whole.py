@@ -26,6 +26,7 @@ from tests.audit.rough import nights as rough
 from tests.audit.run import run_local, run_on_ext4, run_on_small_disks, run_partitioned
 from tests.audit.staging import STAGING
 from tests.audit.strangers import STRANGERS
+from tests.audit.survey import night as survey
 from tests.audit.web import night as web
 
 CORES_PER_NIGHT = 4
@@ -66,6 +67,8 @@ NIGHTS = {
     "changes": (changes.audit, changes.KINDS + changes.MORE_KINDS),
     "crowds": (crowds.audit, crowds.KINDS),
     "crowds and cuts": (crowds.audit_cuts, crowds.CUTS),
+    "survey": (survey.audit, crowds.KINDS),
+    "survey and cuts": (survey.audit_cuts, crowds.CUTS),
     "full disks": (partial(_small, run_on_small_disks), list(FULL_DISKS)),
     "failing disks": (partial(_small, run_on_ext4), list(FAILING_DISKS)),
     "staging": (partial(_small, run_local), list(STAGING)),
@@ -90,6 +93,8 @@ def account(name, seed, folder):
         counts.update(changes.tally(record))
     if name.startswith("crowds"):
         counts.update(crowds.tally(record))
+    if name.startswith("survey"):
+        counts.update(survey.tally(record))
     if name == "web":
         counts.update(web.tally(record))
     if name.startswith("rough"):
