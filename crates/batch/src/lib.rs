@@ -4,6 +4,7 @@
 //! counts choose the tiling, and [`Cuts`] gathers each cell's rows from all the runs. Every step is
 //! a plain function, so that the caller decides what runs where and how much at once.
 
+mod area;
 mod audit;
 mod beneath;
 mod cut;
@@ -35,6 +36,7 @@ mod units;
 mod unpacked;
 mod widen;
 
+pub use area::Area;
 pub use audit::Audit;
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
@@ -48,7 +50,7 @@ pub use ids::{IdSurvey, row_number_name};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
 pub use layout::Joining;
-pub use log::{as_flushed, committed_rows, log_of, run_of_logs};
+pub use log::{committed_rows, log_of};
 pub use measures::{Measures, scale_of};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;

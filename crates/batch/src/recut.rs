@@ -45,9 +45,9 @@ pub struct Recipe {
     pub shape: Shape,
     /// Where each old segment has those columns. It is empty if all were written with that layout.
     pub places: Vec<Option<Arc<Places>>>,
-    /// Segments that were all cut for one cell.
+    /// Segments that were all cut for one cell, or else log segments.
     pub old: Vec<Segment>,
-    /// Cells that tile that cell, and the name of the segment for each.
+    /// Cells that tile that cell, or any cells in a flush, and the name of the segment for each.
     pub new: Vec<(Cell, SegmentId)>,
     /// The rows of these versions, which are in order, are left out: nothing can ask for them.
     pub purged: Vec<Version>,
@@ -59,6 +59,8 @@ pub struct Recut {
     pub cell: Cell,
     /// Its name.
     pub id: SegmentId,
+    /// The versions that it may have rows of.
+    pub versions: Versions,
     /// How many of its rows are at home in the cell.
     pub home_rows: u32,
     /// How many are copies in its margin.
@@ -72,10 +74,21 @@ pub struct Recut {
 }
 
 impl Recut {
-    fn push(&mut self, column: ArrayRef) -> Result<()> {
+    /// A segment that has no columns yet, and is to have so many home rows among so many in all.
+    pub(crate) fn begin(
+        (cell, id): (Cell, SegmentId),
+        versions: Versions,
+        (home_rows, rows): (usize, usize),
+        layout: &Layout,
+    ) -> Self {
+        let (home_rows, margin_rows) = (home_rows as u32, (rows - home_rows) as u32);
+        let encoded = Encoded::new(layout.compressed());
+        Self { cell, id, versions, home_rows, margin_rows, bytes: 0, checksum: 0, encoded }
+    }
+
+    pub(crate) fn push(&mut self, column: ArrayRef) -> Result<()> {
         self.bytes += array_bytes(&column) as u64;
-        self.encoded.push(&column)?;
-        let hash = hash_rows(&[column], 0);
+        let hash = self.encoded.push(&column)?.map_or_else(|| hash_rows(&[column], 0), u64::from);
         self.checksum = xxh3_64_with_seed(&hash.to_le_bytes(), self.checksum);
         Ok(())
     }
@@ -116,13 +129,8 @@ impl Recipe {
             chosen.sort();
             if !chosen.is_empty() {
                 let rows = UInt32Array::from_iter_values(chosen.into_iter().map(|row| order[row]));
-                let (home_rows, encoded) =
-                    (home.len() as u32, Encoded::new(self.layout.compressed()));
-                let (margin_rows, bytes, checksum) = (rows.len() as u32 - home_rows, 0, 0);
-                cuts.push((
-                    rows,
-                    Recut { cell, id, home_rows, margin_rows, bytes, checksum, encoded },
-                ));
+                let counts = (home.len(), rows.len());
+                cuts.push((rows, Recut::begin((cell, id), self.versions(), counts, &self.layout)));
             }
         }
         let width = self.layout.version() + usize::from(self.versions().is_mixed());

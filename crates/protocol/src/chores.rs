@@ -1,6 +1,7 @@
 //! What the steward asks of a node. Any of it may arrive late, twice, or from a former steward.
 
 use serde::{Deserialize, Serialize};
+use skyweave_ledger::Versions;
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId, Usage};
 
@@ -47,6 +48,8 @@ pub struct Made {
     pub id: SegmentId,
     /// Its cell.
     pub cell: Cell,
+    /// The versions that it may have rows of.
+    pub versions: Versions,
     /// How many of its rows are at home there.
     pub home_rows: u32,
     /// How many are margin copies.

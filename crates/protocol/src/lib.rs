@@ -36,7 +36,8 @@ pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};
 pub use moment::{Era, Moment};
 pub use node::{
-    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Relay, Stage, Wanted, Work,
+    Addresses, Connect, Destination, Excerpt, Greeting, Hello, LogRows, Node, Relay, Stage, Wanted,
+    Work,
 };
 pub use objects::Objects;
 pub use peer::{Patience, Peer, Ping, race};

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skyweave_batch::Recipe;
+use skyweave_batch::{Area, Recipe};
 use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Binding, PIECE_BYTES, Piece, Task, Unit};
@@ -84,6 +84,11 @@ pub trait Node: Ping {
     /// For each excerpt, all the columns of just those rows. If any cannot be read, the call fails.
     async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>>;
 
+    /// Some rows of each of the first few log segments, or of all if they are small. Each gives the
+    /// columns that are wanted, unless it has no such rows, and then the rows' numbers. It gives
+    /// nothing if it is not sound on this node's disk.
+    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
+
     /// For each segment, whether those columns are on this node's disk and sound right now.
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
 
@@ -127,6 +132,19 @@ pub struct Excerpt {
     pub ranges: Vec<RangeInclusive<u64>>,
     /// Only the first so many rows of each range are wanted.
     pub most_rows: usize,
+}
+
+/// The rows that a log segment has in some areas of the sky.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogRows {
+    /// The segment.
+    pub segment: SegmentId,
+    /// Which of its columns are wanted, in order.
+    pub columns: Vec<usize>,
+    /// Which of its columns has the keys.
+    pub key: usize,
+    /// The areas, unless all its rows are wanted.
+    pub areas: Option<Vec<Area>>,
 }
 
 /// Who is greeting a node.

@@ -3,11 +3,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use skyweave_batch::Area;
 use skyweave_ledger::{Segment, Snapshot};
-use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
+use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
 use crate::unit::bundled;
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
+
+/// A cell that is so many orders deeper than another is a 256th of it.
+const ORDERS_TO_A_TINY_PART: u8 = 4;
+
+/// A wider match wants nearly all of any log segment that is near.
+const WIDEST_RIM: Angle = Angle::from_arcsec(600.0);
 
 /// A task, and the snapshot that it is to be answered from.
 #[derive(Clone)]
@@ -48,6 +55,11 @@ impl Plan {
 
     /// The units of `cell` in bundles, so that the many small ones of a night share a request.
     pub fn bundles(&self, cell: Cell) -> Vec<Vec<Unit>> {
+        // A light curve takes a few rows from each segment, however large those are.
+        let is_tiny = |part: &Cell| part.order() >= cell.order() + ORDERS_TO_A_TINY_PART;
+        if self.task.binding().query.join.is_none() && self.task.focus(cell).iter().all(is_tiny) {
+            return vec![self.units(cell)];
+        }
         bundled(self.units(cell), usize::MAX)
     }
 
@@ -109,11 +121,27 @@ impl Plan {
     /// The segments that may have left rows at home in `cell`. A saved result's are points in it.
     pub(crate) fn left_segments(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
         let left = &self.sources[Side::Left as usize];
-        left.segments.overlapping(cell).filter(|of| of.home_rows > 0 && left.may_show(of))
+        let focus = if left.segments.tail().len() > 0 { self.task.focus(cell) } else { Vec::new() };
+        let mut logs =
+            Vec::from_iter(focus.iter().flat_map(|&it| left.segments.tail_overlapping(it)));
+        logs.sort_by_key(|log| log.key());
+        logs.dedup_by_key(|log| log.id);
+        let all = left.segments.cut_overlapping(cell).chain(logs);
+        all.filter(|of| of.home_rows > 0 && left.may_show(of))
     }
 
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
     pub(crate) fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
+        let mut slices = self.around(distance, cell, side);
+        let rim = Radius::from_arcsec(distance.arcsec()).ok().filter(|_| distance <= WIDEST_RIM);
+        let near = rim.is_some().then(|| Arc::new(Area { cell, rim }));
+        let logs = slices.iter_mut().filter(|slice| slice.numbering.is_some());
+        logs.for_each(|log| log.near.clone_from(&near));
+        slices
+    }
+
+    /// The same, without saying which rows of the log segments matter.
+    fn around(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
         let index = &self.sources[side as usize].segments;
         // A log segment has each of its rows once, wherever that is at home.
         let tail = index.tail_near(cell, distance);
@@ -154,6 +182,7 @@ impl Plan {
                 segment: segment.id,
                 versions: segment.versions,
                 shown: (!is_whole).then(|| Box::new(Shown { versions, retracted })),
+                near: None,
                 keys: keys(segment),
                 rows: 0..segment.rows(),
                 holders: segment.holders.clone(),

@@ -68,7 +68,8 @@ impl Plan {
     /// The portion of the left rows in `cell`.
     fn portion(&self, cell: Cell, members: &Members) -> Portion {
         let join = self.task.binding().query.join.as_ref();
-        let mut rows_held: Vec<(NodeId, u64)> = Vec::new();
+        // How many rows each node has in cut segments, and then in log segments.
+        let mut rows_held: [Vec<(NodeId, u64)>; 2] = Default::default();
         let (mut checking, mut carried) = (0, 0_u64);
         let sought = self.task.ids_sought(Side::Left).map(|ids| ids as u64);
         let mut rows_in_cell = |side: Side, segment: &Segment, most_read: u64| {
@@ -81,6 +82,7 @@ impl Plan {
             if segment.holders.is_empty() {
                 carried += segment.bytes / 8;
             }
+            let rows_held = &mut rows_held[usize::from(segment.log.is_some())];
             for node in members.having(&segment.holders) {
                 match rows_held.iter_mut().find(|(of, _)| *of == node) {
                     Some((_, held)) => *held += rows,
@@ -92,6 +94,9 @@ impl Plan {
         };
         let left: u64 =
             self.left_segments(cell).map(|of| rows_in_cell(Side::Left, of, u64::MAX)).sum();
+        let share = |part: &Cell| left >> (2 * (part.order() - cell.order()));
+        let left =
+            if join.is_some() { left } else { self.task.focus(cell).iter().map(share).sum() };
         let left = sought.map_or(left, |ids| left.min(ids));
         let (mut swept, mut answered) = (0, left);
         if let Some(join) = join {
@@ -116,6 +121,8 @@ impl Plan {
             };
             swept = swept.saturating_add(answered.saturating_mul(SWEPT_PER_PAIR));
         }
+        // A node fetches only the rows that it needs of a log segment, but the whole of any other.
+        let rows_held = rows_held.into_iter().find(|held| !held.is_empty()).unwrap_or_default();
         let most = rows_held.iter().map(|(_, held)| *held).max();
         let nodes = rows_held.iter().filter(|(_, held)| Some(*held) == most).map(|(node, _)| *node);
         let built = answered.saturating_mul(self.task.words_per_row());

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
+use skyweave_batch::Area;
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, EVERY_KEY, Key};
@@ -41,6 +42,8 @@ pub struct Slice {
     pub versions: Versions,
     /// Which of those the query sees, if it does not see them all.
     pub shown: Option<Box<Shown>>,
+    /// If this is set, its rows outside this area cannot change the answer, and need not be fetched.
+    pub near: Option<Arc<Area>>,
     /// A cell's keys, to take its home rows only; or every key, to take the margin too.
     pub keys: Range<Key>,
     /// Divides what keys cannot, such as a pile at one position.
@@ -133,9 +136,7 @@ impl Unit {
 
     /// The cell that the left rows are at home in or, if they were spread, that the right rows are.
     pub fn cell(&self) -> Cell {
-        let Range { start, end } = self.keys();
-        let spare_orders = (end.saturating_sub(start).trailing_zeros() / 2) as u8;
-        Cell::containing(start, Cell::DEEPEST_ORDER.saturating_sub(spare_orders))
+        cell_of(&self.keys())
     }
 
     /// Whether both have the very same `right` and `rivals`, as those of one cell do. Many segments on
@@ -145,6 +146,12 @@ impl Unit {
             |a: &Arc<[Slice]>, b: &Arc<[Slice]>| Arc::ptr_eq(a, b) || a.is_empty() && b.is_empty();
         is_same(&self.right, &other.right) && is_same(&self.rivals, &other.rivals)
     }
+}
+
+/// The cell that has these `keys`.
+pub(crate) fn cell_of(keys: &Range<Key>) -> Cell {
+    let spare_orders = (keys.end.saturating_sub(keys.start).trailing_zeros() / 2) as u8;
+    Cell::containing(keys.start, Cell::DEEPEST_ORDER.saturating_sub(spare_orders))
 }
 
 /// Every slice that `units` read, with the side whose source it is from. Neighbours that search alike

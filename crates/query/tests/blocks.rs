@@ -152,6 +152,7 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
         segment,
         versions,
         shown: None,
+        near: None,
         keys: EVERY_KEY,
         rows,
         holders,

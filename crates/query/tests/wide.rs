@@ -52,6 +52,7 @@ fn slices(count: u32) -> Vec<Slice> {
             segment,
             versions,
             shown: None,
+            near: None,
             keys: EVERY_KEY,
             rows: 0..1,
             holders,

@@ -8,7 +8,8 @@ use skyweave_error::{Error, Result};
 
 use crate::batch_bytes;
 use crate::encoding::write_column;
-use crate::stored::Entry;
+use crate::kind::Kind;
+use crate::stored::{Entry, Form};
 
 /// Whether to spend time on making a segment small. No choice changes what a read returns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,11 +83,20 @@ impl Encoded {
         Self { packing, bytes: Vec::new(), entries: Vec::new() }
     }
 
-    /// Adds the next column.
-    pub fn push(&mut self, column: &ArrayRef) -> Result<()> {
-        let entry = self.packing.write(self.entries.len(), column, &mut self.bytes);
-        self.entries.push(entry.map_err(Error::internal)?);
-        Ok(())
+    /// Adds the next column. If its bytes depend on nothing but its values, this gives their checksum.
+    pub fn push(&mut self, column: &ArrayRef) -> Result<Option<u32>> {
+        let entry = self
+            .packing
+            .write(self.entries.len(), column, &mut self.bytes)
+            .map_err(Error::internal)?;
+        let is_canonical = match &entry.form {
+            Form::Plain { has_nulls, .. } => !has_nulls,
+            Form::Coded { kind, .. } => !matches!(kind, Kind::Streams),
+            Form::Stream => false,
+        };
+        let checksum = is_canonical.then_some(u32::from_le_bytes(entry.checksum));
+        self.entries.push(entry);
+        Ok(checksum)
     }
 }
 
@@ -111,7 +121,7 @@ impl NewSegment {
     pub fn compressed_ahead(self) -> Result<Self> {
         let Self::Rows(rows, packing @ Packing::Compressed(_)) = self else { return Ok(self) };
         let mut encoded = Encoded::new(packing);
-        rows.into_parts().1.into_iter().try_for_each(|column| encoded.push(&column))?;
+        rows.into_parts().1.into_iter().try_for_each(|column| encoded.push(&column).map(drop))?;
         Ok(Self::Encoded(encoded))
     }
 

@@ -86,20 +86,6 @@ impl Gateway {
         Ok(Sorted { runs, fingerprint, seen, is_visit, lane, margin, scratch })
     }
 
-    /// The run that `sort` makes of so many `bytes` of rows, which were checked when they first came.
-    pub(super) async fn sort_again(
-        &self,
-        bytes: usize,
-        margin: Radius,
-        sort: impl FnOnce() -> Result<Run> + Send + 'static,
-    ) -> Result<Sorted> {
-        let (lane, scratch) = (self.workers.lane(true), Arc::new(self.scratch.share()));
-        let (memory, share) = (lane.reserve(COPIES_WHILE_SORTING * bytes).await?, scratch.clone());
-        let run = lane.compute(move || sort()?.kept_in(&share).inspect(|_| drop(memory))).await?;
-        let (runs, (fingerprint, seen)) = (vec![run], Default::default());
-        Ok(Sorted { runs, fingerprint, seen, is_visit: true, lane, margin, scratch })
-    }
-
     /// Checks every row, and keeps only the fingerprint.
     pub(super) async fn fingerprint(&self, incoming: Incoming) -> Result<Fingerprint> {
         let fingerprint = |intake: &Intake, chunk, _| intake.fingerprint(chunk);

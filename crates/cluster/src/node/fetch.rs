@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{NodeId, Segment};
+use skyweave_ledger::{Holders, NodeId, Segment};
 use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work};
 use skyweave_query::{Slice, slices_of};
 use skyweave_store::{Scratch, SegmentId, batch_bytes, budget, nameless};
@@ -25,7 +25,7 @@ use crate::shelf::{Fetched, Kept, expect_memory_for};
 const FETCHED_BYTES: u64 = 1 << 30;
 
 /// For one request, and for all queries together. What is fetched is in memory until it is kept.
-const FETCHES_AT_ONCE: usize = 4;
+pub(super) const FETCHES_AT_ONCE: usize = 4;
 const FETCHES_OF_ALL_QUERIES: usize = 8;
 
 /// A night leaves many tiny segments in a cell, and a call for each would be nearly all of the cost
@@ -41,7 +41,7 @@ type Columns = (SegmentId, Vec<usize>);
 
 pub(super) struct Fetcher {
     pub(super) peers: Peers,
-    spill: Scratch,
+    pub(super) spill: Scratch,
     workers: Workers,
     turns: Semaphore,
     fetched: Cache<Columns, Arc<Kept>, ByCost>,
@@ -66,7 +66,7 @@ impl Fetcher {
     }
 
     /// A query's turn to fetch. A receipt needs none, for gateways limit how many they ask for.
-    async fn turn(&self, work: &Work) -> Result<Option<SemaphorePermit<'_>>> {
+    pub(super) async fn turn(&self, work: &Work) -> Result<Option<SemaphorePermit<'_>>> {
         if work.task.is_receipt() {
             return Ok(None);
         }
@@ -76,7 +76,7 @@ impl Fetcher {
     }
 
     /// None if the request gave no address for `node`.
-    fn peer(&self, node: NodeId, addresses: &Addresses) -> Option<Result<NodePeer>> {
+    pub(super) fn peer(&self, node: NodeId, addresses: &Addresses) -> Option<Result<NodePeer>> {
         addresses.iter().find(|(of, _)| *of == node).map(|(_, address)| self.peers.get(address))
     }
 
@@ -135,7 +135,11 @@ impl Fetcher {
         join_all(asks.into_iter().map(ask)).await.into_iter().flatten().flatten().collect()
     }
 
-    fn peers_of(&self, holders: Vec<NodeId>, addresses: &Addresses) -> Result<Vec<NodePeer>> {
+    pub(super) fn peers_of(
+        &self,
+        holders: Vec<NodeId>,
+        addresses: &Addresses,
+    ) -> Result<Vec<NodePeer>> {
         holders.into_iter().filter_map(|holder| self.peer(holder, addresses)).collect()
     }
 
@@ -168,7 +172,8 @@ impl Fetcher {
         });
         let is_answering = |&node: &NodeId| matches!(self.peer(node, &work.addresses), Some(Ok(peer)) if !peer.is_suspect(PATIENCE));
         let wanted = small.into_iter().filter_map(|(slice, columns)| {
-            let holder = holders_of(slice, work).into_iter().find(is_answering)?;
+            let holder =
+                holders_among(&slice.holders, &work.addresses).into_iter().find(is_answering)?;
             Some((holder, (slice.segment, Some(columns.clone()))))
         });
         Ok(self.read_together(wanted, &work.addresses, PATIENCE).await)
@@ -181,7 +186,8 @@ impl Fetcher {
         (slice, columns): (&Slice, Vec<usize>),
         read: Option<Vec<ArrayRef>>,
     ) -> Result<Arc<Kept>> {
-        let (wanted, holders) = ((slice.segment, Some(columns)), holders_of(slice, work));
+        let (wanted, holders) =
+            ((slice.segment, Some(columns)), holders_among(&slice.holders, &work.addresses));
         let _turn = if read.is_none() { self.turn(work).await? } else { None };
         let rows = nameless(match read {
             Some(arrays) => arrays,
@@ -205,7 +211,7 @@ impl Fetcher {
 }
 
 /// Whether all these nodes have lately been silent for seconds, and still miss a ping.
-async fn are_out_of_reach(peers: &[NodePeer]) -> bool {
+pub(super) async fn are_out_of_reach(peers: &[NodePeer]) -> bool {
     if !peers.iter().all(|peer| peer.is_suspect(Patience::LONG)) {
         return false;
     }
@@ -219,21 +225,17 @@ async fn are_out_of_reach(peers: &[NodePeer]) -> bool {
 }
 
 /// The likeliest to answer first.
-fn holders_of(slice: &Slice, work: &Work) -> Vec<NodeId> {
-    let nodes = work.addresses.iter().map(|(node, _)| *node);
-    nodes.filter(|node| slice.holders.iter().any(|holder| holder.node == *node)).collect()
+pub(super) fn holders_among(holders: &Holders, addresses: &Addresses) -> Vec<NodeId> {
+    let nodes = addresses.iter().map(|(node, _)| *node);
+    nodes.filter(|node| holders.iter().any(|holder| holder.node == *node)).collect()
 }
 
 impl StorageNode {
-    /// Fetches whichever of the work's segments this node's disk lacks or has damaged, of those
-    /// whose slices are `wanted`.
-    pub(super) async fn fetch_lacking(
-        &self,
-        work: &Work,
-        wanted: fn(&Slice) -> bool,
-    ) -> Result<Fetched> {
+    /// Fetches whichever of the work's segments this node's disk lacks or has damaged, but for
+    /// log segments.
+    pub(super) async fn fetch_lacking(&self, work: &Work) -> Result<Fetched> {
         let mut seen = BTreeSet::new();
-        let slices = slices_of(&work.units).filter(|(_, slice)| wanted(slice));
+        let slices = slices_of(&work.units).filter(|(_, slice)| slice.numbering.is_none());
         let stored = slices.filter(|(_, of)| !of.holders.is_empty() && seen.insert(of.segment));
         let stored: Vec<_> =
             stored.map(|(side, of)| (of, work.task.columns_of(side, of))).collect();

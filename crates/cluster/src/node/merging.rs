@@ -112,6 +112,7 @@ impl OldSegments for Merging {
     }
 }
 
-fn describe(&Recut { cell, id, home_rows, margin_rows, bytes, checksum, .. }: &Recut) -> Made {
-    Made { id, cell, home_rows, margin_rows, bytes, checksum }
+pub(super) fn describe(new: &Recut) -> Made {
+    let Recut { cell, id, versions, home_rows, margin_rows, bytes, checksum, .. } = *new;
+    Made { id, cell, versions, home_rows, margin_rows, bytes, checksum }
 }

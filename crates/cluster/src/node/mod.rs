@@ -5,13 +5,16 @@ mod compiling;
 mod delivery;
 mod excerpts;
 mod fetch;
+mod flushing;
 mod greeting;
 mod incarnation;
+mod log_rows;
 mod merging;
 mod queue;
 mod relaying;
 mod stocktaking;
 mod strangers;
+mod tail;
 mod traffic;
 mod warming;
 mod yielding;
@@ -23,16 +26,15 @@ use std::time::Duration;
 use arrow::array::ArrayRef;
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
-use futures::future::{TryFutureExt, ready};
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, Made, Node,
-    Ping, Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
+    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, LogRows,
+    Made, Node, Ping, Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
 };
-use skyweave_query::{Binding, Piece, Task, units_in_a_turn};
+use skyweave_query::{Binding, Piece, Task, Unit, units_in_a_turn};
 use skyweave_sky::Cell;
 use skyweave_store::{
     DiskCondition, DiskId, Epoch, NewSegment, Packing, Scratch, SegmentId, StagingId, Store,
@@ -49,6 +51,7 @@ use self::merging::Unmergeable;
 use self::queue::Queue;
 use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
+use self::tail::KeptExcerpts;
 use self::traffic::Traffic;
 use self::yielding::{Sweeping, Visits, Yielding};
 use crate::lane::Lane;
@@ -81,6 +84,7 @@ pub struct StorageNode {
     is_disk_own: AtomicBool,
     workers: Workers,
     fetcher: Fetcher,
+    kept_excerpts: KeptExcerpts,
     /// Room among the requests that wait for the disk, for each priority.
     free_kib: [Arc<Semaphore>; 2],
     seal: Option<Seal>,
@@ -102,6 +106,7 @@ pub struct StorageNode {
     copies: [Semaphore; 2],
     /// Merges take turns of their own, so that no repair waits behind one.
     merges: Semaphore,
+    flushes: Semaphore,
     unmergeable: Unmergeable,
     /// Held through a sweep.
     sweeping: Arc<Mutex<Sweeping>>,
@@ -126,6 +131,7 @@ impl StorageNode {
             store,
             is_disk_own: AtomicBool::default(),
             fetcher: Fetcher::new(connect, spill, workers.clone()),
+            kept_excerpts: KeptExcerpts::default(),
             workers,
             free_kib: [(); 2].map(|()| Arc::new(Semaphore::new(MOST_WAITING_KIB))),
             seal,
@@ -142,6 +148,7 @@ impl StorageNode {
             stocktaking: Stocktaking::default(),
             copies: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),
             merges: Semaphore::new(1),
+            flushes: Semaphore::new(flushing::FLUSHES_AT_ONCE),
             unmergeable: Unmergeable::default(),
             sweeping: Arc::default(),
         })
@@ -213,8 +220,13 @@ impl StorageNode {
     }
 
     /// Answers a few cells in each turn, so that a large request keeps nobody waiting for long.
-    async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
-        let (mut whole, mut bytes, mut units) = (Piece::default(), 0, &work.units[..]);
+    async fn answer_from(
+        &self,
+        work: &Work,
+        mut units: &[Unit],
+        fetched: Fetched,
+    ) -> Result<Piece> {
+        let (mut whole, mut bytes) = (Piece::default(), 0);
         let piece_bytes = work.task.piece_bytes(units);
         while !units.is_empty() && whole.rest.is_empty() && bytes < piece_bytes {
             let (turn, later) = units.split_at(units_in_a_turn(units));
@@ -337,17 +349,20 @@ impl Node for StorageNode {
         self.traffic.count(&work.task, &work.units, &work.user);
         // Log segments are mostly on other nodes. All else is nearly always here, so what is
         // lacking of that is only worked out after a failure.
-        let tail = self.fetch_lacking(&work, |slice| slice.numbering.is_some()).await;
-        let piece = match self.answer_from(&work, tail.clone().unwrap_or_default()).await {
+        let tail = self.tail_for(&work).await?;
+        let units = tail.narrowed(&work.units);
+        let mut piece = match self.answer_from(&work, &units, tail.segments()).await {
             Err(Error::Unavailable(unread)) => {
-                let fetched = ready(tail).and_then(|_| self.fetch_lacking(&work, |_| true)).await;
-                let fetched = fetched.map_err(|error| error.within(unread))?;
-                self.answer_from(&work, fetched.clone())
+                let fetched = self.fetch_lacking(&work).await;
+                let mut fetched = fetched.map_err(|error| error.within(unread))?;
+                fetched.extend(tail.segments());
+                self.answer_from(&work, &units, fetched.clone())
                     .await
                     .inspect_err(|_| self.fetcher.forget(&fetched))
             }
             answered => answered,
         }?;
+        piece.rest = tail.restored(&piece.rest);
         let Some(destination) = work.destination else { return Ok(piece) };
         let piece = self.store_piece(piece, &work, destination).await?;
         Ok(Piece { clock: began.zip(self.workers.clock()).map(|(from, to)| from..to), ..piece })
@@ -379,6 +394,10 @@ impl Node for StorageNode {
         let store = self.store.clone();
         let read = move || excerpts.iter().map(|of| excerpts::read(&store, of)).collect();
         self.workers.blocking(read).await
+    }
+
+    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        Ok(self.read_own_logs(wanted).await?.into_iter().map(Result::ok).collect())
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

@@ -106,6 +106,7 @@ mod tests {
         let (segment, keys) = (SegmentId::LOWEST, EVERY_KEY);
         let left = Slice {
             numbering: None,
+            near: None,
             usage: None,
             segment,
             versions,

@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
 
 /// An errand for `node`, with the addresses of whoever holds the segments that it must `read`.
-pub(super) fn errand<'a, Item>(
+pub(crate) fn errand<'a, Item>(
     state: &State,
     node: NodeId,
     items: Vec<Item>,

@@ -24,6 +24,7 @@ use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status, Version};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::errands::errand;
 use self::plan::{Mood, Scene, Urgency};
 use self::recutting::Recutting;
 use self::repairing::Repairs;

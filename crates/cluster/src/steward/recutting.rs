@@ -128,9 +128,9 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
         tracing::error!(cell = ?recipe.old[0].cell, "rewritten segments do not tally, and are not used");
         return None;
     }
-    let segment = |&Made { id, cell, home_rows, margin_rows, bytes, .. }: &Made| {
+    let segment = |&Made { id, cell, versions, home_rows, margin_rows, bytes, .. }: &Made| {
         let holders = nodes.iter().map(|&node| state.members.holder(node)).collect();
-        let (versions, shape) = (recipe.versions(), recipe.shape);
+        let shape = recipe.shape;
         Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log: None }
     };
     let old = recipe.old.iter().map(Segment::key).collect();
@@ -162,8 +162,17 @@ mod tests {
         let (id, cell) = (SegmentId::LOWEST, Cell::point(0));
         let ra = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
         let rows = RecordBatch::try_from_iter([("ra", ra)]).unwrap();
-        let made =
-            |checksum| vec![Made { id, cell, home_rows: 1, margin_rows: 0, bytes: 8, checksum }];
+        let made = |checksum| {
+            vec![Made {
+                id,
+                cell,
+                versions: Default::default(),
+                home_rows: 1,
+                margin_rows: 0,
+                bytes: 8,
+                checksum,
+            }]
+        };
         let (layout, old) = (
             Arc::new(Layout::saved(Arc::new(Schema::empty()))),
             vec![Segment::saved(id, cell, &rows)],

@@ -14,8 +14,8 @@ use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
 use skyweave_ledger::{Holder, NodeId, Position, Segment};
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
-    SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, LogRows, Made, Node, Ping,
+    Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_sky::Cell;
@@ -88,6 +88,7 @@ async fn work_on_anothers_rows() -> Work {
         segment: segment.id,
         versions: segment.versions,
         shown: None,
+        near: None,
         keys: segment.cell.keys(),
         rows: 0..segment.rows(),
         holders: segment.holders.clone(),
@@ -220,6 +221,10 @@ impl Node for Unheard {
     }
 
     async fn read_excerpts(&self, _: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {
+        pending().await
+    }
+
+    async fn read_logs(&self, _: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         pending().await
     }
 

@@ -10,8 +10,8 @@ use skyweave_cluster::StorageNode;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Record, Segment, Versions};
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, SegmentList,
-    Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, LogRows, Made, Node, Ping,
+    SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
@@ -194,6 +194,11 @@ impl Node for Link {
         self.call("read excerpts", excerpts, serve).await
     }
 
+    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        self.world.trace.count("excerpts of logs fetched", wanted.len());
+        self.call("read logs", wanted, |node, all| async move { node.read_logs(all).await }).await
+    }
+
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         self.call("holds", segments, |node, all| async move { node.holds(all).await }).await
     }
@@ -224,7 +229,8 @@ impl Node for Link {
     }
 
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
-        self.call("recut", errand, |node, errand| async move { node.recut(errand).await }).await
+        let name = if errand.items.iter().any(Recipe::is_flush) { "stage" } else { "recut" };
+        self.call(name, errand, |node, errand| async move { node.recut(errand).await }).await
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<()> {

@@ -13,8 +13,8 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
-    Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, LogRows, Made, Node,
+    Ping, Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_security::{Credentials, GatewaySecrets, PassRules, sender_tls};
@@ -226,9 +226,11 @@ impl Node for RemoteNode {
     }
 
     async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
-        let (found, batches): (Vec<bool>, _) = self.ask(Request::ReadAll(segments), &[]).await?;
-        let mut columns = batches.iter().map(|batch| batch.columns().to_vec());
-        Ok(found.into_iter().map(|is_found| is_found.then(|| columns.next())?).collect())
+        self.ask(Request::ReadAll(segments), &[]).await.map(those_found)
+    }
+
+    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        self.ask(Request::ReadLogs(wanted), &[]).await.map(those_found)
     }
 
     async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {
@@ -268,4 +270,10 @@ impl Node for RemoteNode {
     async fn metrics(&self) -> Result<String> {
         self.note(Request::Metrics, &[]).await
     }
+}
+
+/// The columns of each segment that a reply says was found.
+fn those_found((found, batches): (Vec<bool>, Vec<RecordBatch>)) -> Vec<Option<Vec<ArrayRef>>> {
+    let mut columns = batches.into_iter().map(|batch| batch.into_parts().1);
+    found.into_iter().map(|is_found| is_found.then(|| columns.next())?).collect()
 }

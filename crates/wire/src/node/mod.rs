@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{
-    Delivery, Errand, Excerpt, Hello, Relay, Sealed, SegmentList, Sweep, Wanted,
+    Delivery, Errand, Excerpt, Hello, LogRows, Relay, Sealed, SegmentList, Sweep, Wanted,
 };
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
@@ -54,4 +54,6 @@ enum Request {
     AnswerAll(Vec<WorkNote>, Vec<SegmentId>),
     /// The reply has a batch for each.
     ReadExcerpts(Vec<Excerpt>),
+    /// The reply is like that to `ReadAll`.
+    ReadLogs(Vec<LogRows>),
 }

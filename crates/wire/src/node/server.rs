@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::ArrayRef;
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Delivery, Node, Stage};
@@ -44,6 +45,12 @@ pub async fn serve_node(
     door::serve(listener, Door { tls, keep_alive_every, identify, members, high, low }).await
 }
 
+/// A reply that says which segments were read, and has a batch for each of those.
+fn those_found(read: Vec<Option<Vec<ArrayRef>>>) -> Result<Outbox> {
+    let found = Vec::from_iter(read.iter().map(Option::is_some));
+    Ok(single(&found, &read.into_iter().flatten().map(nameless).collect::<Result<Vec<_>>>()?))
+}
+
 struct Port(Arc<dyn Node>, Passes, KnownTasks);
 
 #[async_trait]
@@ -67,14 +74,8 @@ impl Handler for Port {
             }
             _ if role.is_none() => return Err(Error::Denied(GATEWAYS_ONLY.into())),
             Request::Read(wanted) => single(&(), &[nameless(self.0.read(wanted).await?)?]),
-            Request::ReadAll(segments) => {
-                let read = self.0.read_all(segments).await?;
-                let found: Vec<_> = read.iter().map(Option::is_some).collect();
-                single(
-                    &found,
-                    &read.into_iter().flatten().map(nameless).collect::<Result<Vec<_>>>()?,
-                )
-            }
+            Request::ReadAll(segments) => those_found(self.0.read_all(segments).await?)?,
+            Request::ReadLogs(wanted) => those_found(self.0.read_logs(wanted).await?)?,
             Request::Stage { relay: None, .. } if role != Some(Role::Gateway) => {
                 return Err(Error::Denied(GATEWAYS_ONLY.into()));
             }

@@ -192,6 +192,7 @@ mod tests {
             Slice {
                 places: None,
                 numbering: None,
+                near: None,
                 usage: None,
                 segment,
                 versions,

@@ -225,7 +225,7 @@ impl Gateway {
         let entry = Association { group, column, founded, founded_at, matched_at, spots, turn };
         let (version, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
         for (log, rows) in logs {
-            self.note_own_log(log.id, &rows, members.len());
+            self.writing.flushing.note_own(log.id);
         }
         Ok(Committed { log: ids[0], rows, version, state })
     }

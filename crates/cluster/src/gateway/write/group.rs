@@ -181,17 +181,10 @@ impl Gateway {
         let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
         let group = Group { log, commits: members.iter().map(commit).collect() };
         let (_, state) = self.publish(&staging, Entry::Group(group)).await?;
-        self.note_own_log(id, &rows, members.len());
+        self.writing.flushing.note_own(id);
         members.iter_mut().for_each(|member| member.stopwatch.lap("commit"));
         let verdicts = state.verdicts_of(id).ok_or_else(in_doubt)?.clone();
         Ok((rows, state, verdicts))
-    }
-
-    /// Notes that this gateway is to flush `log`, which has the `rows` of so many `batches`.
-    pub(super) fn note_own_log(&self, log: SegmentId, rows: &RecordBatch, batches: usize) {
-        // Reading rows back matters only to a busy gateway. An embedded store may not flush for days.
-        let kept = (batches > 1 && self.opening.get().is_none()).then(|| rows.clone());
-        self.writing.flushing.note_own(log, kept);
     }
 }
 

@@ -13,7 +13,7 @@ use super::commit::{Stored, commit_of, replaced_by};
 use super::objects::with_object_column;
 use super::receipt::catalog_for_batch;
 use super::reruns;
-use super::staging::{Staging, as_cut};
+use super::staging::Staging;
 use super::tasks::check_matches;
 use crate::gateway::Gateway;
 use crate::gateway::sorting::{Incoming, Sorted};
@@ -137,8 +137,8 @@ impl Gateway {
             .await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
-        let built = (overhead_bytes, as_cut as _);
-        let segments = self.stager.stage(&staging, &cuts, built, &state, sorted.is_visit).await?;
+        let segments =
+            self.stager.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
@@ -211,7 +211,7 @@ impl Gateway {
     }
 
     /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.
-    pub(super) async fn place_cuts(
+    async fn place_cuts(
         &self,
         sorted: &Sorted,
         mut cuts: Arc<Cuts>,

@@ -28,14 +28,6 @@ const COPIES_ON_THE_WIRE: usize = 7;
 /// Segments that are named in one staging, and their rows.
 pub(in crate::gateway) type Group = Vec<(Segment, RecordBatch)>;
 
-/// Completes a segment and its rows, once they have been cut.
-pub(super) type Finish = fn(Segment, RecordBatch) -> Result<(Segment, RecordBatch)>;
-
-/// Leaves the rows as they are. A cut only estimates its size, and the steward budgets by this.
-pub(super) fn as_cut(segment: Segment, rows: RecordBatch) -> Result<(Segment, RecordBatch)> {
-    Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
-}
-
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
 pub(in crate::gateway) struct Staging {
     pub(in crate::gateway) id: StagingId,
@@ -119,12 +111,12 @@ impl Drop for Settlement {
 
 impl Stager {
     /// Stages every segment of `cuts`, whose cells `state` has placed, and says where each is.
-    /// Each takes `overhead_bytes` of memory besides its values, and is stored as `finish` leaves it.
+    /// Each takes `overhead_bytes` of memory besides its values.
     pub(super) async fn stage(
         &self,
         staging: &Arc<Staging>,
         cuts: &Arc<Cuts>,
-        (overhead_bytes, finish): (usize, Finish),
+        overhead_bytes: usize,
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
@@ -134,7 +126,9 @@ impl Stager {
             let build = move |number: usize| {
                 let segment =
                     cuts.cuts[number].as_segment(id.segment(number as u32), Holders::new());
-                finish(segment, cuts.segment(number)?)
+                let rows = cuts.segment(number)?;
+                // A cut only estimates its size, and the steward budgets by this.
+                Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
             };
             Ok((bytes, move || group.map(build).collect()))
         };

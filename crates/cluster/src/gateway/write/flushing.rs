@@ -1,0 +1,136 @@
+//! Starting [flushes](super::flush): in the background of a gateway, or between the batches of an
+//! embedded store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use skyweave_error::Error;
+use skyweave_ledger::{Catalog, Position, Version};
+use skyweave_protocol::{Ingest, Priority};
+use skyweave_store::SegmentId;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::districts::{Flush, Waiting};
+use crate::gateway::Gateway;
+use crate::workers::start_at;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// The nodes do the work, so this only keeps a gateway from asking for very much at once.
+const FLUSHES_AT_ONCE: usize = 8;
+
+/// An embedded store sees whether it needs tidying after so many entries, and then flushes a
+/// catalog that has so many log segments.
+const ENTRIES_BETWEEN_TIDYINGS: u64 = 32;
+const ENOUGH_SEGMENTS_IF_EMBEDDED: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Flushing {
+    pub(super) waiting: Mutex<Waiting>,
+    /// Where the ledger of an embedded store stood when each catalog, by the version that created
+    /// it, was last tidied. This is held meanwhile.
+    last_tidied: tokio::sync::Mutex<BTreeMap<Version, Position>>,
+}
+
+impl Flushing {
+    /// Notes that this gateway wrote `log`, which the ledger has now.
+    pub(super) fn note_own(&self, log: SegmentId) {
+        self.waiting.lock().own.insert(log);
+    }
+}
+
+impl Gateway {
+    /// Flushes the log segments that are due, for as long as the process lives.
+    pub(in crate::gateway) async fn keep_flushing(self: &Arc<Self>, is_steward: &AtomicBool) {
+        let (waiting, patience) =
+            (&self.writing.flushing.waiting, self.settings.upkeep.flush_after);
+        let (mut running, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
+        loop {
+            // The state is read under the lock, so that it has every log segment that is noted.
+            let due =
+                waiting.lock().due(&self.roster.ledger.known(), patience, is_steward.load(Relaxed));
+            for (district, flush) in due {
+                if busy.len() < FLUSHES_AT_ONCE && busy.insert(district) {
+                    // A flush gives way to visits, unless it has fallen behind them.
+                    let priority = if flush.is_behind { Priority::High } else { Priority::Low };
+                    let gateway = self.clone();
+                    let flushed = start_at(priority, async move { gateway.flush(flush).await });
+                    running.push(flushed.map(move |flushed| (district, priority, flushed)));
+                }
+            }
+            let (next_look, mut is_behind) = (Instant::now() + LOOK_EVERY, false);
+            while !is_behind && let Ok(Some(ended)) = timeout_at(next_look, running.next()).await {
+                let (district, priority, flushed) = ended;
+                busy.remove(&district);
+                is_behind = flushed.is_ok() && priority == Priority::High;
+                match flushed {
+                    Ok(()) => {}
+                    Err(Error::Conflict(_)) => waiting.lock().give_back(district),
+                    Err(error) => tracing::warn!(%error, "cannot flush"),
+                }
+            }
+            if !is_behind {
+                sleep_until(next_look).await;
+            }
+        }
+    }
+
+    /// Now and then flushes and merges the catalog that `ingest` is for, if the store is embedded.
+    /// Nothing runs in the background there, so its files change only while a call is under way.
+    pub(super) async fn tidy_if_embedded(self: &Arc<Self>, ingest: &Ingest) {
+        let Flushing { waiting, last_tidied } = &self.writing.flushing;
+        if self.opening.get().is_none() || ingest.part.is_some() {
+            return;
+        }
+        let Ok(mut last_tidied) = last_tidied.try_lock() else { return };
+        let state = self.roster.ledger.known();
+        let Some(catalog) = state.catalogs.get(&ingest.catalog) else { return };
+        let last = last_tidied.entry(catalog.created).or_default();
+        if state.position.0 < last.0 + ENTRIES_BETWEEN_TIDYINGS {
+            return;
+        }
+        // This comes first, so that a sender who gives up meanwhile gets through the next time.
+        *last = state.position;
+        waiting.lock().own.clear();
+        self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
+        if let Err(error) = self.steward().merge_while_in_use(catalog.created).await {
+            tracing::warn!(%error, "cannot merge");
+        }
+        if let Some(collector) = self.collector.get()
+            && let Err(error) = collector.collect(&self.steward()).await
+        {
+            tracing::warn!(%error, "cannot delete replaced files");
+        }
+    }
+
+    /// Flushes an embedded store that has just been opened. If it has garbage, it is about to be
+    /// written to anyway, and so even the shortest tail is flushed.
+    pub(crate) async fn flush_on_opening(self: &Arc<Self>) {
+        let state = self.roster.ledger.known();
+        let enough = if state.has_retired() { 1 } else { ENOUGH_SEGMENTS_IF_EMBEDDED };
+        for catalog in state.catalogs.iter() {
+            self.flush_tail(catalog, enough).await;
+        }
+    }
+
+    /// Flushes the whole tail of `catalog`, whoever wrote it, if it has `enough` log segments.
+    async fn flush_tail(self: &Arc<Self>, catalog: &Catalog, enough: usize) {
+        let mut logs = Vec::from_iter(catalog.segments.tail());
+        if logs.len() < enough {
+            return;
+        }
+        logs.sort_by_key(|log| log.versions.oldest);
+        while !logs.is_empty() {
+            let flush = Flush::of(catalog, logs.clone());
+            logs.retain(|log| flush.logs.iter().all(|taken| taken.id != log.id));
+            if let Err(error) = self.enrol().and_then(|()| self.flush(flush)).await {
+                return tracing::warn!(%error, "cannot flush");
+            }
+        }
+    }
+}

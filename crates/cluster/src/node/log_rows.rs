@@ -1,0 +1,186 @@
+//! Getting the rows that log segments have in some areas, from this node's disk or from others'.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::take_arrays;
+use arrow::datatypes::{UInt32Type, UInt64Type};
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_batch::Area;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Holders, NodeId};
+use skyweave_protocol::{Addresses, LogRows, Priority, race};
+use skyweave_store::{Store, array_bytes, budget, nameless};
+
+use super::StorageNode;
+use super::fetch::{FETCHES_AT_ONCE, are_out_of_reach, holders_among};
+use crate::peers::PATIENCE;
+use crate::shelf::{Kept, expect_memory_for};
+
+/// One reply ends with the log segment that takes it past this.
+const MOST_BYTES_AT_ONCE: usize = 4 << 20;
+
+/// Some rows of a log segment.
+pub(super) struct Found {
+    /// Where they are in it, in order.
+    pub(super) numbers: ScalarBuffer<u32>,
+    /// Their columns, unless there are no rows.
+    pub(super) rows: Option<Arc<Kept>>,
+}
+
+impl StorageNode {
+    /// Reads as many of the first of `wanted` as fit in one reply, from this node's disk.
+    pub(super) async fn read_own_logs(
+        &self,
+        wanted: Vec<LogRows>,
+    ) -> Result<Vec<Result<Vec<ArrayRef>>>> {
+        if Priority::current() == Priority::Low {
+            expect_memory_for("the rows of recent batches")?;
+        }
+        // These are small, so they do not queue behind the writes that wait for the disk.
+        let store = self.store.clone();
+        self.workers.blocking(move || Ok(read_first(&store, &wanted))).await
+    }
+
+    /// The rows of each of `wanted`, or an error if any cannot be had.
+    pub(super) async fn find_log_rows(
+        &self,
+        wanted: &[(LogRows, &Holders)],
+        addresses: &Addresses,
+    ) -> Result<Vec<Found>> {
+        let asks = |numbers: &[usize]| numbers.iter().map(|&it| wanted[it].0.clone()).collect();
+        let (all, mut found, mut unread) =
+            (Vec::from_iter(0..wanted.len()), BTreeMap::new(), BTreeMap::new());
+        while let rest @ [_, ..] = &all[found.len() + unread.len()..] {
+            for (&number, read) in rest.iter().zip(self.read_own_logs(asks(rest)).await?) {
+                match read {
+                    Ok(columns) => drop(found.insert(number, self.keep_found(columns).await?)),
+                    Err(error) => drop(unread.insert(number, error)),
+                }
+            }
+        }
+
+        let holders = |number: usize| holders_among(wanted[number].1, addresses);
+        let answering = |node| self.fetcher.peer(node, addresses)?.ok();
+        let answering = |node| answering(node).filter(|peer| !peer.is_suspect(PATIENCE));
+        let mut shares: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+        for &number in unread.keys() {
+            if let Some(node) = holders(number).into_iter().find(|&it| answering(it).is_some()) {
+                shares.entry(node).or_default().push(number);
+            }
+        }
+        let fetch_together = |(node, numbers): (NodeId, Vec<usize>)| async move {
+            let mut found = Vec::new();
+            let (Some(peer), mut rest) = (answering(node), &numbers[..]) else { return Ok(found) };
+            while !rest.is_empty() {
+                let read = tokio::select! {
+                    biased;
+                    read = peer.watch(peer.far.read_logs(asks(rest))) => read.unwrap_or_default(),
+                    () = peer.overdue(PATIENCE) => break,
+                };
+                let Some(given @ [_, ..]) = rest.split_off(..read.len()) else { break };
+                for (&number, columns) in given.iter().zip(read) {
+                    if let Some(columns) = columns {
+                        found.push((number, self.keep_fetched(columns).await?));
+                    }
+                }
+            }
+            Ok::<_, Error>(found)
+        };
+        found.extend(
+            try_join_all(shares.into_iter().map(fetch_together)).await?.into_iter().flatten(),
+        );
+
+        unread.retain(|number, _| !found.contains_key(number));
+        let fetch_alone = |(number, unread): (usize, Error)| async move {
+            let found = self.fetch_log(&wanted[number].0, holders(number), addresses).await;
+            Ok::<_, Error>((number, found.map_err(|error| error.within(unread))?))
+        };
+        let rest = stream::iter(Vec::from_iter(unread.into_iter().map(fetch_alone)));
+        found.extend(rest.buffer_unordered(FETCHES_AT_ONCE).try_collect::<Vec<_>>().await?);
+        Ok(found.into_values().collect())
+    }
+
+    /// Fetches from the first of `holders` that can answer.
+    async fn fetch_log(
+        &self,
+        wanted: &LogRows,
+        holders: Vec<NodeId>,
+        addresses: &Addresses,
+    ) -> Result<Found> {
+        let mut peers = self.fetcher.peers_of(holders, addresses)?;
+        if !peers.is_empty() && are_out_of_reach(&peers).await {
+            return Err(Error::Unavailable("no node that holds it answers".into()));
+        }
+        peers.sort_by_key(|peer| peer.is_suspect(PATIENCE));
+        let read = race(peers, PATIENCE, |peer| async move {
+            let read = peer.far.read_logs(vec![wanted.clone()]).await?.pop().flatten();
+            read.ok_or_else(|| Error::Unavailable("its holders have no sound copy".into()))
+        });
+        self.keep_fetched(read.await?).await
+    }
+
+    async fn keep_fetched(&self, columns: Vec<ArrayRef>) -> Result<Found> {
+        let found = self.keep_found(columns).await?;
+        metrics::counter!("skyweave_log_rows_fetched_total").increment(found.numbers.len() as u64);
+        Ok(found)
+    }
+
+    /// The rows stay in memory, unless that is short.
+    async fn keep_found(&self, mut columns: Vec<ArrayRef>) -> Result<Found> {
+        let numbers = columns.pop();
+        let numbers = numbers.as_ref().and_then(|last| last.as_primitive_opt::<UInt32Type>());
+        let numbers = numbers.filter(|numbers| columns.iter().all(|it| it.len() == numbers.len()));
+        let numbers = numbers.ok_or_else(|| Error::internal("rows came without their numbers"))?;
+        let (numbers, scratch) = (numbers.values().clone(), self.fetcher.spill.share());
+        let rows = if numbers.is_empty() {
+            None
+        } else if budget::is_short() {
+            Some(self.workers.blocking(move || Kept::new(nameless(columns)?, scratch)).await?)
+        } else {
+            Some(Arc::new(Kept { rows: nameless(columns)?.into(), scratch }))
+        };
+        Ok(Found { numbers, rows })
+    }
+}
+
+/// See [`skyweave_protocol::Node::read_logs`].
+fn read_first(store: &Store, wanted: &[LogRows]) -> Vec<Result<Vec<ArrayRef>>> {
+    // Most log segments of one call are asked for the same areas.
+    let mut finders = BTreeMap::new();
+    let mut read = |LogRows { segment, columns, key, areas }: &LogRows| {
+        let keys = store.copy(*segment, Some(&[*key]))?;
+        let keys = keys[0].as_primitive_opt::<UInt64Type>();
+        let keys = keys.ok_or_else(|| Error::internal("this is no log segment"))?.values();
+        let mut rows = Vec::from_iter((0..keys.len() as u32).take_while(|_| areas.is_none()));
+        for &area @ Area { cell, rim } in areas.iter().flatten() {
+            let name = (cell, rim.map(|rim| rim.angle().arcsec().to_bits()));
+            rows.extend(finders.entry(name).or_insert_with(|| area.finder())(keys));
+        }
+        rows.sort();
+        rows.dedup();
+        let (rows, mut taken) = (UInt32Array::from(rows), Vec::new());
+        if rows.len() == keys.len() {
+            taken = store.copy(*segment, Some(columns))?;
+        } else if !rows.is_empty() {
+            let reading = store.read(*segment, columns)?;
+            taken = take_arrays(&reading.arrays, &rows, None).map_err(Error::internal)?;
+            reading.confirm()?;
+        }
+        taken.push(Arc::new(rows));
+        Ok(taken)
+    };
+    let (mut all, mut bytes) = (Vec::new(), 0);
+    for wanted in wanted {
+        let columns: Result<Vec<ArrayRef>> = read(wanted);
+        bytes += columns.iter().flatten().map(|column| array_bytes(column)).sum::<usize>();
+        all.push(columns);
+        if bytes > MOST_BYTES_AT_ONCE {
+            break;
+        }
+    }
+    all
+}

@@ -1,0 +1,189 @@
+//! Answering from excerpts of log segments, which have only the rows that a request needs.
+//!
+//! The units are changed to name rows of the excerpts, and so the join sees ordinary, small segments.
+//! Whatever is handed back is changed again, for another node has other excerpts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use skyweave_batch::Area;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::Holders;
+use skyweave_protocol::{LogRows, Work};
+use skyweave_query::{Need, Slice, Unit};
+use skyweave_store::SegmentId;
+
+use super::StorageNode;
+use super::log_rows::Found;
+use crate::shelf::Fetched;
+
+/// Each visit to a field is matched with the same log segments as the last, and a few more. This is
+/// about three times what those of a whole camera take, with the columns that a match of ids reads.
+const KEPT_BYTES: u64 = 64 << 20;
+const BYTES_PER_COLUMN: usize = 256;
+
+/// An excerpt with more columns is seldom wanted twice, and would only push the others out.
+const MOST_COLUMNS_KEPT: usize = 32;
+
+/// A kept excerpt grows when a request needs more. Past so many areas, it becomes the whole segment.
+const MOST_AREAS_KEPT: usize = 32;
+
+/// The latest excerpts that matches have used, by their segments and columns.
+pub(super) struct KeptExcerpts(Cache<(SegmentId, Vec<usize>), Arc<Excerpt>, ByMemory>);
+
+/// The rows that a log segment has in some areas, or else all its rows.
+struct Excerpt {
+    areas: Option<Vec<Area>>,
+    found: Found,
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<(SegmentId, Vec<usize>), Arc<Excerpt>> for ByMemory {
+    fn weight(&self, (_, columns): &(SegmentId, Vec<usize>), excerpt: &Arc<Excerpt>) -> u64 {
+        let bytes = excerpt.found.rows.as_ref().map_or(0, |kept| kept.rows.bytes());
+        (bytes + BYTES_PER_COLUMN * columns.len()) as u64
+    }
+}
+
+impl Default for KeptExcerpts {
+    fn default() -> Self {
+        Self(Cache::with_weighter(4096, KEPT_BYTES, ByMemory))
+    }
+}
+
+impl Excerpt {
+    fn covers(&self, wanted: Option<&[Area]>) -> bool {
+        let Some(own) = &self.areas else { return true };
+        wanted.is_some_and(|all| all.iter().all(|area| own.iter().any(|own| own.contains(area))))
+    }
+}
+
+/// Makes `areas` hold `more` too. None stands for the whole sky.
+fn widen(areas: &mut Option<Vec<Area>>, more: Option<&[Area]>) {
+    let (Some(own), Some(more)) = (&mut *areas, more) else { return *areas = None };
+    for area in more {
+        if !own.iter().any(|own| own.contains(area)) {
+            own.push(*area);
+        }
+    }
+}
+
+/// The excerpts for one request.
+#[derive(Default)]
+pub(super) struct Tail {
+    excerpts: BTreeMap<SegmentId, (Vec<usize>, Arc<Excerpt>)>,
+    /// Whether any slice of a log segment begins after its first row.
+    is_divided: bool,
+}
+
+impl StorageNode {
+    /// An excerpt of each log segment that `work` names.
+    pub(super) async fn tail_for(&self, work: &Work) -> Result<Tail> {
+        let (task, kept, mut tail) = (&work.task, &self.kept_excerpts.0, Tail::default());
+        let mut wanted: BTreeMap<SegmentId, (LogRows, &Holders)> = BTreeMap::new();
+        for Need { side, slice, areas } in task.needs_of_tail(&work.units) {
+            let key = task.key_column(side, slice);
+            let key = key.ok_or_else(|| Error::internal("a segment lacks its keys"))?;
+            let (segment, columns) = (slice.segment, Vec::new());
+            let nothing = LogRows { segment, columns, key, areas: Some(Vec::new()) };
+            let (rows, _) = wanted.entry(segment).or_insert((nothing, &slice.holders));
+            rows.columns.extend(task.columns_of(side, slice));
+            rows.columns.sort();
+            rows.columns.dedup();
+            widen(&mut rows.areas, areas.as_deref());
+            tail.is_divided |= slice.rows.start > 0;
+        }
+        let is_match = task.binding().query.join.is_some();
+        let is_to_keep = |rows: &LogRows| is_match && rows.columns.len() <= MOST_COLUMNS_KEPT;
+        let mut lacking = Vec::new();
+        for (segment, (mut rows, holders)) in wanted {
+            let known = is_to_keep(&rows).then(|| kept.get(&(segment, rows.columns.clone())));
+            match known.flatten() {
+                Some(known) if known.covers(rows.areas.as_deref()) => {
+                    tail.excerpts.insert(segment, (rows.columns, known));
+                    continue;
+                }
+                Some(known) => {
+                    widen(&mut rows.areas, known.areas.as_deref());
+                    rows.areas.take_if(|areas| areas.len() > MOST_AREAS_KEPT);
+                }
+                None => {}
+            }
+            lacking.push((rows, holders));
+        }
+        if lacking.is_empty() {
+            return Ok(tail);
+        }
+        let _turn = self.fetcher.turn(work).await?;
+        let found = self.find_log_rows(&lacking, &work.addresses).await?;
+        for ((rows, _), found) in lacking.into_iter().zip(found) {
+            let is_spilled = found.rows.as_ref().is_some_and(|kept| kept.rows.is_spilled());
+            let is_kept = is_to_keep(&rows) && !is_spilled;
+            let excerpt = Arc::new(Excerpt { areas: rows.areas, found });
+            if is_kept {
+                kept.insert((rows.segment, rows.columns.clone()), excerpt.clone());
+            }
+            tail.excerpts.insert(rows.segment, (rows.columns, excerpt));
+        }
+        Ok(tail)
+    }
+}
+
+impl Tail {
+    /// The excerpts that have any rows, under the names of their segments.
+    pub(super) fn segments(&self) -> Fetched {
+        let each = self.excerpts.iter().filter_map(|(segment, (columns, excerpt))| {
+            Some((*segment, (columns.clone(), excerpt.found.rows.clone()?)))
+        });
+        each.collect()
+    }
+
+    /// `units` as they are to be answered from [these segments](Self::segments).
+    pub(super) fn narrowed(&self, units: &[Unit]) -> Vec<Unit> {
+        self.renumbered(units, |slice, numbers| {
+            let before = |row| numbers.partition_point(|&number| number < row) as u32;
+            let rows = before(slice.rows.start)..before(slice.rows.end);
+            (!rows.is_empty()).then(|| Slice { rows, ..slice.clone() })
+        })
+    }
+
+    /// Parts of [narrowed](Self::narrowed) units, as any node can answer them.
+    pub(super) fn restored(&self, units: &[Unit]) -> Vec<Unit> {
+        self.renumbered(units, |slice, numbers| {
+            let numbers = &numbers[slice.rows.start as usize..slice.rows.end as usize];
+            // A slice that begins later is taken for the rest of one that had too many pairs.
+            let is_first = slice.rows.start == 0 && !self.is_divided;
+            let rows = if is_first { 0 } else { *numbers.first()? }..numbers.last()? + 1;
+            Some(Slice { rows, ..slice.clone() })
+        })
+    }
+
+    /// `units`, with each slice of a log segment as `change` makes it, or else left out.
+    fn renumbered(
+        &self,
+        units: &[Unit],
+        change: impl Fn(&Slice, &[u32]) -> Option<Slice>,
+    ) -> Vec<Unit> {
+        if self.excerpts.is_empty() {
+            return units.to_vec();
+        }
+        let one = |slice: &Slice| match self.excerpts.get(&slice.segment) {
+            Some((_, excerpt)) => change(slice, &excerpt.found.numbers),
+            None => Some(slice.clone()),
+        };
+        let mut changed = Vec::with_capacity(units.len());
+        for alike in units.chunk_by(Unit::searches_like) {
+            let [right, rivals]: [Arc<[Slice]>; 2] =
+                [&alike[0].right, &alike[0].rivals].map(|all| all.iter().filter_map(one).collect());
+            changed.extend(alike.iter().filter_map(|unit| {
+                let (left, right, rivals) = (one(&unit.left)?, right.clone(), rivals.clone());
+                Some(Unit { left, right, rivals, ..*unit })
+            }));
+        }
+        changed
+    }
+}
