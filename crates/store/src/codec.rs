@@ -10,12 +10,14 @@ use std::cell::RefCell;
 use std::io;
 
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::CParameter;
 
 use crate::BLOCK_ROWS;
 use crate::kind::Number;
 use crate::vectors::{bounds, update, vectorised};
 
 const ZSTD_LEVEL: i32 = 1;
+const SHORTEST_REPEAT_BYTES: u32 = 7;
 
 /// A frame of zstd cannot make fewer bytes than these smaller by enough to pay for its time.
 const LEAST_COMPRESSED_BYTES: usize = 48;
@@ -28,6 +30,9 @@ pub(crate) const LOW_BITS: u64 = 3;
 
 /// Whether a plane is worth giving to zstd is judged by so many of its bytes.
 const SAMPLED_BYTES: usize = 128;
+
+/// Nor is it worth that if the lower planes take so many times as much, as beside a float's exponent.
+const NEGLIGIBLE_SHARE: usize = 6;
 
 pub(crate) const POWERS_OF_TEN: [f64; 16] =
     [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
@@ -45,6 +50,13 @@ thread_local! {
     // Making a context takes longer than compressing a block.
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Short repeats in a plane are chance. To code them takes longer than a code for single bytes, and more room.
+fn new_compressor() -> io::Result<Compressor<'static>> {
+    let mut compressor = Compressor::new(ZSTD_LEVEL)?;
+    compressor.set_parameter(CParameter::MinMatch(SHORTEST_REPEAT_BYTES))?;
+    Ok(compressor)
 }
 
 /// Appends to a block.
@@ -86,7 +98,7 @@ impl Encoder<'_> {
         if uses_zstd && packed_bytes >= LEAST_COMPRESSED_BYTES {
             let frame = COMPRESSOR.with_borrow_mut(|compressor| match compressor {
                 Some(compressor) => compressor.compress(bytes),
-                None => compressor.insert(Compressor::new(ZSTD_LEVEL)?).compress(bytes),
+                None => compressor.insert(new_compressor()?).compress(bytes),
             })?;
             if frame.len() < packed_bytes - packed_bytes / 8 {
                 self.word((frame.len() as u64) << 2 | ZSTD);
@@ -167,6 +179,7 @@ impl Encoder<'_> {
         self.word((shift << 4 | planes).into());
         let (mut halves, mut plane) = ([0; BLOCK_ROWS], [0; BLOCK_ROWS]);
         let (halves, plane) = (&mut halves[..values.len()], &mut plane[..values.len()]);
+        let start = self.out.len();
         for number in 0..planes {
             let (shift, shift_in_half) = (shift + 8 * number, 8 * (number % 4));
             if shift_in_half == 0 {
@@ -174,7 +187,8 @@ impl Encoder<'_> {
             }
             update(plane, halves, move |_, half| (half >> shift_in_half) as u8);
             let bits = 8 - ((used_bits >> shift) as u8).leading_zeros() as usize;
-            self.run(plane, bits, self.uses_zstd && is_redundant(plane, bits))?;
+            let matters = NEGLIGIBLE_SHARE * bits * plane.len() > 8 * (self.out.len() - start);
+            self.run(plane, bits, self.uses_zstd && matters && is_redundant(plane, bits))?;
         }
         Ok(())
     }
@@ -209,7 +223,10 @@ fn decimal_places(number: Number, ordinals: &[u64]) -> Option<usize> {
     let sample = sample.filter(|&&it| number.float(it).is_normal());
     let fits = |ordinal, places: usize| digits(number, ordinal, POWERS_OF_TEN[places]) != ODD;
     let widen = |most: Option<usize>, &it| {
-        (most.unwrap_or(0)..POWERS_OF_TEN.len()).find(|&places| fits(it, places)).or(most)
+        let room = most_digits(number) / number.float(it).abs();
+        let places = most.unwrap_or(0)..POWERS_OF_TEN.len();
+        let mut places = places.take_while(|&places| POWERS_OF_TEN[places] <= room);
+        places.find(|&places| fits(it, places)).or(most)
     };
     // If none of the first few is a decimal, too few of all can be.
     let most = sample.clone().take(SAMPLED_FLOATS / 8 + 1).fold(None, widen)?;
@@ -218,15 +235,19 @@ fn decimal_places(number: Number, ordinals: &[u64]) -> Option<usize> {
     (fitting * 8 >= sample.count() * 7).then_some(most)
 }
 
+/// With more digits than this, any float is a decimal, and no smaller for it.
+#[inline(always)]
+fn most_digits(number: Number) -> f64 {
+    (if number.width == 4 { 1_u64 << 21 } else { 1 << 46 }) as f64
+}
+
 /// A float times `scale`, as the ordinal of an integer, or [`ODD`] unless it comes back from that
 /// bit for bit.
 #[inline(always)]
 fn digits(number: Number, ordinal: u64, scale: f64) -> u64 {
-    // With more digits than this, any float is a decimal, and no smaller for it.
-    let most = if number.width == 4 { 1_u64 << 21 } else { 1 << 46 } as f64;
     let scaled = number.float(ordinal) * scale;
     let digits = (scaled + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) ^ SIGN;
-    if (scaled.abs() < most) & (from_digits(number, digits, scale) == ordinal) {
+    if (scaled.abs() < most_digits(number)) & (from_digits(number, digits, scale) == ordinal) {
         digits
     } else {
         ODD

@@ -14,7 +14,7 @@ use arrow::datatypes::{
 use serde::{Deserialize, Serialize};
 
 use crate::codec::misshapen;
-use crate::vectors::update;
+use crate::vectors::{bounds, update, vectorised};
 
 /// Packs name these types by their place here, so new ones go at the end.
 static LISTED: [DataType; 13] = {
@@ -146,6 +146,26 @@ impl Number {
         data.buffers()[0].slice_with_length(data.offset() * self.width, data.len() * self.width)
     }
 
+    /// The least and the greatest of an array's [ordinals](Self::ordinals).
+    #[allow(clippy::useless_conversion, reason = "one of the widths is that of an ordinal")]
+    pub(crate) fn bounds(self, array: &dyn Array) -> (u64, u64) {
+        if array.null_count() > 0 {
+            return bounds(&self.ordinals(array));
+        }
+        let bytes = self.bytes(array);
+        by_width!(self.width, Word => {
+            let values = bytes.typed_data::<Word>();
+            vectorised!({
+                let (mut least, mut greatest) = (u64::MAX, 0);
+                for &bits in values {
+                    let ordinal = self.ordinal(bits.into());
+                    (least, greatest) = (least.min(ordinal), greatest.max(ordinal));
+                }
+                (least, greatest)
+            })
+        })
+    }
+
     /// A null gets the ordinal of a neighbour, so whatever lay under it changes no stored byte.
     #[allow(clippy::useless_conversion, reason = "one of the widths is that of an ordinal")]
     pub(crate) fn ordinals(self, array: &dyn Array) -> Vec<u64> {
@@ -155,10 +175,9 @@ impl Number {
             update(&mut ordinals, bytes.typed_data::<Word>(), move |_, bits| self.ordinal(bits.into()))
         });
         if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
-            let mut last = nulls.valid_indices().next().map_or(0, |row| ordinals[row]);
-            for (ordinal, is_valid) in ordinals.iter_mut().zip(nulls) {
-                last = if is_valid { *ordinal } else { last };
-                *ordinal = last;
+            let first = nulls.valid_indices().next().map_or(0, |row| ordinals[row]);
+            for row in (!nulls.inner()).set_indices() {
+                ordinals[row] = if row == 0 { first } else { ordinals[row - 1] };
             }
         }
         ordinals

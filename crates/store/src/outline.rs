@@ -8,7 +8,6 @@ use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
 
 use crate::kind::Number;
-use crate::vectors;
 
 /// Every block but a column's last has this many rows. This is part of the stored format, and
 /// journal/0140-blocks.md says why it is this number.
@@ -36,8 +35,7 @@ impl Outline {
         let (number, rows) = (Number::of(column.data_type())?, column.len());
         let bounds = |block| {
             let rows = rows_of_block(block, rows);
-            let ordinals = number.ordinals(&column.slice(rows.start, rows.len()));
-            let (least, greatest) = vectors::bounds(&ordinals);
+            let (least, greatest) = number.bounds(&column.slice(rows.start, rows.len()));
             // Comparisons differ on where NaN belongs, so its block may hold anything.
             let is_nan = |ordinal| number.is_float() && number.float(ordinal).is_nan();
             if is_nan(least) || is_nan(greatest) { (0, u64::MAX) } else { (least, greatest) }
