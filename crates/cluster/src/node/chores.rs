@@ -27,6 +27,10 @@ const WRITES_AT_ONCE: usize = 8;
 const URGENT_SCRUB_BYTES_PER_SECOND: f64 = 200e6;
 const SCRUB_BYTES_PER_SECOND: f64 = 8e6;
 
+/// A node that holds over so much would be reading all night, so it reads more slowly beside visits.
+const LEAST_BYTES_SCRUBBED_SLOWLY: u64 = 1 << 30;
+const SLOW_SCRUB_BYTES_PER_SECOND: f64 = 1e6;
+
 /// The scrub reads the device itself, with up to three requests for each file, however small. So
 /// without a long rest between passes, a nearly empty node would keep its disk as busy as a full one.
 const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
@@ -121,11 +125,16 @@ impl StorageNode {
     pub(crate) async fn keep_scrubbing(&self) {
         loop {
             let store = self.store.clone();
-            let step = move || Ok((store.scrub(), store.usage().unchecked_bytes > 0));
-            let (bytes, is_urgent) = self.workers.as_chore(step).await.unwrap_or_default();
+            let step = move || Ok((store.scrub(), store.usage()));
+            let (bytes, usage) = self.workers.as_chore(step).await.unwrap_or_default();
             metrics::counter!("skyweave_bytes_scrubbed_total").increment(bytes);
-            let rate =
-                if is_urgent { URGENT_SCRUB_BYTES_PER_SECOND } else { SCRUB_BYTES_PER_SECOND };
+            let rate = if usage.unchecked_bytes > 0 {
+                URGENT_SCRUB_BYTES_PER_SECOND
+            } else if usage.stored_bytes > LEAST_BYTES_SCRUBBED_SLOWLY && self.visits.are_coming() {
+                SLOW_SCRUB_BYTES_PER_SECOND
+            } else {
+                SCRUB_BYTES_PER_SECOND
+            };
             match bytes {
                 0 => self.rest_between_scrubs().await,
                 _ => sleep(Duration::from_secs_f64(bytes as f64 / rate)).await,

@@ -19,8 +19,10 @@ const PORTION_BYTES: usize = 2 << 20;
 /// Freeing a file's blocks can take a disk as long as writing them did.
 const REST_PER_PACK: Duration = Duration::from_millis(20);
 
-/// A sweep with more to do rests less for each pack, so that garbage cannot outrun it.
-const MOST_REST_PER_SWEEP: Duration = Duration::from_secs(20);
+/// A sweep with more to do rests less for each pack, so that garbage cannot outrun it. In a long
+/// night, each sweep then frees what came during the last, about as evenly as it came.
+const MOST_REST_PER_SWEEP: Duration = Duration::from_secs(60);
+const MOST_REST_IF_HALF_FULL: Duration = Duration::from_secs(20);
 
 /// Garbage can wait for a lull, but only through so many sweeps, for there may be none.
 const MOST_SWEEPS_CUT_SHORT: u32 = 4;
@@ -38,7 +40,7 @@ impl Visits {
         self.0.lock().is_some_and(|last| last >= then)
     }
 
-    fn are_coming(&self) -> bool {
+    pub(super) fn are_coming(&self) -> bool {
         self.0.lock().is_some_and(|last| last.elapsed() <= LULL)
     }
 }
@@ -83,7 +85,7 @@ pub(super) fn in_portions<T>(items: Vec<T>, bytes: impl Fn(&T) -> usize) -> Vec<
 /// How sweeps give way. A disk that is told of freed blocks can stall at a rate that it writes with ease.
 #[derive(Default)]
 pub(super) struct Sweeping {
-    /// How many in a row.
+    /// How many since the last lull.
     cut_short: u32,
 }
 
@@ -94,17 +96,25 @@ impl Sweeping {
         visits: &Visits,
         usage: Usage,
     ) -> impl FnMut(Progress) -> Option<Duration> {
-        let earlier = std::mem::take(&mut self.cut_short);
-        let can_wait = earlier < MOST_SWEEPS_CUT_SHORT && usage.stored_bytes < usage.free_bytes;
+        let has_room = usage.stored_bytes < usage.free_bytes;
+        if !visits.are_coming() {
+            self.cut_short = 0;
+        }
+        // To wait again, once a wait has been in vain, would only gather the work into bursts.
+        let (can_wait, mut rested_bytes) = (has_room && self.cut_short < MOST_SWEEPS_CUT_SHORT, 0);
+        let most = if has_room { MOST_REST_PER_SWEEP } else { MOST_REST_IF_HALF_FULL };
         move |Progress { packs, freed_bytes }| {
             if !visits.are_coming() {
                 return Some(Duration::ZERO);
             }
             if can_wait && freed_bytes >= PORTION_BYTES as u64 {
-                self.cut_short = earlier + 1;
+                self.cut_short += 1;
                 return None;
             }
-            Some(REST_PER_PACK.min(MOST_REST_PER_SWEEP.div_f64(packs.max(1) as f64)))
+            let bytes = freed_bytes - std::mem::replace(&mut rested_bytes, freed_bytes);
+            let for_bytes = if has_room { bytes as f64 / BYTES_PER_SECOND } else { 0.0 };
+            let rest = REST_PER_PACK.max(Duration::from_secs_f64(for_bytes));
+            Some(rest.min(most.div_f64(packs.max(1) as f64)))
         }
     }
 }
@@ -160,7 +170,22 @@ mod tests {
         };
         assert!(goes_on(200));
         visits.note();
-        assert_eq!([200; 6].map(&mut goes_on), [false, false, false, false, true, false]);
-        assert!(goes_on(100));
+        assert_eq!([200; 6].map(&mut goes_on), [false, false, false, false, true, true]);
+        sleep(2 * LULL).await;
+        assert!(goes_on(200));
+        visits.note();
+        assert_eq!([200, 100].map(&mut goes_on), [false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn with_no_lull_garbage_goes_at_an_even_rate() {
+        let (mut sweeping, visits) =
+            (Sweeping { cut_short: MOST_SWEEPS_CUT_SHORT }, Visits::default());
+        visits.note();
+        let mut rest = sweeping.begin(&visits, Usage { free_bytes: 1, ..Usage::default() });
+        let mut rest_ms =
+            |packs, freed_bytes| rest(Progress { packs, freed_bytes }).unwrap().as_millis();
+        assert_eq!([rest_ms(10, 5_000_000), rest_ms(10, 6_000_000)], [500, 100]);
+        assert_eq!(rest_ms(1000, 9_000_000), 60);
     }
 }
