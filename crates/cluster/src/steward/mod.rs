@@ -224,7 +224,8 @@ impl<'a> Shift<'a> {
             return Ok(false);
         }
         let urgency = if is_urgent { Urgency::BesideRepair } else { Urgency::Usual };
-        Ok(self.recut(recutting, &state, urgency).await? >= REWRITES_OF_A_BACKLOG)
+        let rewrites = self.recut(recutting, &state, urgency).await?;
+        Ok(rewrites >= if recutting.is_crowded { 1 } else { REWRITES_OF_A_BACKLOG })
     }
 
     /// The latest state, with the census brought up to it.

@@ -28,22 +28,25 @@ pub(super) struct Recutting {
     pace: Pace,
     /// The latest version a round ago.
     settled: Version,
+    /// Whether the last round merged a crowded cell, and so the next should follow at once.
+    pub(super) is_crowded: bool,
 }
 
 impl Shift<'_> {
     /// Does one round's rewrites, and says how many took effect.
     pub(super) async fn recut(
         &self,
-        Recutting { planning, pace, settled }: &mut Recutting,
+        Recutting { planning, pace, settled, is_crowded }: &mut Recutting,
         state: &State,
         urgency: Urgency,
     ) -> Result<usize> {
         let staging = StagingId::fresh();
         let settled = std::mem::replace(settled, state.version());
         let scope = urgency.scope(settled, pace.items);
-        let Rewrites { all: rewrites, behind } =
+        let Rewrites { all: rewrites, behind, crowded } =
             self.plan(planning, state, move |scene| plan::recut(scene, scope, staging)).await?;
         self.behind.lock().clone_from(&behind);
+        *is_crowded = !crowded.is_empty();
         if rewrites.is_empty() {
             return Ok(0);
         }
@@ -62,7 +65,7 @@ impl Shift<'_> {
             let recipes = numbers.iter().map(|&at| &rewrites[at].recipe).collect();
             (
                 numbers.len() * BYTES_PER_RECIPE,
-                self.run(state, node, recipes, behind.contains(&node)),
+                self.run(state, node, recipes, behind.contains(&node) || crowded.contains(&node)),
             )
         };
         let calls: Vec<_> = shares.iter().map(run).collect();

@@ -1,5 +1,7 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
+use std::collections::BTreeSet;
+
 use skyweave_batch::{Recipe, fixed_bytes};
 use skyweave_ledger::{Layout, NodeId, Nodes, Owner, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
@@ -34,11 +36,17 @@ const LARGEST_MERGED_IN_USE: u64 = 4 << 20;
 /// A whole night that is left unmerged gives a node of a small cluster about half as many.
 const MOST_WAITING: usize = 20_000;
 
+/// Each match in a cell with this many segments to merge spends most of its time on opening them.
+/// The longest run of visits to one field in an ordinary night leaves about half as many.
+const SEGMENTS_OF_A_CROWDED_CELL: usize = 200;
+
 /// One round's rewrites.
 pub(in crate::steward) struct Rewrites {
     pub(in crate::steward) all: Vec<Rewrite>,
     /// The nodes on which merging has fallen far behind.
     pub(in crate::steward) behind: Vec<NodeId>,
+    /// The nodes that are to merge a crowded cell.
+    pub(in crate::steward) crowded: BTreeSet<NodeId>,
 }
 
 /// A recipe, and the nodes that are each to follow it.
@@ -124,8 +132,8 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
     let behind = behind(state, candidates.iter().map(|(_, old, _)| &old[..]));
 
     let mut shares = vec![Share::default(); state.members.iter().len()];
-    let (mut rewrites, mut numbers) = (Vec::new(), 0..);
-    for (is_division, old, OfCell { owner, overhead_bytes, .. }) in candidates {
+    let (mut rewrites, mut numbers, mut crowded) = (Vec::new(), 0.., BTreeSet::new());
+    for (is_division, old, OfCell { owner, overhead_bytes, segments }) in candidates {
         let is_full = |node: &NodeId| {
             let share = shares[node.0 as usize];
             share.rewrites >= scope.per_node
@@ -136,8 +144,10 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_full)) {
             continue;
         }
-        let nodes = nodes_for(scene, &old, is_pressing(owner));
+        let is_crowded = owner.catalog.is_some() && segments.len() >= SEGMENTS_OF_A_CROWDED_CELL;
+        let nodes = nodes_for(scene, &old, is_crowded || is_pressing(owner));
         let Some(nodes) = nodes.filter(|of| !of.iter().any(is_full)) else { continue };
+        crowded.extend(nodes.iter().filter(|_| is_crowded));
         let cell = old[0].cell;
         let cells =
             if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
@@ -174,7 +184,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
             break;
         }
     }
-    Rewrites { all: rewrites, behind }
+    Rewrites { all: rewrites, behind, crowded }
 }
 
 /// The columns to rewrite `old` with: their own if they agree, or else the first that hold them all.
@@ -295,7 +305,7 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
 }
 
 /// Where `old` are to be rewritten, unless that had better wait for a node to come back. A
-/// merge that `is_pressing`, because senders are slowed, waits for no node: stand-ins do it.
+/// merge that `is_pressing`, because senders or matches are slowed, waits for no node: stand-ins do it.
 fn nodes_for(scene: &Scene, old: &[&Segment], is_pressing: bool) -> Option<Nodes> {
     let (members, cell) = (&scene.state.members, old[0].cell);
     let is_awaited = |&node: &_| !is_pressing && scene.is_awaited(node);

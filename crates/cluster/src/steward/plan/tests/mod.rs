@@ -245,6 +245,24 @@ fn uneven_nodes_are_evened_out_and_then_left_alone() {
 }
 
 #[test]
+fn a_crowded_cell_is_merged_in_haste_even_with_a_replica_down_and_however_wide_it_is() {
+    for columns in [0, 1000] {
+        let mut scene = Scene::of_ten_nodes();
+        let own = scene.state.placement.nodes(cell(7)).unwrap().clone();
+        scene.census.of_mut(own[0]).absence = Some((Error::Unavailable("down".into()), scene.now));
+        let plan = |scene: &Scene| {
+            let scope = Urgency::BesideRepair.scope(Version(0), 9);
+            let Rewrites { all, crowded, .. } = recut(scene, scope, StagingId::fresh());
+            (all.iter().map(|it| it.recipe.old.len()).sum::<usize>(), crowded.len())
+        };
+        (0..199).for_each(|_| scene.commit_with_columns([cell(7)].into_iter(), 50_000, columns));
+        assert_eq!(plan(&scene), (0, 0));
+        scene.commit_with_columns([cell(7)].into_iter(), 50_000, columns);
+        assert_eq!(plan(&scene), (200, 3));
+    }
+}
+
+#[test]
 fn nodes_that_are_far_behind_with_merges_are_relieved_though_their_cells_keep_splitting() {
     let mut scene = stocked();
     let own = scene.state.placement.nodes(cell(7)).unwrap().clone();
