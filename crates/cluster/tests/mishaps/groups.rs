@@ -41,7 +41,7 @@ async fn begin(site: &Site, key: &str, rows: Rows) -> Result<Acknowledgement> {
     site.gateway().ingest(Ingest { matches, ..Ingest::new("stars", key) }, rows).await
 }
 
-async fn send(site: &Site, key: &str, rows: Rows) -> Result<Receipt> {
+pub(crate) async fn send(site: &Site, key: &str, rows: Rows) -> Result<Receipt> {
     begin(site, key, rows).await?.gather().await
 }
 
@@ -61,7 +61,7 @@ async fn send_all(site: &Site, batches: &[(&str, usize)]) -> Vec<Result<Receipt>
     join_all(batches.iter().zip(0..).map(in_turn)).await
 }
 
-fn pairs(receipt: &Receipt) -> usize {
+pub(crate) fn pairs(receipt: &Receipt) -> usize {
     receipt.matches[0].batches.iter().flatten().map(RecordBatch::num_rows).sum()
 }
 
@@ -70,7 +70,7 @@ fn packs(site: &Site) -> usize {
     names.filter(|name| name.ends_with(".pack")).count()
 }
 
-async fn tail(site: &Site) -> usize {
+pub(crate) async fn tail(site: &Site) -> usize {
     site.state().await.catalogs.get("stars").unwrap().segments.tail().len()
 }
 
@@ -167,18 +167,6 @@ async fn a_log_segment_that_is_lost_fails_queries_and_holds_up_no_other_flush() 
     assert!(matches!(read, Err(Error::Unavailable(_))));
     sleep(Duration::from_secs(30)).await;
     assert_eq!(tail(&site).await, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_group_of_several_batches_is_flushed_without_being_read_back() {
-    let site = site(|_| {}).await;
-    hold_up_groups(&site).await;
-    let kept = Vec::from_iter(site.disks.iter().map(|(disk, _)| disk.state().names.clone()));
-    assert!(send_all(&site, &[("a", 2), ("b", 3)]).await.iter().all(Result::is_ok));
-    site.disks.iter().zip(kept).for_each(|((disk, _), kept)| disk.state().names = kept);
-    tokio::spawn(site.gateway().keep_watch());
-    sleep(Duration::from_secs(30)).await;
-    assert_eq!((tail(&site).await, site.read("stars").await), (0, Ok(ROWS + 6)));
 }
 
 #[tokio::test(start_paused = true)]

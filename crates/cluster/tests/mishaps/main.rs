@@ -14,4 +14,5 @@ mod merges;
 mod repeats;
 mod site;
 mod stalls;
+mod tail;
 mod wide;

@@ -224,7 +224,7 @@ impl Gateway {
         let (matched_at, spots, turn) = (state.version(), turn.spots.clone(), turn.id);
         let entry = Association { group, column, founded, founded_at, matched_at, spots, turn };
         let (version, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
-        for (log, rows) in logs {
+        for (log, _) in logs {
             self.writing.flushing.note_own(log.id);
         }
         Ok(Committed { log: ids[0], rows, version, state })

@@ -1,0 +1,121 @@
+//! Nodes fetch only the rows of log segments that they need, and flush those themselves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
+use skyweave_protocol::{Heading, Rows, Run, Service, Want};
+use skyweave_query::{Query, Source};
+use skyweave_sky::{Angle, Position, Radius, Region};
+use tokio::time::sleep;
+
+use crate::groups::{pairs, send, tail};
+use crate::site::Site;
+
+const ROWS: usize = 900;
+const STEP_DEG: f64 = 4.0 / 3600.0;
+
+/// Rows along a degree of a parallel, so many arcseconds north of it, with so many more columns.
+fn line(north_arcsec: f64, more: usize) -> Rows {
+    rows_at((0..ROWS).map(|row| 1.0 + row as f64 * STEP_DEG), 1.0 + north_arcsec / 3600.0, more)
+}
+
+fn rows_at(ra_deg: impl Iterator<Item = f64>, dec_deg: f64, more: usize) -> Rows {
+    let ra: ArrayRef = Arc::new(Float64Array::from_iter_values(ra_deg));
+    let columns: [(String, ArrayRef); 3] = [
+        ("id".into(), Arc::new(Int64Array::from_iter_values(0..ra.len() as i64))),
+        ("ra".into(), ra.clone()),
+        ("dec".into(), Arc::new(Float64Array::from_value(dec_deg, ra.len()))),
+    ];
+    let more = (0..more).map(|number| (format!("flux_{number}"), ra.clone()));
+    let batch = RecordBatch::try_from_iter(columns.into_iter().chain(more)).unwrap();
+    let heading = Heading { schema: batch.schema(), names: Default::default() };
+    Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
+}
+
+/// Twelve nodes and small cells, of which a line crosses many. "stars" has one line, already cut.
+async fn site(more: usize) -> Site {
+    let site = Site::of(12, |settings| settings.tiling.shallowest_order = 10);
+    site.ingest("first", line(0.0, more)).await.unwrap();
+    site
+}
+
+async fn count(site: &Site, query: Query) -> u64 {
+    let replies = site.gateway().run(Run::new(query, Want::Rows), Vec::new()).await.unwrap();
+    replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await.unwrap()
+}
+
+async fn own_pairs(site: &Site) -> u64 {
+    let stars = || Source::Catalog("stars".into());
+    count(site, Query::all_pairs(stars(), stars(), Radius::from_arcsec(5.0).unwrap())).await
+}
+
+fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
+    let text = recorder.handle().render();
+    let line = text.lines().find_map(|it| it.strip_prefix("skyweave_log_rows_fetched_total "));
+    line.map_or(0, |count| count.parse().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_match_fetches_each_recent_row_about_once_and_a_light_curve_next_to_none() {
+    let (site, recorder) = (site(5).await, PrometheusBuilder::new().build_recorder());
+    let _recording = metrics::set_default_local_recorder(&recorder);
+    for visit in 1..=3 {
+        let receipt = send(&site, &visit.to_string(), line(0.2 * visit as f64, 5)).await.unwrap();
+        assert_eq!(pairs(&receipt), visit * ROWS);
+    }
+    let for_matches = rows_fetched(&recorder);
+    assert!((1..2 * 3 * ROWS).contains(&for_matches), "{for_matches}");
+
+    for row in (0..ROWS).step_by(30) {
+        let star = Position::new(1.0 + row as f64 * STEP_DEG, 1.0).unwrap();
+        let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
+        let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
+        assert_eq!(count(&site, curve).await, 4);
+    }
+    let for_each_curve = (rows_fetched(&recorder) - for_matches) / 30;
+    assert!((1..3 * ROWS / 20).contains(&for_each_curve), "{for_each_curve}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_columns_there_are() {
+    for more in [0, 997] {
+        let site = site(more).await;
+        for visit in 1..=2 {
+            site.ingest(
+                &visit.to_string(),
+                rows_at((0..100).map(|row| 1.0 + f64::from(9 * row + 1) * STEP_DEG), 1.0, more),
+            )
+            .await
+            .unwrap();
+        }
+        // Each new row has three partners in the line, and one in the other visit.
+        let expected = (ROWS - 1 + 2 * 3 * 100 + 100) as u64;
+        assert_eq!((tail(&site).await, own_pairs(&site).await), (2, expected));
+        tokio::spawn(site.gateway().keep_watch());
+        sleep(Duration::from_secs(7)).await;
+        assert_eq!((tail(&site).await, own_pairs(&site).await), (0, expected));
+        let state = site.state().await;
+        let all = state.catalogs.get("stars").unwrap().segments.cut();
+        let flushed = Vec::from_iter(all.filter(|it| it.versions.newest.0 > 1).map(|it| it.cell));
+        assert!(flushed.len() > 10 && BTreeSet::from_iter(&flushed).len() == flushed.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_node_hands_back_of_an_excerpt_names_the_rows_of_the_whole_log_segment() {
+    let site = site(0).await;
+    // The pile has too many pairs for one piece, and is in the middle of its log segments.
+    for key in ["a", "b"] {
+        let piles = (0..1000)
+            .map(|row| if (10..990).contains(&row) { 30.5 } else { 30.0 + f64::from(row) / 1e3 });
+        site.ingest(key, rows_at(piles, 1.0, 0)).await.unwrap();
+    }
+    // The few rows at either end are 3.6 arcseconds apart.
+    let (in_the_pile, at_each_end) = (1960 * 1959 / 2, 10 + 9 * 4);
+    assert_eq!(tail(&site).await, 2);
+    assert_eq!(own_pairs(&site).await, ROWS as u64 - 1 + in_the_pile + 2 * at_each_end);
+}
