@@ -10,7 +10,7 @@ use skyweave_store::NewSegment;
 use tokio::time::timeout;
 
 use super::StorageNode;
-use super::log_rows::Found;
+use super::log_rows::{Found, rows_fetched};
 use super::merging::describe;
 use super::yielding::in_portions;
 
@@ -33,6 +33,8 @@ impl StorageNode {
                 outcomes.push(None);
                 continue;
             };
+            metrics::counter!("skyweave_rows_fetched_to_flush_total")
+                .increment(rows_fetched(&found));
             let make = move || recipe.flush(found.into_iter().map(columns).collect::<Result<_>>()?);
             let made = if errand.is_pressing {
                 self.workers.in_background(make).await?

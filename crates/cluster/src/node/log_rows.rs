@@ -29,6 +29,12 @@ pub(super) struct Found {
     pub(super) numbers: ScalarBuffer<u32>,
     /// Their columns, unless there are no rows.
     pub(super) rows: Option<Arc<Kept>>,
+    is_fetched: bool,
+}
+
+/// How many of the rows that were `found` came from other nodes.
+pub(super) fn rows_fetched(found: &[Found]) -> u64 {
+    found.iter().filter(|it| it.is_fetched).map(|it| it.numbers.len() as u64).sum()
 }
 
 impl StorageNode {
@@ -124,9 +130,7 @@ impl StorageNode {
     }
 
     async fn keep_fetched(&self, columns: Vec<ArrayRef>) -> Result<Found> {
-        let found = self.keep_found(columns).await?;
-        metrics::counter!("skyweave_log_rows_fetched_total").increment(found.numbers.len() as u64);
-        Ok(found)
+        self.keep_found(columns).await.map(|found| Found { is_fetched: true, ..found })
     }
 
     /// The rows stay in memory, unless that is short.
@@ -143,7 +147,7 @@ impl StorageNode {
         } else {
             Some(Arc::new(Kept { rows: nameless(columns)?.into(), scratch }))
         };
-        Ok(Found { numbers, rows })
+        Ok(Found { numbers, rows, is_fetched: false })
     }
 }
 

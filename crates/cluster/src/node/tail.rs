@@ -16,7 +16,7 @@ use skyweave_query::{Need, Slice, Unit};
 use skyweave_store::SegmentId;
 
 use super::StorageNode;
-use super::log_rows::Found;
+use super::log_rows::{Found, rows_fetched};
 use crate::shelf::Fetched;
 
 /// Each visit to a field is matched with the same log segments as the last, and a few more. This is
@@ -120,6 +120,7 @@ impl StorageNode {
         }
         let _turn = self.fetcher.turn(work).await?;
         let found = self.find_log_rows(&lacking, &work.addresses).await?;
+        metrics::counter!("skyweave_rows_fetched_total").increment(rows_fetched(&found));
         for ((rows, _), found) in lacking.into_iter().zip(found) {
             let is_spilled = found.rows.as_ref().is_some_and(|kept| kept.rows.is_spilled());
             let is_kept = is_to_keep(&rows) && !is_spilled;

@@ -55,7 +55,7 @@ async fn own_pairs(site: &Site) -> u64 {
 
 fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
     let text = recorder.handle().render();
-    let line = text.lines().find_map(|it| it.strip_prefix("skyweave_log_rows_fetched_total "));
+    let line = text.lines().find_map(|it| it.strip_prefix("skyweave_rows_fetched_total "));
     line.map_or(0, |count| count.parse().unwrap())
 }
 

@@ -211,7 +211,7 @@ impl Gateway {
     }
 
     /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.
-    async fn place_cuts(
+    pub(super) async fn place_cuts(
         &self,
         sorted: &Sorted,
         mut cuts: Arc<Cuts>,
