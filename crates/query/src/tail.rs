@@ -55,6 +55,8 @@ impl Task {
             for (side, slices) in [(Side::Right, &alike[0].right), (Side::Left, &alike[0].rivals)] {
                 needs.extend(slices.iter().filter(|slice| is_log(slice)).map(|slice| {
                     let area = slice.near.as_deref().copied().or(home(slice).map(Area::from));
+                    // Rows that move or have errors may have partners anywhere.
+                    let area = area.filter(|_| self.binding().limit().is_none());
                     Need { side, slice, areas: area.map(|area| vec![area]) }
                 }));
             }

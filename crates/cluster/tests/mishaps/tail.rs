@@ -101,7 +101,7 @@ async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_column
         let state = site.state().await;
         let all = state.catalogs.get("stars").unwrap().segments.cut();
         let flushed = Vec::from_iter(all.filter(|it| it.versions.newest.0 > 1).map(|it| it.cell));
-        assert!(flushed.len() > 10 && BTreeSet::from_iter(&flushed).len() == flushed.len());
+        assert_eq!(BTreeSet::from_iter(&flushed).len(), flushed.len().max(10), "{flushed:?}");
     }
 }
 
