@@ -20,7 +20,7 @@ const STEP_DEG: f64 = 4.0 / 3600.0;
 
 /// Rows along a degree of a parallel, so many arcseconds north of it, with so many more columns.
 fn line(north_arcsec: f64, more: usize) -> Rows {
-    rows_at((0..ROWS).map(|row| 1.0 + row as f64 * STEP_DEG), 1.0 + north_arcsec / 3600.0, more)
+    rows_at((0..ROWS).map(|row| 10.0 + row as f64 * STEP_DEG), 1.0 + north_arcsec / 3600.0, more)
 }
 
 fn rows_at(ra_deg: impl Iterator<Item = f64>, dec_deg: f64, more: usize) -> Rows {
@@ -71,7 +71,7 @@ async fn a_match_fetches_each_recent_row_about_once_and_a_light_curve_next_to_no
     assert!((1..2 * 3 * ROWS).contains(&for_matches), "{for_matches}");
 
     for row in (0..ROWS).step_by(30) {
-        let star = Position::new(1.0 + row as f64 * STEP_DEG, 1.0).unwrap();
+        let star = Position::new(10.0 + row as f64 * STEP_DEG, 1.0).unwrap();
         let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
         let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
         assert_eq!(count(&site, curve).await, 4);
@@ -87,7 +87,7 @@ async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_column
         for visit in 1..=2 {
             site.ingest(
                 &visit.to_string(),
-                rows_at((0..100).map(|row| 1.0 + f64::from(9 * row + 1) * STEP_DEG), 1.0, more),
+                rows_at((0..100).map(|row| 10.0 + f64::from(9 * row + 1) * STEP_DEG), 1.0, more),
             )
             .await
             .unwrap();
