@@ -1,5 +1,7 @@
 # Reading the tail, and flushing it
 
+The first two choices here were [later replaced](0220-nodes-flush-and-fetch-excerpts.md).
+
 ## The problem
 
 [A group's](0120-groups-of-small-batches.md) log segment is on three nodes, is not cut into cells, and has no margin. Every query must still see its rows, and they must reach their cells before there are too many such segments.

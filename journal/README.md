@@ -480,6 +480,9 @@ These are the [known issues](../docs/known-issues.md).
 - [What a small batch costs a gateway](0211-what-a-small-batch-costs-a-gateway.md)
 - [A backlog waits in the client](0212-a-backlog-waits-in-the-client.md)
 - [What grows with a catalog's age](0213-what-grows-with-age.md)
+- [Nodes fetch excerpts of log segments, and do the flush themselves](0220-nodes-flush-and-fetch-excerpts.md)
+- [Why the camera decayed over four minutes, and what is left](0221-why-the-camera-decayed.md)
+- [Measurements are compressed in under half the time, and ranks lose to zstd](0222-cheaper-compression.md)
 - [Keeping many batches under way from one Python process](0135-submit.md)
 - [`submit` raised a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
