@@ -125,3 +125,21 @@ def test_the_command_writes_each_table_under_its_name(lone, tmp_path):
         asked = pa.table(sky.match("night", "optical", radius, batch="visit", **options))
         assert written.sort_by("sep_arcsec") == asked.sort_by("sep_arcsec")
         assert counts[name] == len(asked) > 0
+
+
+def test_a_table_that_outgrows_its_room_uses_what_the_others_leave(cluster, sky):
+    def pile(rows):
+        decs = [20 + 1e-9 * row for row in range(rows)]
+        return pa.table({"id": range(rows), "ra": [40.0] * rows, "dec": decs})
+
+    sky.ingest("stars", pile(1000))
+    wanted = {f"near{n}": Match(1 + n, catalog="stars", find="nearest") for n in range(7)}
+
+    def is_found_by_its_group():
+        alone = cluster.counter("skyweave_matches_alone_total", gateways=True)
+        pairs = sky.ingest("night", pile(20), match=wanted | {"stars": Match(1)}).matches["stars"]
+        assert len(pairs) == len(pairs.group_by(["left_id", "right_id"]).aggregate([])) == 20_000
+        return cluster.counter("skyweave_matches_alone_total", gateways=True) == alone
+
+    # A group gives up on any table if its node is slow to answer.
+    eventually(is_found_by_its_group)

@@ -74,6 +74,8 @@ pub(crate) struct Shelf {
     /// Whether copies have been let go of. Whoever read them may still hold them.
     has_overflowed: Cell<bool>,
     readings: RefCell<Vec<Reading>>,
+    /// The segment whose file was looked at last.
+    last_read: Cell<Option<SegmentId>>,
     abandoned: CancellationToken,
     is_memory_short: fn() -> bool,
 }
@@ -95,6 +97,7 @@ impl Shelf {
             copied_bytes,
             has_overflowed,
             readings,
+            last_read: Cell::default(),
             abandoned,
             is_memory_short: budget::is_short,
         }
@@ -195,7 +198,9 @@ impl Segments for Shelf {
         } else {
             let store = self.store.as_ref().ok_or_else(lacking)?;
             self.remembered(segment, columns, None, |unread| {
-                let mut reading = store.read(segment, unread)?;
+                let is_same = self.last_read.replace(Some(segment)) == Some(segment);
+                let read = if is_same { Store::read_more } else { Store::read };
+                let mut reading = read(store, segment, unread)?;
                 let arrays =
                     std::mem::take(&mut reading.arrays).into_iter().zip(&reading.are_copies);
                 let values = arrays.map(|(array, &is_copy)| Values { array, is_copy }).collect();

@@ -58,17 +58,32 @@ pub trait Node: Ping {
     /// Answers units from exactly the segments that they name, or fails.
     async fn answer(&self, work: Work) -> Result<Piece>;
 
-    /// Answers several tasks in one call. Once the pieces together are as large as one may be,
-    /// the units of the remaining tasks are handed back.
+    /// Answers several tasks in one call. Each is answered in full, or else all its units are handed
+    /// back, as they are once the pieces together are as large as one may be.
     async fn answer_all(&self, works: Vec<Work>) -> Result<Vec<Piece>> {
+        let own_bytes = |work: &Work| work.task.piece_bytes(&work.units);
+        let shared_bytes = works.iter().map(own_bytes).sum::<usize>().min(PIECE_BYTES);
+        let size = |piece: &Piece| piece.batches.iter().map(batch_bytes).sum::<usize>();
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         for work in works {
-            let piece = if bytes < PIECE_BYTES {
-                self.answer(work).await?
-            } else {
-                Piece { rest: work.units, ..Piece::default() }
-            };
-            bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
+            let mut piece = Piece { rest: work.units.clone(), ..Piece::default() };
+            let mut room_bytes = PIECE_BYTES;
+            while !piece.rest.is_empty() && bytes + size(&piece) < room_bytes {
+                let units = std::mem::take(&mut piece.rest);
+                let more = self.answer(Work { units, ..work.clone() }).await?;
+                piece.batches.extend(more.batches);
+                (piece.rows, piece.rest) = (piece.rows + more.rows, more.rest);
+                let is_too_much = piece.rows > more.rows && bytes + size(&piece) > shared_bytes;
+                if is_too_much {
+                    piece.rest.clone_from(&work.units);
+                }
+                // An answer that outgrows its own room may have what the others leave of theirs.
+                room_bytes = if more.rows == 0 { 0 } else { shared_bytes };
+            }
+            if !piece.rest.is_empty() {
+                piece = Piece { rest: work.units, ..Piece::default() };
+            }
+            bytes += size(&piece);
             pieces.push(piece);
         }
         Ok(pieces)

@@ -1,17 +1,18 @@
 //! Left rows that a gateway has in memory, cut into segments that travel with their requests.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
+use arrow::array::{AsArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::compute::{concat, concat_batches, sort_to_indices, take_record_batch};
 use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Segment, Snapshot, Versions};
+use skyweave_ledger::{Segment, Snapshot, Version, Versions};
 use skyweave_sky::{Cell, Key, Radius, Tiling, margin_copies, rows_in};
 use skyweave_store::{SegmentId, StagingId, nameless};
 
 use crate::pace::widest_bytes;
-use crate::{PIECE_BYTES, Task};
+use crate::{PIECE_BYTES, Side, Task};
 
 /// A gateway holds no more than this of a match's left rows, or of their copies, or of the answers
 /// that are to meet. Past that, the nodes fetch each other's rows instead.
@@ -39,6 +40,23 @@ impl Carried {
         let order = sort_to_indices(rows.column(rows.num_columns() - 3), None, None);
         let rows = order.and_then(|order| take_record_batch(&rows, &order));
         nameless(rows.map_err(Error::internal)?.columns().to_vec())
+    }
+
+    /// The same from whole `segments` of one `version`, which are in order and have the left side's columns.
+    pub fn end_to_end(
+        task: &Task,
+        segments: &[RecordBatch],
+        version: Version,
+    ) -> Result<RecordBatch> {
+        let layout = task.layout(Side::Left);
+        let join = |column: usize| {
+            let parts = Vec::from_iter(segments.iter().map(|rows| rows.column(column).as_ref()));
+            concat(&parts).map_err(Error::internal)
+        };
+        let carried = task.columns_carried().into_iter().chain([layout.key(), layout.place()]);
+        let mut columns = carried.map(join).collect::<Result<Vec<_>>>()?;
+        columns.push(Arc::new(UInt64Array::from_value(version.0, columns[0].len())));
+        nameless(columns)
     }
 
     /// Each of `rows` in its home only.

@@ -122,6 +122,22 @@ impl Plan {
         Ok(Self { task, tiling: self.tiling.clone(), sources: self.sources[..1].to_vec() })
     }
 
+    /// The segments that a [search for the left rows](Self::left_rows) of `cells` would give, in order,
+    /// if they are an upload's and it would give all their rows.
+    pub fn whole_uploads(&self, cells: &[Cell]) -> Option<Vec<&Segment>> {
+        let query = &self.task.binding().query;
+        let is_plain = matches!(query.left, Source::Upload(_)) && query.region.is_none();
+        (is_plain && cells.is_sorted_by_key(|cell| cell.keys().start)).then_some(())?;
+        let whole = |&cell: &Cell| {
+            let is_whole = move |it: &&Segment| it.cell == cell && it.home_rows == it.rows();
+            let each = self.left_segments(cell).enumerate();
+            each.map(move |(before, segment)| {
+                Some(segment).filter(|it| before == 0 && is_whole(it))
+            })
+        };
+        cells.iter().flat_map(whole).collect()
+    }
+
     /// The plan for left rows that have been [spread](Carried::spread) from their `homes`.
     pub fn spread(&self, left: &Carried, homes: &[Cell]) -> Result<Self> {
         let mut right = self.sources[Side::Right as usize].clone();

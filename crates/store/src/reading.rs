@@ -133,6 +133,22 @@ impl Store {
         })
     }
 
+    /// The same for a caller that has just [read](Store::read) other columns of the segment. If these are
+    /// small or compressed, they are copied without another look at the file, which would cost more.
+    pub fn read_more(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
+        let copy = |column: &StoredColumn, file: &Mapping| match column.entry.form {
+            Form::Plain { .. } if column.entry.index.is_none() => column.copy(file),
+            Form::Coded { .. } if column.entry.bytes < LEAST_READ_AHEAD_BYTES => column.copy(file),
+            _ => Err(ErrorKind::Unsupported.into()),
+        };
+        match self.if_open(segment, columns).map(|source| source.each(copy)) {
+            Some(Ok(arrays)) => {
+                Ok(Reading { arrays, are_copies: vec![true; columns.len()], in_place: None })
+            }
+            _ => self.read(segment, columns),
+        }
+    }
+
     /// The rows in some `blocks` of the chosen columns, end to end, checked and in memory of their own.
     ///
     /// The blocks must be in order. Each has [`BLOCK_ROWS`](crate::BLOCK_ROWS) rows, but for the last
@@ -271,17 +287,20 @@ impl Store {
         columns: &[usize],
         attempt: impl Fn(Source) -> io::Result<T>,
     ) -> Result<T> {
-        let at_once = || {
-            let (name, is_suspect) = self.packs.next_for(segment, &[])?;
-            let pack = self.packs.if_mapped(name).filter(|_| !is_suspect)?;
-            pack.column_count(segment.number)?;
-            // A stream may be used in place.
-            let stored = pack.directory.segment(segment.number).map_or(&[][..], |it| &it.columns);
-            let mut wanted = columns.iter().filter_map(|&column| stored.get(column));
-            wanted.all(|it| !matches!(it.entry.form, Form::Stream)).then_some(())?;
-            attempt(Source { name, pack, number: segment.number, columns: columns.to_vec() }).ok()
-        };
-        at_once().map_or_else(|| self.find(segment, Some(columns), &attempt), Ok)
+        let at_once = self.if_open(segment, columns).and_then(|source| attempt(source).ok());
+        at_once.map_or_else(|| self.find(segment, Some(columns), &attempt), Ok)
+    }
+
+    /// The columns in a pack that is open, unless it is suspect or any of them is a stream, which may
+    /// be used in place.
+    fn if_open(&self, segment: SegmentId, columns: &[usize]) -> Option<Source> {
+        let (name, is_suspect) = self.packs.next_for(segment, &[])?;
+        let pack = self.packs.if_mapped(name).filter(|_| !is_suspect)?;
+        pack.column_count(segment.number)?;
+        let stored = pack.directory.segment(segment.number).map_or(&[][..], |it| &it.columns);
+        let mut wanted = columns.iter().filter_map(|&column| stored.get(column));
+        wanted.all(|it| !matches!(it.entry.form, Form::Stream)).then_some(())?;
+        Some(Source { name, pack, number: segment.number, columns: columns.to_vec() })
     }
 
     /// What `attempt` makes of the first copy on which it succeeds.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Segment;
 use skyweave_protocol::Reply;
 use skyweave_query::{Carried, Join, MOST_SPREAD_BYTES, Piece};
 use skyweave_sky::Cell;
@@ -18,6 +19,9 @@ use super::dispatch::Job;
 use super::sharing::{Holding, Ticket};
 use crate::lane::Lane;
 use crate::shelf::Kept;
+
+/// So much is copied in less time than it takes to hand the work to another thread.
+const SMALL_UPLOAD_BYTES: usize = 512 << 10;
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -76,6 +80,9 @@ impl Gateway {
         job: &Job,
         cells: &[Cell],
     ) -> Result<Option<Charged<RecordBatch>>> {
+        if let Some(rows) = small_upload(job, cells)? {
+            return Ok(job.ticket.hold_rows(batch_bytes(&rows)).map(|held| (rows, vec![held])));
+        }
         let search = job.step(job.plan.left_rows()?, job.uploads.clone());
         let (task, replies) = (search.plan.task.clone(), self.dispatch(search, cells.to_vec()));
         let Some((batches, held)) = collect(replies, &job.ticket).await? else { return Ok(None) };
@@ -104,6 +111,25 @@ impl Gateway {
     pub(super) fn lane_of(&self, job: &Job) -> Lane {
         self.workers.lane(job.plan.task.is_receipt()).on_behalf_of(&job.asker())
     }
+}
+
+/// The left rows of `cells`, if they are whole segments of a small upload, and so need no search.
+fn small_upload(job: &Job, cells: &[Cell]) -> Result<Option<RecordBatch>> {
+    let Some(segments) = job.plan.whole_uploads(cells) else { return Ok(None) };
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    for segment in &segments {
+        let Some(Kept { rows, .. }) = job.uploads.get(&segment.id).map(Arc::as_ref) else {
+            return Ok(None);
+        };
+        bytes += rows.bytes();
+        if rows.is_spilled() || bytes > SMALL_UPLOAD_BYTES {
+            return Ok(None);
+        }
+        parts.push(rows.load()?);
+    }
+    let join =
+        |first: &&Segment| Carried::end_to_end(&job.plan.task, &parts, first.versions.oldest);
+    segments.first().map(join).transpose()
 }
 
 /// All the rows of `replies`, unless they are too many to hold.

@@ -98,6 +98,7 @@ impl<'a> Searched<'a> {
         let (slice, keys_read) = (&self.slices[number], &self.opened[number].keys_read);
         let (rows, layout) = (slice.rows.len(), self.task.layout(self.side));
         let others = self.task.columns_built(self.side).filter(|&it| it != layout.id).count()
+            + self.task.binding().motion_columns(self.side).count()
             + self.task.filters(self.side).count()
             + self.task.binding().motion_columns(self.side).count()
             + usize::from(self.task.reads_identities());

@@ -29,6 +29,9 @@ const MOST_MATCHES: usize = 128;
 /// them more than this are found again by themselves, as fast as the sender reads.
 const MOST_BYTES_OF_A_BATCH: usize = PIECE_BYTES;
 
+/// Tables that are expected to be larger than this together would be cut short by the nodes.
+const MOST_BYTES_EXPECTED: usize = 4 * PIECE_BYTES;
+
 /// One table of a batch's receipt, if its group finds it.
 pub(super) type SharedPairs = oneshot::Receiver<RecordBatch>;
 
@@ -139,13 +142,21 @@ impl Gateway {
         all.truncate(MOST_MATCHES);
         let (ticket, _lease) = (self.desk.issue_for_receipt(), self.roster.lease(state));
         let (mut lefts, mut planned) = (Lefts::new(), Vec::new());
+        let mut room_bytes = MOST_BYTES_EXPECTED;
         for (wanted, askers) in all {
             let asked = (&wanted, Vec::from_iter(askers.keys().copied()));
             match self.plan_match(&group, asked, &mut lefts, (state, &ticket)).await {
-                // Most of it would not fit, and would be found again by each batch.
-                Ok(Some(it))
-                    if it.bytes_with_curves() > 2 * MOST_BYTES_OF_A_BATCH * askers.len() => {}
-                Ok(matching) => planned.extend(matching.map(|matching| (matching, askers))),
+                Ok(None) => {}
+                Ok(Some(matching)) => {
+                    // A table that does not fit is found again by each batch, so it is best not begun.
+                    let most_bytes = 2 * MOST_BYTES_OF_A_BATCH * askers.len();
+                    if matching.bytes_with_curves() <= most_bytes
+                        && let Some(rest) = room_bytes.checked_sub(matching.expected_bytes())
+                    {
+                        room_bytes = rest;
+                        planned.push((matching, askers));
+                    }
+                }
                 Err(error) => tracing::debug!(%error, "cannot plan a group's match"),
             }
         }
