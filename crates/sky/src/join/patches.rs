@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use super::grid::{Grid, MOST_DEC_DEG, MOST_RADIANS};
 use crate::reach::Reach;
 use crate::window::{Window, seek};
-use crate::{Angle, Cell, Points, rows_in, with_vectors};
+use crate::{Angle, Cell, Key, Points, rows_in, with_vectors};
 
 /// A patch is a cell of at least this order, and so under three degrees across.
 const COARSEST_ORDER: u8 = 5;
@@ -85,9 +85,9 @@ impl<'a> Patches<'a> {
         let count = selected.map_or(count, |selected| selected.iter().filter(|&&is| is).count());
         let is_flat =
             || self.probing.dec_deg[row..self.end].iter().all(|of| of.abs() < MOST_DEC_DEG);
-        // A cell's area is a third of π, divided by four for each order.
-        let share_in_radius =
-            3.0 * (self.radius.radians() * f64::from(1_u32 << cell.order())).powi(2);
+        // A key's area is a third of π, divided by four for each order.
+        let steps = self.radius.radians() * f64::from(1_u32 << Cell::DEEPEST_ORDER);
+        let share_in_radius = 3.0 * steps * steps / keys_covered(within)?;
         let pays = count as f64 * share_in_radius * MOST_SEARCHED_PER_PAIR >= 1.0;
         reach.around(cell.into()).filter(|_| pays && is_flat())
     }
@@ -110,4 +110,15 @@ impl<'a> Patches<'a> {
         }
         scanned.is_continue()
     }
+}
+
+/// About how many keys the area has that sorted `keys` cover. At the edge of a field, that may be
+/// far less than their cell, so it is judged by a middling eighth of them.
+fn keys_covered(keys: &[Key]) -> Option<f64> {
+    let last = keys.len().checked_sub(1)?;
+    let mut spans: [Key; 8] = std::array::from_fn(|eighth| {
+        keys[last * (eighth + 1) / 8].abs_diff(keys[last * eighth / 8])
+    });
+    spans.sort_unstable();
+    Some(8.0 * (spans[4] as f64 + 1.0))
 }
