@@ -100,7 +100,6 @@ impl<'a> Searched<'a> {
         let others = self.task.columns_built(self.side).filter(|&it| it != layout.id).count()
             + self.task.binding().motion_columns(self.side).count()
             + self.task.filters(self.side).count()
-            + self.task.binding().motion_columns(self.side).count()
             + usize::from(self.task.reads_identities());
         let least_rows = LEAST_PLAIN_ROWS_PER_PROBE / (1 + LEAST_ROWS_PER_PROBE * others);
         let is_worth_it = !blocks.is_some_and(Selection::is_empty)
