@@ -27,7 +27,19 @@ A look-up by id now gets the very rows from the table of ids, where it got block
 
 ## What it gained
 
-@GAINS
+These are medians in milliseconds of processor time, through Python with an embedded store. The two builds ran at the same time on the same two cores of a very busy machine, so only the ratios mean much.
+
+| | before | after |
+|---|--:|--:|
+| 1,000 targets at 10", against 25 million rows | 26.4 | 15.3 |
+| 1,000 ids among those | 115 | 86 |
+| one id | 10.0 | 8.8 |
+| 135 rows from all over a field of 200,000 rows | 5.0 | 4.5 |
+| the same in a field of 20 million | 8.9 | 8.2 |
+| a sparse field with 585 pairs | 2.8 | 3.0 |
+
+**The dense field still takes 1.8 times as long as the thin one,** where the aim is 1.5. Reading is no longer why. The visit touches dozens of cells and not one, and each is cut, planned and opened by itself.
+The sparse field's time is mostly that of any call: switching threads, and Python.
 
 ## What went wrong
 

@@ -26,7 +26,6 @@ The times include whatever merging went on meanwhile, and the first run lasted f
 |---|--:|--:|--:|--:|
 | with [single rows](0230-reading-single-rows.md) only | 43.7 | 4.7 | 4,726 | 31 to 54 |
 | and stacks | 7.9 | 1.1 | 446 | 1.1 to 3.8 |
-@DEEP
 
 With stacks, answering was 54% of all the servers' time, and two thirds of that was reading: a copy, a checksum and an array for each column of each segment.
 To append the columns straight into one buffer would remove most of that. To merge such cells sooner would remove all of it.

@@ -21,4 +21,5 @@ A node that still cannot finish a table now sends none of it. A test has 20,000 
 [0161](0161-spreading-wide-matches.md) left a match at 11" waiting 1.39 times as long as one at 10", because the gateway cut an upload into segments and then searched them to get the rows back.
 An upload of up to 512 KB with no region is now put end to end instead.
 
-@WIDE
+For 1,000 targets against 25 million rows in an embedded store, 10" and 11" took 26.4 and 33.7 ms of processor time before, and take 15.3 and 16.6 now.
+So the ratio fell from 1.28 to 1.09. The fall at 10" is that of [single rows](0230-reading-single-rows.md). This was not timed on a cluster.

@@ -27,6 +27,8 @@ Counts have not been timed again on many machines.
 
 Neither design helps to **list** pairs. With patches, listing took 179 ns in the sparse field against 67, and 452 at 2" against 353, in runs one after the other. Each vector's mask ends in a branch that cannot be predicted, and the pairs must be measured anyway.
 
+The grid first judged a patch's density by the area of its cell, and so was not used along the edge of a field, where its own test had a fifth of its pairs. It now goes by the spacing of the keys.
+
 ## Every width of vectors
 
 Only the AVX-512 paths had ever run. `SKYWEAVE_VECTOR_BITS` now caps the width, and a test ingests and matches at 512, 256 and 128 bits. It compares fingerprints, the sizes of packs, counts and every bit of the answers.

@@ -511,6 +511,10 @@ These are the [known issues](../docs/known-issues.md).
 - [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
 - [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
 - [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
+- [A match reads the rows near its own, and not their blocks](0230-reading-single-rows.md)
+- [The deep field's cost was in its number of segments](0231-the-deep-fields-small-segments.md)
+- [A group keeps a table that outgrows its room](0232-tables-that-outgrow-their-room.md)
+- [A count measures only the pairs near the edge of its radius](0233-counting-dense-fields.md)
 - [Three silent wrong answers that had been left without a fix](0280-three-more-silent-misreadings.md)
 - [Outer matches, the nearest with no radius, and conditions on both sides](0281-outer-unlimited-and-tested-matches.md)
 - [RAND, LEFT JOIN with USING, and EXCEPT ALL](0282-three-forms-of-adql.md)
