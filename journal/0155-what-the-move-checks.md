@@ -42,7 +42,7 @@ A note that is too high was a loss that the review had not seen. The last entrie
 wrote `skyweave-launcher/barrier`. No cluster whose members had ever restarted would have moved. A check for damage needs an aged fixture as much as a damaged one, so that archive has snapshots,
 a compaction, a member that runs on a copy, and one with `etcd.previous`. `tests/cluster/earlier_cluster.py` made it.
 
-**What is left.** Damage that keeps a page well formed, to entries that are older than the member's own log, is found only by the digests. Neither archive has a log of several files or a trimmed entry.
+**What is left.** Damage that keeps a page well formed, to entries that are older than the member's own log, is found only by the digests. A third archive, of 9d90355, has a log that filled two files and lost the first after a snapshot. It moved whole at the first try.
 
 ## A site's own etcd
 

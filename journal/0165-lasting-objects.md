@@ -45,5 +45,4 @@ The rate. These runs used an unoptimised build on a machine with a load average 
 and without, were 332 and 602, then 432 and 717, and with the check of keys 64 and 221. The load rose sixfold before that last
 pair, so it shows neither a gain nor a loss. 1,200 a second has not been shown.
 
-Nothing makes gateways take turns. One that keeps founding objects on the very same sources can starve another, whose batch
-is `Unavailable` after 100 attempts. The simulation sends no batches with objects yet.
+[A finer rule in the ledger](0166-how-near-is-near.md) has since replaced the check of keys, and gateways now [take turns](0167-turns-for-objects.md).

@@ -497,6 +497,10 @@ These are the [known issues](../docs/known-issues.md).
 - [A receipt can have any table that a match can](0160-the-tables-of-a-receipt.md)
 - [A wide match moves the visit's rows, and not the catalog's](0161-spreading-wide-matches.md)
 - [Lasting objects are settled before the commit, and numbered by it](0165-lasting-objects.md)
+- [The ledger judges nearness to a few arcseconds](0166-how-near-is-near.md)
+- [A group that keeps losing joins a queue in the ledger](0167-turns-for-objects.md)
+- [Leaving a gateway that answers but is slow](0250-leaving-a-slow-gateway.md)
+- [A number for each call settles a doubt beside a drop](0251-a-doubt-beside-a-drop.md)
 - [A match with no store, and a DataFrame's index](0180-a-match-with-no-store.md)
 - [Reading the files that archives and tools hand out](0181-ordinary-files.md)
 - [Rows with no position](0182-rows-with-no-position.md)

@@ -71,6 +71,8 @@ def test_thirty_racing_senders_get_the_objects_of_a_replay(sky, name, field):
         assert sorted(curve["id"].to_pylist()) == list(expected.id[expected.object_id == wanted])
     objects = sky.search(f"{name}@objects").to_arrow()
     assert sorted(objects["object_id"].to_pylist()) == list(range(1, count + 1))
+    elsewhere = sky.match(visit(0), f"{name}@objects", 1.0, keep="left").to_arrow()
+    assert elsewhere["right_id"].null_count == 40
 
 
 def test_batches_that_overlap_but_begin_in_different_patches_race_safely(sky, name):

@@ -23,7 +23,8 @@ def stars(stored):
 def test_a_receipt_has_the_batchs_pairs(sky, stars, name):
     receipt = sky.ingest(name, VISIT, key="visit", match=stars, radius=2)
     assert (receipt.key, receipt.rows, receipt.parts_awaited) == ("visit", 300, 0)
-    assert receipt.timings["commit"] > 0
+    # If one gateway was slow, another may have found the batch stored, and only checked it.
+    assert receipt.timings.get("commit", receipt.timings.get("check")) > 0
     assert_same(receipt.matches[stars], brute_force.match(VISIT, STARS, 2))
 
 

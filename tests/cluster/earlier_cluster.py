@@ -7,6 +7,9 @@ Run it with that build's package on the path, and with etcd 3.4.23 beside that b
 etcd has then taken two snapshots and compacted its database. `ledger-1` runs on a copy of another
 member's database. `ledger-0` has taken such a copy and never run on it, so it still has its own
 data in `etcd.previous`. All the processes are killed right after the last batch.
+
+With `trimmed` as a third argument, catalogs are instead created and dropped until etcd's log has
+filled two files on every member, and the first has been deleted.
 """
 
 import json
@@ -64,12 +67,31 @@ def age(cluster, sky):
     record.write_text(text.replace(etcd, "/usr/local/bin/etcd"))
 
 
-def main(binary, archive):
+def trim(cluster, sky):
+    """Each round adds one star, whose id and key are its number, and takes three versions."""
+    number = 0
+    while list(cluster.folder.glob("data/*/etcd/member/wal/0000000000000000-*")):
+        is_long_enough = len(list(cluster.folder.glob("data/*/etcd/member/wal/*2-*.wal"))) == 5
+        sky.ingest("stars", star(number), key=str(number))
+        sky.ingest("wide", star(0) if is_long_enough else wide())
+        sky.expire(sky.drop("wide"))
+        number += 1
+        time.sleep(is_long_enough)
+
+
+def star(number):
+    return {"id": [number], "ra": [1.0], "dec": [1.0]}
+
+
+def main(binary, archive, kind="aged"):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         options = ["--nodes=5", "--racks=5", "--gateways=1"]
         with Cluster(folder, *options, binary=binary) as cluster, cluster.connect() as sky:
-            live(sky, lambda: (age(cluster, sky), cluster.start([])))
+            if kind == "trimmed":
+                trim(cluster, sky)
+            else:
+                live(sky, lambda: (age(cluster, sky), cluster.start([])))
             cluster.send([process for process in cluster.processes() if process["pid"]])
         for spare in folder.glob("data/*/etcd*/member/wal/*.tmp"):
             spare.unlink()

@@ -2,8 +2,8 @@
 
 One archive is a cluster of commit 9d90355, without its secrets. Its ledger has a checkpoint and
 large entries. Its first member was killed before the last four visits, and the others right after
-them, so etcd had not yet written those to its databases. The other is a cluster of commit 5aa71dc,
-which `earlier_cluster.py` made and describes.
+them, so etcd had not yet written those to its databases. `earlier_cluster.py` made the other
+two, and describes them.
 """
 
 import json
@@ -27,6 +27,7 @@ from tests.skies import all_sky, crowds
 
 VERSIONS = [1, 2, 3, 4, 5, 37, 38, 39, 42, 43, 44, 45]
 RETRACTED_AT = 40
+TRIMMED_ROUNDS = 426
 LOWEST_PORT, LOWEST_OUTGOING_PORT = 10_240, 32_768
 
 
@@ -127,6 +128,21 @@ def test_an_aged_cluster_gives_the_same_answers_and_takes_new_batches(folder, tm
         assert history.answers(sky, version) == answers
         assert send_small_batches(sky) == pairs
         assert sky.search("seen").count() == 1200 + 5 * len(small)
+
+
+@pytest.mark.parametrize("folder", ["9d90355-trimmed"], indirect=True)
+def test_a_log_of_several_files_that_has_lost_its_first_moves_whole(folder):
+    logs = sorted(data(folder, 0).glob("etcd/member/wal/*"))
+    assert [int(log.name[:16]) for log in logs] == [1, 2]
+    with started(folder) as cluster, cluster.connect() as sky:
+        rounds = sky.search("stars").version // 3
+        assert sorted(sky.search("stars").to_arrow()["id"].to_pylist()) == list(range(rounds))
+        assert rounds == TRIMMED_ROUNDS
+        for number in (0, rounds // 2, rounds - 1, rounds):
+            receipt = sky.ingest("stars", earlier_cluster.star(number), key=str(number))
+            assert receipt.version == 3 * number + 1
+        eventually(lambda: not list(folder.glob("data/*/etcd*")))
+    assert not any("damaged" in log.read_text() for log in folder.glob("logs/ledger-*"))
 
 
 def pack_formats(folder):

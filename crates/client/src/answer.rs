@@ -73,9 +73,14 @@ impl Answer {
             may_cut_saved: true,
             ..Run::new(question.clone(), Want::Rows)
         };
-        let prepared =
-            sky.ask(&mut call, |gateway| gateway.far.clone().prepare(run(), headings()))?;
+        let prepare = |gateway: GatewayPeer| gateway.far.clone().prepare(run(), headings());
         let is_match = matches!(question, Question::Query(_));
+        // A statement may take long to plan on any gateway.
+        let prepared = if is_match {
+            sky.ask_quickly(&mut call, prepare)
+        } else {
+            sky.ask(&mut call, prepare)
+        }?;
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;

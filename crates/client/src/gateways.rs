@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
-use skyweave_protocol::{Patience, Peer, Service, race};
+use skyweave_protocol::{Patience, Peer, Service};
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::patch::Patch;
+use crate::scouting::Urgency;
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
@@ -68,7 +69,7 @@ impl Gateways {
         }
     }
 
-    /// The least busy first, by turns, and those that are silent or ailing last.
+    /// The least busy first, by turns, and those that are silent, ailing or slow last.
     pub(crate) fn in_order(&self) -> Vec<GatewayPeer> {
         let mut order = self.all().to_vec();
         if let Self::Remote(all, turn) = self {
@@ -111,14 +112,14 @@ impl Gateways {
         persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
-        self.call_for(None, patience, persistence, call).await
+        self.call_for(None, patience.into(), persistence, call).await
     }
 
     /// The same, beginning with the gateway of a `patch`.
     pub(crate) async fn call_for<T, Call: Future<Output = Result<T>>>(
         &self,
         patch: Option<Patch>,
-        patience: Patience,
+        urgency: Urgency<'_>,
         persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
@@ -140,13 +141,13 @@ impl Gateways {
                     called
                 }
             };
-            let error =
-                match race(self.in_order_for(patch.filter(|_| overloads == 0)), patience, attempt)
-                    .await
-                {
-                    Err(error) if error.may_pass() => error,
-                    result => return result,
-                };
+            let error = match urgency
+                .race(self.in_order_for(patch.filter(|_| overloads == 0)), attempt)
+                .await
+            {
+                Err(error) if error.may_pass() => error,
+                result => return result,
+            };
             let pause = if error.is_overload() {
                 // A gateway has answered, so a later fault is a new one.
                 first_fault = None;
@@ -227,7 +228,7 @@ mod tests {
             std::future::ready(if is_refused { Err(Error::overloaded("busy")) } else { Ok(()) })
         };
         let (patch, persistence) = (Patch(Cell::point(key << 48)), Persistence::of(Duration::MAX));
-        gateways.call_for(Some(patch), Patience::BRIEF, persistence, attempt).await.unwrap();
+        gateways.call_for(Some(patch), Patience::BRIEF.into(), persistence, attempt).await.unwrap();
         tried.into_inner()
     }
 

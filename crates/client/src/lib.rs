@@ -45,6 +45,7 @@ mod receipt;
 mod running;
 mod runtime;
 mod save;
+mod scouting;
 mod sending;
 mod session;
 mod skipping;

@@ -14,12 +14,14 @@ use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Rows, Service,
 };
+use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Courier;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
 use crate::patch::Patch;
+use crate::scouting::Scouting;
 use crate::sending::Sending;
 use crate::unused_keys::UnusedKeys;
 use crate::window::{Turn, Windows};
@@ -45,6 +47,14 @@ const PART_FOR_A_TURN: f64 = 0.8;
 /// A connection's backlog makes one such call in this part of the time.
 const PART_BETWEEN_EARLY_LOOKS: f64 = 0.25;
 
+/// When a new connection tries another gateway too. Its first batches may have a catalog to create,
+/// and nothing tells yet how long their matches take.
+const FIRST_BATCH_IS_LATE: Duration = Duration::from_secs(10);
+const FIRST_QUESTION_IS_LATE: Duration = Duration::from_secs(1);
+
+/// A relayed batch of this many rows is given twice as long as one of a few.
+const ROWS_THAT_DOUBLE_A_RELAY: u64 = 2000;
+
 /// An ingest that has failed, even by timing out, may take this long more to look up its key.
 const LAST_LOOK: Duration = Duration::from_millis(500);
 const TIME_BETWEEN_LAST_LOOKS: Duration = Duration::from_millis(100);
@@ -60,6 +70,10 @@ pub struct Session {
     windows: Windows,
     early_looks: UnusedKeys,
     last_looks: UnusedKeys,
+    /// How long its relayed batches, its handovers and its quick questions usually take.
+    relays: Scouting,
+    handovers: Scouting,
+    questions: Scouting,
 }
 
 impl Session {
@@ -76,7 +90,20 @@ impl Session {
 
     pub(crate) fn new(gateways: Gateways) -> Self {
         let (keys_in_doubt, heard, windows, early_looks, last_looks) = Default::default();
-        Self { gateways, courier: None, keys_in_doubt, heard, windows, early_looks, last_looks }
+        let [relays, handovers, questions] =
+            [FIRST_BATCH_IS_LATE, FIRST_BATCH_IS_LATE, FIRST_QUESTION_IS_LATE].map(Scouting::new);
+        Self {
+            gateways,
+            courier: None,
+            keys_in_doubt,
+            heard,
+            windows,
+            early_looks,
+            last_looks,
+            relays,
+            handovers,
+            questions,
+        }
     }
 
     /// Makes a call that does no harm twice, on whichever gateway will answer it.
@@ -92,9 +119,17 @@ impl Session {
         time_left: Option<Duration>,
         ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
     ) -> Result<T> {
-        let persistence =
-            Persistence { after_a_fault: Some(QUERY_PERSISTENCE), in_all: most_of(time_left) };
-        self.gateways.call(Patience::BRIEF, persistence, ask).await
+        self.gateways.call(Patience::BRIEF, persistence_of_a_query(time_left), ask).await
+    }
+
+    /// The same for a call that is little work for a gateway, which is soon left if it is slow.
+    pub async fn ask_quickly<T, Asked: Future<Output = Result<T>>>(
+        &self,
+        time_left: Option<Duration>,
+        ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
+    ) -> Result<T> {
+        let urgency = self.questions.of(Patience::BRIEF, 1);
+        self.gateways.call_for(None, urgency, persistence_of_a_query(time_left), ask).await
     }
 
     /// Makes one step of a change or a save. If the caller gave a timeout, no fault ends this
@@ -139,6 +174,7 @@ impl Session {
         row_count: Option<u64>,
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
+        let ingest = &Ingest { call: Some(fresh_id().as_u128() as u64), ..ingest.clone() };
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
         let as_of = self.heard.lock().filter(|_| ingest.part.is_none());
         let began = Instant::now();
@@ -146,12 +182,14 @@ impl Session {
             Some((courier, count)) => courier.stage(&self.gateways, ingest, &rows, count).await,
             None => None,
         };
-        let patience = match row_count {
-            _ if staged.is_some() => Patience::SHORT,
-            _ if patch.is_some() => Patience::IN_A_CROWD,
-            Some(..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => Patience::BRIEF,
-            Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF,
-            _ => Patience::LONG,
+        let urgency = match row_count {
+            _ if staged.is_some() => self.handovers.of(Patience::SHORT, 1),
+            _ if patch.is_some() => self.relays.of(Patience::IN_A_CROWD, 1),
+            Some(rows @ ..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => {
+                self.relays.of(Patience::BRIEF, 1 + (rows / ROWS_THAT_DOUBLE_A_RELAY) as u32)
+            }
+            Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF.into(),
+            _ => Patience::LONG.into(),
         };
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
         let is_load =
@@ -171,7 +209,7 @@ impl Session {
         }
         let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
         let attempt = |gateway| sending.attempt(gateway).inspect(note);
-        let sent = self.gateways.call_for(patch, patience, persistence, attempt).await.flatten();
+        let sent = self.gateways.call_for(patch, urgency, persistence, attempt).await.flatten();
         // Versions go back only if an older back-up was restored. What was heard before is then void.
         if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
             *self.heard.lock() = sending.as_of();
@@ -315,6 +353,10 @@ impl Session {
         };
         looks.include((catalog, key), gap, ask).await
     }
+}
+
+fn persistence_of_a_query(time_left: Option<Duration>) -> Persistence {
+    Persistence { after_a_fault: Some(QUERY_PERSISTENCE), in_all: most_of(time_left) }
 }
 
 /// The last round ends just before the timeout, so that the error can say what went wrong.

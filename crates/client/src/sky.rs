@@ -100,12 +100,12 @@ impl Sky {
 
     /// The receipt for `key`. None means "not so far": only sending the key again settles a doubt.
     pub fn receipt(&self, catalog: &str, key: &str, mut call: Call) -> Result<Option<Receipt>> {
-        self.ask(&mut call, |gateway| look_up(gateway.far.clone(), catalog, key))
+        self.ask_quickly(&mut call, |gateway| look_up(gateway.far.clone(), catalog, key))
     }
 
     /// The latest version.
     pub fn version(&self, mut call: Call) -> Result<Version> {
-        self.ask(&mut call, |gateway| gateway.far.clone().version())
+        self.ask_quickly(&mut call, |gateway| gateway.far.clone().version())
     }
 
     /// Every catalog, in order of name.
@@ -126,7 +126,7 @@ impl Sky {
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     pub fn health(&self, mut call: Call) -> Result<Health> {
         let session = &self.0.session;
-        let assessed = session.ask_within(call.time_left(), |of| of.far.clone().health());
+        let assessed = session.ask_quickly(call.time_left(), |of| of.far.clone().health());
         let both = async { tokio::try_join!(assessed, session.gateways.faulty_disks().map(Ok)) };
         let (mut health, faulty_disks) = self.0.runtime.wait(&mut call, both)?;
         health.faulty_disks.extend(faulty_disks);
@@ -166,5 +166,14 @@ impl Sky {
         ask: impl Fn(GatewayPeer) -> Asked,
     ) -> Result<T> {
         self.0.runtime.wait(call, self.0.session.ask_within(call.time_left(), ask))
+    }
+
+    /// The same for a call that is little work, so that a gateway which is slow at it is soon left.
+    pub(crate) fn ask_quickly<T, Asked: Future<Output = Result<T>>>(
+        &self,
+        call: &mut Call,
+        ask: impl Fn(GatewayPeer) -> Asked,
+    ) -> Result<T> {
+        self.0.runtime.wait(call, self.0.session.ask_quickly(call.time_left(), ask))
     }
 }

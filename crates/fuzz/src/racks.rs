@@ -210,6 +210,7 @@ impl Racks {
         }
         let Moment { version: as_of, era } = self.gateway.clone().now().await?;
         Ok(Handover {
+            call: None,
             brief: deliveries[0].brief.clone(),
             vouchers,
             as_of,

@@ -20,6 +20,7 @@ use crate::{
 
 /// Something that is proposed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "few entries are in memory at once")]
 pub enum Entry {
     /// Names the cluster, unless it has a name.
     Found(ClusterId),
@@ -108,6 +109,8 @@ pub struct Commit {
     pub replaces: Vec<String>,
     /// Who sent it, unless that was the store itself or its only user.
     pub author: Option<Author>,
+    /// The random number of its sender's call, which all the attempts of that call share.
+    pub call: Option<u64>,
 }
 
 /// A gateway's word that a batch fits the columns of its catalog, once these have been amended.

@@ -4,6 +4,7 @@
 //! in [`State::apply`], for every kind of log. A [`Ledger`] joins the two.
 
 mod calendar;
+mod calls;
 mod catalog;
 mod catalogs;
 mod codec;
@@ -52,6 +53,7 @@ mod witness;
 mod write_error;
 
 pub use calendar::{Beat, Calendar};
+pub use calls::CallOutcome;
 pub use catalog::{Batch, Catalog, Snapshot};
 pub use catalogs::{Catalogs, Load, Owner, conflict};
 pub use commits::{columns_changed, key_taken_meanwhile};

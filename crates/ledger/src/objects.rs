@@ -117,10 +117,10 @@ impl Layout {
     /// The columns of a companion catalog.
     pub fn of_objects(margin: Radius) -> Self {
         let degrees = |name| {
-            Field::new(name, DataType::Float64, false)
+            Field::new(name, DataType::Float64, true)
                 .with_metadata([("unit".to_owned(), "deg".to_owned())].into())
         };
-        let id = Field::new(OBJECT_ID, DataType::Int64, false);
+        let id = Field::new(OBJECT_ID, DataType::Int64, true);
         let schema = Arc::new(Schema::new(vec![id, degrees("ra"), degrees("dec")]));
         Self { schema, id: 0, ra: 1, dec: 2, margin, motion: Default::default() }
     }
@@ -238,6 +238,7 @@ impl State {
         let commit = Commit {
             catalog: companion_name(&commit.catalog),
             author: None,
+            call: None,
             // These keys rise, so they are known to be new without a look at the key files.
             key: format!("from-{first}"),
             part,

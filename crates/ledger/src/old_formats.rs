@@ -137,6 +137,7 @@ impl From<Commit> for today::Commit {
             matches: all_pairs(old.matches),
             fit: None,
             author: None,
+            call: None,
             replaces: Vec::new(),
         }
     }
@@ -197,6 +198,7 @@ struct State {
 impl From<State> for today::State {
     fn from(old: State) -> Self {
         Self {
+            calls: Default::default(),
             foundings: Default::default(),
             turns: Default::default(),
             position: old.position,

@@ -8,6 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
+use crate::calls::LatestCalls;
 use crate::groups::LatestVerdicts;
 use crate::objects::{Foundings, check_not_companion};
 use crate::proofs::Proofs;
@@ -47,6 +48,9 @@ pub struct State {
     /// These are only for the proposers in this process, so checkpoints leave them out.
     #[serde(skip)]
     pub(crate) verdicts: LatestVerdicts,
+    /// They leave these out too, for no entry's effect depends on them.
+    #[serde(skip)]
+    pub(crate) calls: LatestCalls,
     /// Where objects have lately been founded.
     pub(crate) foundings: Foundings,
     /// Who is waiting to found more.
@@ -261,7 +265,8 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
-        if !has_objects && (commit.fingerprint.rows > 0 || part.is_some()) {
+        let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
+        if !has_objects && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
             self.catalogs.check_association(catalog, false)?;
         }
         // An entry of format 9 must still do just what it did when it was written.
@@ -269,12 +274,12 @@ impl State {
             self.check_part_follows_restore(*as_of)?;
         }
         self.check_safe(segments, since.unwrap_or(self.position))?;
-        let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved && check_not_companion(catalog).is_ok())
             .then(|| (catalog.clone(), key.clone()));
-        let (rows, at) = (commit.fingerprint.rows, self.calendar.now);
+        let (rows, at, call) = (commit.fingerprint.rows, self.calendar.now, commit.call);
         let version = self.catalogs.commit(commit, footprint, since.is_some())?;
+        self.calls.note(call, version, rows);
         if let Some((catalog, key)) = name {
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }

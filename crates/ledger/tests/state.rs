@@ -60,6 +60,7 @@ impl Cluster {
             fit: None,
             replaces: Vec::new(),
             author: None,
+            call: None,
             fingerprint: Fingerprint { rows: 1, hash: 7, ..Fingerprint::default() },
             epoch: self.0.calendar.now,
             segments: vec![segment(&[0, 1, 2])],

@@ -245,6 +245,8 @@ pub struct Handover {
     pub waited: Duration,
     /// The era in which the sender heard of `as_of`.
     pub era: Option<Era>,
+    /// As in [`Ingest`](crate::Ingest).
+    pub call: Option<u64>,
 }
 
 /// A receipt that lacks the pairs which its sender has already.

@@ -40,7 +40,7 @@ pub use node::{
     Work,
 };
 pub use objects::Objects;
-pub use peer::{Patience, Peer, Ping, race};
+pub use peer::{Patience, Peer, Ping, race, race_until};
 pub use priority::Priority;
 pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
 pub use running::Running;

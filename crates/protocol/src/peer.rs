@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_store::DiskCondition;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Priority;
 
@@ -40,6 +40,11 @@ const ASK_OF_DISK_EVERY: Duration = Duration::from_secs(1);
 /// A peer that was known to be ailing was called for want of a better. When all share one slow
 /// disk, asking the others at once would only slow it further.
 const PATIENCE_WITH_THE_AILING: Duration = Duration::from_secs(5);
+
+/// A peer that was far slower than another is shunned briefly, for that may have been chance. Each
+/// time that it happens again soon afterwards, it is shunned for twice as long.
+const SHORTEST_SHUNNING: Duration = Duration::from_secs(2);
+const LONGEST_SHUNNING: Duration = Duration::from_secs(16);
 
 /// When a call is no longer worth waiting for alone, and another peer is asked as well.
 #[derive(Clone, Copy, Debug)]
@@ -103,6 +108,8 @@ pub struct Peer<Far: ?Sized> {
     /// Whether it last said that its disk is not sound, and whether that it is dead.
     is_ailing: AtomicBool,
     has_dead_disk: AtomicBool,
+    /// When it was last shunned, and for how long.
+    shunned: parking_lot::Mutex<Option<(Instant, Duration)>>,
 }
 
 impl<Far: Ping + ?Sized> Peer<Far> {
@@ -120,12 +127,31 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             is_being_probed,
             is_ailing: AtomicBool::default(),
             has_dead_disk: AtomicBool::default(),
+            shunned: None.into(),
         })
     }
 
-    /// Whether others should be asked first, because it is silent or ailing.
+    /// Whether others should be asked first, because it is silent, ailing or shunned.
     pub fn is_suspect(&self, patience: Patience) -> bool {
-        self.is_silent(patience) || self.is_ailing.load(Relaxed)
+        self.is_silent(patience) || self.is_ailing.load(Relaxed) || self.is_shunned()
+    }
+
+    /// Has others asked first for a while, although it answers.
+    pub fn shun(self: &Arc<Self>) {
+        // If it is silent too, it is not even tried again until it has answered.
+        self.follow_up(Patience::SHORT);
+        let mut shunned = self.shunned.lock();
+        let span = match *shunned {
+            Some((since, span)) if since.elapsed() < span => return,
+            Some((since, span)) if since.elapsed() < span + LONGEST_SHUNNING => 2 * span,
+            _ => SHORTEST_SHUNNING,
+        };
+        *shunned = Some((Instant::now(), span.min(LONGEST_SHUNNING)));
+    }
+
+    /// Whether it has lately been [shunned](Self::shun).
+    pub fn is_shunned(&self) -> bool {
+        self.shunned.lock().is_some_and(|(since, span)| since.elapsed() < span)
     }
 
     /// Whether it has been silent for longer than `patience` allows, and has not answered since.
@@ -255,7 +281,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             tracing::warn!(
                 peer = self.address,
                 fault = condition.fault(),
-                "has a slow or faulty disk"
+                "has a slow or faulty disk, or is cut off from the ledger"
             );
             Priority::High.runtime().spawn(Self::await_recovery(Arc::downgrade(self)));
         }
@@ -326,7 +352,7 @@ pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
 }
 
 /// The same, where a call is overdue once `overdue` of its peer has ended.
-pub(crate) async fn race_until<
+pub async fn race_until<
     Far: Ping + ?Sized,
     T,
     Call: Future<Output = Result<T>>,
@@ -369,7 +395,6 @@ pub(crate) async fn race_until<
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tokio::time::Instant;
 
     use super::*;
 

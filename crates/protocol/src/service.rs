@@ -193,6 +193,8 @@ pub struct Ingest {
     /// Who sends it. A gateway takes this from the token.
     #[serde(skip)]
     pub author: Option<Author>,
+    /// A random number that all the attempts of one call share.
+    pub call: Option<u64>,
 }
 
 impl Ingest {
@@ -216,6 +218,7 @@ impl Ingest {
             has_guessed_types,
             replaces,
             author: None,
+            call: None,
         }
     }
 }

@@ -75,7 +75,8 @@ impl Cluster {
         };
         tracing::info!("{host} starts");
         world.network.lock().silent.remove(&host);
-        self.processes.insert(host, Process::start(host, self.now_ms(), main));
+        let process = Process::start(host, self.now_ms(), world.setup.is_punctual, main);
+        self.processes.insert(host, process);
     }
 
     /// Kills a process. Unsynced writes are at stake only if the machine `loses_power`.

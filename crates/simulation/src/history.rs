@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skyweave_ledger::{
-    Change, Commit, Entry, Group, NodeId, Part, Position, State, Status, Version,
+    Association, Change, Commit, Entry, Group, NodeId, Part, Position, State, Status, Version,
+    companion_name,
 };
 use skyweave_reference::Source;
 use skyweave_store::Epoch;
 
 use crate::asked::Asked;
-use crate::checkers::{self, saving::Saving};
+use crate::checkers::{self, objects::ObjectIds, saving::Saving};
 use crate::extras::Extra;
 use crate::world::World;
 
@@ -87,6 +88,8 @@ pub(crate) struct History {
     pub(crate) last_kept: Option<Position>,
     /// When each node was last draining, if it has been called back since.
     pub(crate) recalled: BTreeMap<NodeId, Epoch>,
+    /// The objects of each batch that has any, by its version.
+    pub(crate) object_ids: BTreeMap<Version, ObjectIds>,
     /// From version 1 on.
     versions: Vec<Catalogs>,
     loads: BTreeMap<(String, String), Batch>,
@@ -138,6 +141,17 @@ impl History {
         self.sendings.get_mut(&name).expect("a gateway commits only whole parcels")
     }
 
+    /// Adds the version in which an association has `founded` objects, just before its batches.
+    fn add_objects(&mut self, founded: Parcel) {
+        self.state.catalogs.version.0 += 1;
+        let (version, mut catalogs) = (self.state.version(), self.latest());
+        let (name, key) = (founded.catalog.clone(), founded.key.clone());
+        let batch =
+            Batch { version, parcels: vec![founded.into()], saved: None, is_retracted: false };
+        catalogs.entry(name).or_default().insert(key, batch);
+        self.versions.push(catalogs);
+    }
+
     /// Adds the version that `entry` has made.
     fn add_version(&mut self, entry: &Entry) {
         let (version, mut catalogs) = (self.state.version(), self.latest());
@@ -178,6 +192,7 @@ impl History {
                 let mut batches = catalogs.get(name).into_iter().flat_map(|of| of.values());
                 if batches.any(|batch| batch.version <= *as_of) {
                     catalogs.remove(name);
+                    catalogs.remove(&companion_name(name));
                 }
             }
             _ => {}
@@ -213,6 +228,16 @@ impl World {
             self.take_commits(group, |first| applied(Entry::Group(first)).1);
         }
         let (is_void, after) = applied(entry.clone());
+        if let Entry::Associate(whole) = entry.bare()
+            && after.version() > start.version()
+        {
+            let founded = checkers::objects::on_commit(self, whole, after.version());
+            if whole.founded.is_some() {
+                self.history.lock().add_objects(founded);
+            }
+            let part = |group| Entry::Associate(Association { group, ..(**whole).clone() }.into());
+            self.take_commits(&whole.group, |first| applied(part(first)).1);
+        }
         self.take_step(entry.bare().clone(), is_void, after);
     }
 

@@ -47,6 +47,7 @@ fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
     match entry.bare() {
         Entry::Commit(commit) => Some((Kind::Commit, commit.segments.first()?)),
         Entry::Group(group) => Some((Kind::Group, &group.log)),
+        Entry::Associate(both) => Some((Kind::Group, &both.group.log)),
         Entry::Flush(_, flushed) => Some((Kind::Flush, flushed.new.first()?)),
         Entry::Decide(_, Decision::Replace(_, all)) => {
             Some((Kind::Merge, all.first()?.new.first()?))
@@ -78,15 +79,32 @@ fn commits_of(entry: &mut Entry) -> Vec<&mut Commit> {
         Entry::Since(_, bare) => commits_of(bare),
         Entry::Commit(commit) => vec![commit],
         Entry::Group(group) => group.commits.iter_mut().map(|(commit, _)| commit).collect(),
+        Entry::Associate(both) => both.group.commits.iter_mut().map(|(commit, _)| commit).collect(),
         _ => Vec::new(),
     }
 }
 
-/// The same entry, but its look-ups never grow old.
-fn trusting_lookups(mut entry: Entry) -> Entry {
-    let fits = commits_of(&mut entry).into_iter().filter_map(|commit| commit.fit.as_mut());
-    fits.filter_map(|fit| fit.lookup.as_mut()).for_each(|lookup| lookup.through.0 = u64::MAX);
-    entry
+/// The same entry with `bug`, if that is one which gets an entry past a rule of the ledger.
+fn with_bug(bug: Bug, mut entry: Entry) -> Option<Entry> {
+    if let (Bug::TrustsOldObjects, Entry::Since(_, bare)) = (bug, &mut entry)
+        && let Entry::Associate(association) = &mut **bare
+    {
+        association.matched_at.0 = u64::MAX;
+        return Some(entry);
+    }
+    let commits = commits_of(&mut entry).into_iter();
+    match bug {
+        Bug::KeepsReplaced => commits.for_each(|commit| commit.replaces.clear()),
+        Bug::TrustsOldColumns => {
+            commits.filter_map(|of| of.fit.as_mut()).for_each(|fit| fit.judged_at.0 = u64::MAX);
+        }
+        Bug::TrustsOldLookup => {
+            let lookups = commits.filter_map(|commit| commit.fit.as_mut()?.lookup.as_mut());
+            lookups.for_each(|lookup| lookup.through.0 = u64::MAX);
+        }
+        _ => return None,
+    }
+    Some(entry)
 }
 
 /// Now and then holds up a commit whose key another batch wants too, until that one has been filed.
@@ -141,8 +159,8 @@ impl Log for Waylaid {
             sleep(Duration::from_secs(1)).await;
         }
         let_a_rival_be_filed(&self.world, entry.clone()).await;
-        if self.world.bug == Some(Bug::TrustsOldLookup) {
-            bytes = trusting_lookups(entry.clone()).encode()?;
+        if let Some(faulty) = self.world.bug.and_then(|bug| with_bug(bug, entry.clone())) {
+            bytes = faulty.encode()?;
         }
         let position = self.log.append(bytes).await?;
         let is_group = matches!(entry.bare(), Entry::Group(_));

@@ -47,7 +47,11 @@ pub(crate) fn start(world: &Arc<World>, place: usize) -> BoxFuture<'static, ()> 
         presume_lost_after: None,
         seed: world.dice.id(),
         heritage: None,
-        tuning: TUNING,
+        tuning: if world.setup.is_punctual {
+            Tuning { tick: Tuning::default().tick, ..TUNING }
+        } else {
+            TUNING
+        },
     };
     let machine = &mut world.ledger.lock()[place];
     let disk = Arc::new(machine.disk.clone());

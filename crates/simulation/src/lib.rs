@@ -23,6 +23,7 @@ mod holdups;
 mod ledger;
 mod links;
 mod network;
+mod peak;
 mod process;
 mod requests;
 mod routes;
@@ -47,7 +48,8 @@ use tracing_subscriber::fmt::time::FormatTime;
 
 pub use crate::checkers::Promise;
 use crate::dice::Dice;
-pub use crate::setup::FIRST_LARGE_SEED;
+pub use crate::peak::{Blow, Night};
+pub use crate::setup::{FIRST_LARGE_SEED, SEEDS_WITH_OBJECTS};
 pub use crate::trace::Outcome;
 use crate::trace::Trace;
 
@@ -88,6 +90,14 @@ pub enum Bug {
     TrustsOldLookup,
     /// One file of each search of an index passes for empty.
     SkipsKeyFile,
+    /// A match with the objects is taken to hold whatever has been founded since.
+    TrustsOldObjects,
+    /// Nodes are not told how to turn a log segment's numbers into the ids of objects.
+    ShowsObjectNumbers,
+    /// A batch leaves those that it replaces in place.
+    KeepsReplaced,
+    /// New columns are taken although others were added since they were worked out.
+    TrustsOldColumns,
 }
 
 impl Bug {
@@ -105,6 +115,21 @@ impl Bug {
 
 /// Runs one seed. With a `filter` such as `info`, it prints what every process logs.
 pub fn run(seed: u64, bug: Option<Bug>, filter: Option<&str>) -> Outcome {
+    traced(seed, filter, |trace| story::Story::tell(&world::World::new(seed, bug, trace)))
+}
+
+/// Plays a `night` that a `blow` strikes. Gives the waits of the visits after it too, shortest first.
+/// That of a visit which failed is [`u64::MAX`].
+pub fn run_peak(seed: u64, night: Night, blow: Blow, filter: Option<&str>) -> (Outcome, Vec<u64>) {
+    let mut waits_ms = Vec::new();
+    let play =
+        |trace| waits_ms = peak::play(&world::World::at_peak(seed, night, trace), night, blow);
+    let outcome = traced(seed, filter, play);
+    waits_ms.sort_unstable();
+    (outcome, waits_ms)
+}
+
+fn traced(seed: u64, filter: Option<&str>, play: impl FnOnce(Arc<Trace>) + Send) -> Outcome {
     let trace = Arc::new(Trace::default());
     let tell = || {
         let _printing = filter.map(|filter| {
@@ -115,7 +140,7 @@ pub fn run(seed: u64, bug: Option<Bug>, filter: Option<&str>) -> Outcome {
         });
         let ids = Dice::new(!seed);
         skyweave_store::draw_ids_from(move || ids.id());
-        story::Story::tell(&world::World::new(seed, bug, trace.clone()));
+        play(trace.clone());
     };
     // The reference divides its work among the threads of the pool that it is called from.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can start");

@@ -4,8 +4,9 @@ use std::num::ParseIntError;
 use std::ops::Range;
 use std::process::ExitCode;
 
-use clap::Parser;
-use skyweave_simulation::{Bug, reach, run, run_all};
+use clap::{Parser, ValueEnum};
+use rayon::prelude::*;
+use skyweave_simulation::{Blow, Bug, Night, reach, run, run_all, run_peak};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -19,6 +20,12 @@ struct Arguments {
     /// A bug to plant.
     #[arg(long)]
     bug: Option<Bug>,
+    /// Strike this kind of night at its peak instead, and print how long its visits wait.
+    #[arg(long)]
+    peak: Option<Night>,
+    /// What to strike it with. By default, each blow in turn.
+    #[arg(long, requires = "peak")]
+    blow: Option<Blow>,
     /// How much of one seed's trace to print.
     #[arg(long, env = "RUST_LOG", default_value = "info")]
     log: String,
@@ -34,8 +41,32 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
     }
 }
 
+fn print_waits(seeds: Range<u64>, night: Night, blow: Blow, filter: Option<&str>) {
+    let figures = |seed| {
+        let (outcome, waits_ms) = run_peak(seed, night, blow, filter);
+        outcome.violation.iter().for_each(|broken| println!("seed {seed} breaks {broken:?}"));
+        let late = waits_ms.iter().filter(|&&wait_ms| wait_ms > 500).count();
+        (
+            waits_ms.get(waits_ms.len() / 2).copied().unwrap_or(0),
+            (waits_ms.last().copied().unwrap_or(0), late),
+        )
+    };
+    let (medians, (longest, late)): (Vec<_>, (Vec<_>, Vec<_>)) =
+        seeds.into_par_iter().map(figures).unzip();
+    println!(
+        "{blow:?}: median {medians:?} ms, longest {longest:?} ms, visits over 500 ms {late:?}"
+    );
+}
+
 fn main() -> ExitCode {
-    let Arguments { seeds, bug, log, threads } = Arguments::parse();
+    let Arguments { seeds, bug, peak, blow, log, threads } = Arguments::parse();
+    if let Some(night) = peak {
+        let filter = (blow.is_some() && seeds.clone().count() == 1).then_some(&log[..]);
+        for &blow in blow.as_ref().map_or(Blow::value_variants(), std::slice::from_ref) {
+            print_waits(seeds.clone(), night, blow, filter);
+        }
+        return ExitCode::SUCCESS;
+    }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let outcomes = match seeds.clone().count() {
         1 => [(seeds.start, run(seeds.start, bug, Some(&log)))].into(),

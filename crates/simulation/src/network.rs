@@ -16,6 +16,9 @@ use crate::checkers::Promise;
 use crate::setup::Host;
 use crate::world::World;
 
+/// Linux waits at least this long before it sends a lone packet again.
+const RESEND_AFTER_MS: u64 = 205;
+
 /// What a message does when it arrives, inside the process that it was sent to.
 pub(crate) type Delivery = Box<dyn FnOnce() + Send>;
 
@@ -31,6 +34,8 @@ pub(crate) struct Network {
     pub(crate) cuts: Vec<(u64, BTreeSet<Host>, BTreeSet<Host>)>,
     /// Until this time, one message in so many is lost, as many are very late, and as many double.
     pub(crate) weather: (u64, u32),
+    /// One in twenty of the messages to or from these machines has to be sent again, as under TCP.
+    pub(crate) lossy: BTreeSet<Host>,
     /// The machines whose processes are down or paused.
     pub(crate) silent: BTreeSet<Host>,
 }
@@ -66,8 +71,10 @@ impl World {
         if self.network.lock().silent.contains(&from) {
             return;
         }
+        let is_lossy = [from, to].iter().any(|host| self.network.lock().lossy.contains(host));
         let delay_ms = match self.is_unlucky("messages delayed") {
             true => self.dice.of_any_scale(20..5 * self.setup.lease_ms()),
+            false if is_lossy && self.dice.one_in(20) => RESEND_AFTER_MS,
             false => self.dice.within(1..5),
         };
         if !self.is_unlucky("messages lost") {

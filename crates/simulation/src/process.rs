@@ -32,6 +32,7 @@ impl Process {
     pub(crate) fn start(
         host: Host,
         now_ms: u64,
+        is_punctual: bool,
         main: impl Future<Output = ()> + Send + 'static,
     ) -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
@@ -41,6 +42,7 @@ impl Process {
             paused_until_ms: 0,
             jump_ms: 0,
             lateness_ms: match host {
+                _ if is_punctual => 10,
                 Host::Gateway(_) | Host::Client(_) => 40,
                 Host::Member(_) => TICK_MS,
                 Host::Node(_) => 200,

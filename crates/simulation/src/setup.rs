@@ -1,6 +1,7 @@
 //! What a seed decides before anything runs: the cluster, its settings, and what it is in for.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use skyweave_cluster::{DirectRoute, Limits, Settings, Upkeep};
@@ -14,6 +15,9 @@ pub(crate) const CLIENTS: usize = 2;
 
 /// From this seed on, clusters are greeted in turns, and have two pods or are one node short.
 pub const FIRST_LARGE_SEED: u64 = 1_000_000;
+
+/// With these seeds, two of the catalogs have objects.
+pub const SEEDS_WITH_OBJECTS: Range<u64> = 500_000..FIRST_LARGE_SEED;
 
 /// A machine. Each runs one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +68,8 @@ pub(crate) struct Setup {
     pub(crate) gateways: usize,
     pub(crate) settings: Settings,
     pub(crate) working_ms: u64,
+    /// Whether timers are as exact, and elections as quick, as real ones. That makes a run slow.
+    pub(crate) is_punctual: bool,
 }
 
 impl Setup {
@@ -115,7 +121,24 @@ impl Setup {
         };
         let latecomers = dice.within(if is_large { 3..8 } else { 0..3 });
         let (nodes, gateways) = (founders + latecomers, dice.within(2..4));
-        Self { scenario, racks, nodes, gateways, settings, working_ms: dice.within(40_000..70_000) }
+        let working_ms = dice.within(40_000..70_000);
+        Self { scenario, racks, nodes, gateways, settings, working_ms, is_punctual: false }
+    }
+
+    /// Five racks, each with two nodes, a gateway and a member, and the usual settings.
+    pub(crate) fn at_peak() -> Self {
+        let (scenario, racks, nodes) = (Scenario::Storm, LEDGER_MEMBERS, 2 * LEDGER_MEMBERS);
+        let settings = Settings {
+            name: String::new(),
+            nodes: (0..nodes).map(|number| Host::Node(number).to_string()).collect(),
+            tiling: TilingPolicy { rows_per_cell: 120, ..TilingPolicy::default() },
+            upkeep: Upkeep { unfiled_batches: 64, ..Upkeep::default() },
+            most_batches: 256,
+            limits: Limits::default(),
+            accepts_weaker_promise: false,
+            direct: Some(DirectRoute { seal: Seal::new(b"simulated"), authority_pem: Vec::new() }),
+        };
+        Self { scenario, racks, nodes, gateways: racks, settings, working_ms: 0, is_punctual: true }
     }
 
     /// Every machine but the clients.

@@ -60,6 +60,12 @@ impl Stars {
         (0..count).map(row).collect()
     }
 
+    /// A few new rows in the small patch that the detector with this `number` sees.
+    pub(crate) fn of_detector(&self, dice: &Dice, number: usize) -> Vec<Source> {
+        let corners = self.fields.concat();
+        self.around(dice, &[corners[number % corners.len()]], 3)
+    }
+
     pub(crate) fn corner(&self, dice: &Dice) -> Position {
         dice.pick(&dice.pick(&self.fields))
     }

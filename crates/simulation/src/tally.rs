@@ -38,6 +38,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         }
         Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
         Entry::Flush(..) if *is_void => trace.note("flushes void", position),
+        Entry::Associate(_) if *is_void => trace.note("associations void", position),
         Entry::Associate(_) => trace.note("associations", position),
         Entry::Group(_) if *is_void => trace.note("groups void", position),
         Entry::File(..) if *is_void => trace.note("filings void", position),

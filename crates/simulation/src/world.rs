@@ -5,18 +5,19 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use skyweave_cluster::{Gateway, StorageNode};
+use skyweave_sky::Radius;
 use skyweave_store::memory::Memory;
 
-use crate::Bug;
 use crate::dice::Dice;
 use crate::disks::Disks;
-use crate::history::History;
+use crate::history::{History, Parcel};
 use crate::holdups::Holdup;
 use crate::ledger::Machine;
 use crate::network::Network;
 use crate::requests::Requests;
-use crate::setup::{FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, Setup};
+use crate::setup::{FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_WITH_OBJECTS, Setup};
 use crate::trace::Trace;
+use crate::{Bug, Night};
 
 /// There is only one thread. The locks are for the sake of traits that demand `Sync`.
 pub(crate) struct World {
@@ -26,6 +27,8 @@ pub(crate) struct World {
     pub(crate) has_followers: bool,
     /// Whether clients change columns and replace batches. The other runs have fixed columns.
     pub(crate) has_revisions: bool,
+    /// Whether the batches of "night" and "scratch" ask for objects.
+    has_objects: bool,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -57,7 +60,24 @@ impl World {
     pub(crate) fn new(seed: u64, bug: Option<Bug>, trace: Arc<Trace>) -> Arc<Self> {
         let dice = Dice::new(seed);
         let setup = Setup::draw(&dice, seed >= FIRST_LARGE_SEED);
+        let of_objects = [Bug::TrustsOldObjects, Bug::ShowsObjectNumbers];
+        let of_revisions = [Bug::KeepsReplaced, Bug::TrustsOldColumns];
         Arc::new(Self {
+            has_followers: bug.map_or(seed % 4 == 3, |bug| bug == Bug::SkipsPages),
+            has_revisions: bug.map_or(seed % 4 >= 2, |bug| of_revisions.contains(&bug)),
+            has_objects: SEEDS_WITH_OBJECTS.contains(&seed)
+                || bug.is_some_and(|bug| of_objects.contains(&bug)),
+            ..Self::plain(setup, dice, bug, trace)
+        })
+    }
+
+    pub(crate) fn at_peak(seed: u64, night: Night, trace: Arc<Trace>) -> Arc<Self> {
+        let plain = Self::plain(Setup::at_peak(), Dice::new(seed), None, trace);
+        Arc::new(Self { has_objects: night == Night::Camera, ..plain })
+    }
+
+    fn plain(setup: Setup, dice: Dice, bug: Option<Bug>, trace: Arc<Trace>) -> Self {
+        Self {
             disks: Mutex::new(Disks::new(setup.nodes, bug)),
             troubled_until_ms: Mutex::new(vec![0; setup.gateways]),
             ambush: Mutex::new(Ambush::None),
@@ -71,11 +91,33 @@ impl World {
             gateways: Mutex::default(),
             setup,
             bug,
-            has_followers: bug.map_or(seed % 4 == 3, |bug| bug == Bug::SkipsPages),
-            has_revisions: bug.is_none() && seed % 4 >= 2,
+            has_followers: false,
+            has_revisions: false,
+            has_objects: false,
             dice,
             trace,
-        })
+        }
+    }
+
+    pub(crate) fn has_objects_in(&self, catalog: &str) -> bool {
+        self.has_objects && ["night", "scratch"].contains(&catalog)
+    }
+
+    /// The radius with which `parcel` asks for objects. That of a large one is wider than the margin.
+    pub(crate) fn association_radius(&self, parcel: &Parcel) -> Option<Radius> {
+        let margins = if parcel.rows.len() > 32 { 1.2 } else { 0.5 };
+        let radius =
+            Radius::from_arcsec(margins * self.setup.settings.tiling.margin.angle().arcsec());
+        radius.ok().filter(|_| self.has_objects_in(&parcel.catalog))
+    }
+
+    /// The place of a member that takes itself for the ledger's leader.
+    pub(crate) fn leader(&self) -> Option<usize> {
+        let leads = |place: &usize| {
+            let member = self.ledger.lock()[*place].member.clone();
+            member.and_then(|member| member.status()).is_some_and(|status| status.is_leader())
+        };
+        (0..LEDGER_MEMBERS).find(leads)
     }
 
     /// Says that `host` has come to `step`, where an ambush may be waiting.

@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::Command;
 
-use skyweave_simulation::{Bug, FIRST_LARGE_SEED, Outcome, Promise, reach, run, run_all};
+use skyweave_simulation::{
+    Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_WITH_OBJECTS, reach, run, run_all,
+    run_peak,
+};
 
 /// What must happen in at least so many of 3,300 runs. Most are about half of what is usual.
 const REACHED: &[(&str, u64)] = &[
@@ -139,6 +142,38 @@ fn clusters_of_two_pods_keep_every_promise_too() {
     assert_keep_promises_and_reach(FIRST_LARGE_SEED..FIRST_LARGE_SEED + 60, &reached);
 }
 
+#[test]
+fn catalogs_with_objects_keep_every_promise_too() {
+    let reached = [
+        ("associations of several", 40),
+        ("associations void", 40),
+        ("rows that joined an object", 40),
+        ("objects of receipts checked", 40),
+        ("object ids checked", 40),
+    ];
+    assert_keep_promises_and_reach(
+        SEEDS_WITH_OBJECTS.start..SEEDS_WITH_OBJECTS.start + 100,
+        &reached,
+    );
+}
+
+#[test]
+fn no_visit_waits_two_seconds_for_a_rack_that_is_silent_or_half_cut_off() {
+    let blows = [Blow::RackFallsSilent, Blow::RackIsNotHeard];
+    std::thread::scope(|scope| {
+        for (night, blow) in [Night::WholeVisits, Night::Camera]
+            .into_iter()
+            .flat_map(|night| blows.map(|blow| (night, blow)))
+        {
+            scope.spawn(move || {
+                let (outcome, waits_ms) = run_peak(0, night, blow, None);
+                assert_eq!(outcome.violation, None);
+                assert!(waits_ms[waits_ms.len() - 1] < 2000, "{night:?}, {blow:?}: {waits_ms:?}");
+            });
+        }
+    });
+}
+
 fn assert_keep_promises_and_reach(seeds: Range<u64>, reached: &[(&str, u64)]) {
     let outcomes = outcomes(seeds, None);
     for (seed, outcome) in &outcomes {
@@ -247,4 +282,24 @@ fn a_look_up_that_is_trusted_after_its_key_was_filed_is_caught() {
 #[test]
 fn a_key_file_that_passes_for_empty_is_caught() {
     assert_breaks(Bug::SkipsKeyFile, Promise::Keys, 12, 120);
+}
+
+#[test]
+fn a_match_with_objects_that_is_trusted_after_a_rivals_founding_is_caught() {
+    assert_breaks(Bug::TrustsOldObjects, Promise::Objects, 6, 20);
+}
+
+#[test]
+fn the_numbers_of_new_objects_in_an_answer_are_caught() {
+    assert_breaks(Bug::ShowsObjectNumbers, Promise::Objects, 6, 20);
+}
+
+#[test]
+fn a_batch_that_stays_after_it_was_replaced_is_caught() {
+    assert_breaks(Bug::KeepsReplaced, Promise::Exactness, 6, 30);
+}
+
+#[test]
+fn a_column_that_is_lost_to_a_rival_change_of_columns_is_caught() {
+    assert_breaks(Bug::TrustsOldColumns, Promise::Exactness, 3, 50);
 }

@@ -51,6 +51,9 @@ pub enum DiskCondition {
     Faulty(String),
     /// It has stood still for so long that the server counts as down.
     Dead(String),
+    /// The disk is sound, but the server is a gateway that has not heard from its ledger for
+    /// seconds. Callers treat it as slow.
+    CutOff,
 }
 
 impl DiskCondition {
@@ -62,7 +65,7 @@ impl DiskCondition {
     /// What an operator should be told, if anything.
     pub fn fault(&self) -> Option<&str> {
         match self {
-            Self::Sound | Self::Slow => None,
+            Self::Sound | Self::Slow | Self::CutOff => None,
             Self::Faulty(fault) | Self::Dead(fault) => Some(fault),
         }
     }

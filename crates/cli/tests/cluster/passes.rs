@@ -61,6 +61,7 @@ impl Forgery {
 
     pub(crate) fn handover(&self) -> Handover {
         Handover {
+            call: None,
             brief: self.0.close(&self.1).unwrap(),
             vouchers: Vec::new(),
             as_of: Version(1),

@@ -220,8 +220,15 @@ impl Staged {
         Self { brief, vouchers, matches, timings }
     }
 
-    pub(crate) fn handover(&self, &Ingest { as_of, era, waited, .. }: &Ingest) -> Handover {
-        Handover { brief: self.brief.clone(), vouchers: self.vouchers.clone(), as_of, waited, era }
+    pub(crate) fn handover(&self, &Ingest { as_of, era, waited, call, .. }: &Ingest) -> Handover {
+        Handover {
+            brief: self.brief.clone(),
+            vouchers: self.vouchers.clone(),
+            as_of,
+            waited,
+            era,
+            call,
+        }
     }
 
     /// The whole receipt: what the gateway sent, and those of the nodes' pairs that still stand.

@@ -208,7 +208,10 @@ impl Gateway {
 #[async_trait]
 impl Ping for Gateway {
     async fn ping(&self) -> Result<DiskCondition> {
-        Ok(DiskCondition::now())
+        Ok(match DiskCondition::now() {
+            DiskCondition::Sound if self.roster.is_adrift() => DiskCondition::CutOff,
+            condition => condition,
+        })
     }
 }
 

@@ -191,6 +191,7 @@ impl Gateway {
             matches: [].into(),
             fit: None,
             author,
+            call: None,
             replaces: Vec::new(),
         });
         saving.ticket.shield()?;

@@ -139,6 +139,11 @@ impl Roster {
         self.latest().await
     }
 
+    /// Whether it follows the ledger, but has not heard from it for some seconds.
+    pub(crate) fn is_adrift(&self) -> bool {
+        self.last_followed.lock().is_some_and(|at| at.elapsed() > IN_TOUCH_FOR / 2)
+    }
+
     pub(crate) fn is_out_of_touch(&self) -> bool {
         self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
     }

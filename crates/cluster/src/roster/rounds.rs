@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{IN_TOUCH_FOR, Roster};
+use super::Roster;
 
 /// Greetings notice a node's return, keep links open, and tell nodes how far the ledger is.
 pub(crate) const ROUND: Duration = Duration::from_secs(1);
@@ -51,8 +51,8 @@ impl Roster {
     fn due(&self, state: &State, name: &str, round: u64) -> Vec<String> {
         let addresses = self.addresses(state);
         // A silent ledger may come back as an old copy, and only one node may know better.
-        let is_adrift = self.last_followed.lock().is_some_and(|at| at.elapsed() > IN_TOUCH_FOR / 2);
-        let turns = if is_adrift { 1 } else { addresses.len().div_ceil(NODES_PER_ROUND) as u64 };
+        let turns =
+            if self.is_adrift() { 1 } else { addresses.len().div_ceil(NODES_PER_ROUND) as u64 };
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let disks: BTreeMap<_, _> =
             state.members.iter().map(|(_, member)| (&member.address, member.disk)).collect();
@@ -98,6 +98,7 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::roster::IN_TOUCH_FOR;
     use crate::{StorageNode, Workers};
 
     /// A roster that has called the roll, and a switch that lets it reach the node called 0.

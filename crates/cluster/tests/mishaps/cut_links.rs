@@ -256,3 +256,17 @@ impl Node for Unheard {
         pending().await
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_tells_its_clients_while_it_is_cut_off_from_the_ledger() {
+    use skyweave_protocol::Ping;
+    use skyweave_store::DiskCondition;
+
+    let site = Site::with_stars().await;
+    tokio::spawn(site.gateway().keep_watch());
+    for is_cut in [false, true, false] {
+        site.cut_off_the_ledger(is_cut);
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        assert_eq!(site.gateway().ping().await == Ok(DiskCondition::CutOff), is_cut);
+    }
+}

@@ -161,6 +161,7 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
         let (part, fingerprint, segments, matches, replaces) = Default::default();
         let commit = Commit {
             author: None,
+            call: None,
             catalog: "stars".into(),
             as_of: latest,
             target: Target::Existing(owner, latest),

@@ -11,6 +11,8 @@ mod groups;
 mod keys;
 mod loads;
 mod merges;
+mod objects;
+mod overtaken;
 mod repeats;
 mod site;
 mod stalls;

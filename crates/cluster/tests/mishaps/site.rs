@@ -46,6 +46,7 @@ struct UnreliableLog {
     takes_merges: watch::Sender<bool>,
     /// A node that is doubted just before every commit.
     unsteady: OnceLock<NodeId>,
+    is_out_of_reach: AtomicBool,
 }
 
 #[async_trait]
@@ -65,6 +66,11 @@ impl Log for UnreliableLog {
         {
             self.log.append(Entry::Doubt(vec![Doubt::Silent(node)]).encode()?).await?;
         }
+        if let Entry::Associate(both) = Entry::decode(Position(0), &entry)?.bare()
+            && both.group.commits[0].0.key == "slow"
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         let position = self.log.append(entry.clone()).await?;
         let publishes = matches!(
             Entry::decode(position, &entry)?.bare(),
@@ -81,6 +87,9 @@ impl Log for UnreliableLog {
     }
 
     async fn pin(&self) -> Result<Position> {
+        if self.is_out_of_reach.load(Relaxed) {
+            return Err(Error::Unavailable("the link is cut".into()));
+        }
         self.log.pin().await
     }
 
@@ -107,6 +116,8 @@ pub(crate) struct Site {
     /// If this is set, it is whom the nodes reach when they call one another.
     pub(crate) impostor: Arc<OnceLock<Arc<dyn Node>>>,
     pub(crate) nodes: Vec<Arc<StorageNode>>,
+    connect: Connect,
+    settings: Settings,
     _folder: TempDir,
 }
 
@@ -154,12 +165,24 @@ impl Site {
         };
         let log = EmbeddedLog::open(&folder.path().join("ledger")).unwrap();
         let takes_merges = watch::Sender::new(true);
-        let (next_mishap, unsteady) = Default::default();
-        let log = Arc::new(UnreliableLog { log, next_mishap, takes_merges, unsteady });
+        let (next_mishap, unsteady, is_out_of_reach) = Default::default();
+        let log =
+            Arc::new(UnreliableLog { log, next_mishap, takes_merges, unsteady, is_out_of_reach });
         let ledger = Ledger::new(log.clone());
         adjust(&mut settings);
-        let gateway = Gateway::new(ledger, connect, Scratch::in_memory(), workers, settings);
-        Self { gateway, log, disks, are_nodes_apart, impostor, nodes, _folder: folder }
+        let gateway =
+            Gateway::new(ledger, connect.clone(), Scratch::in_memory(), workers, settings.clone());
+        Self {
+            gateway,
+            log,
+            disks,
+            are_nodes_apart,
+            impostor,
+            nodes,
+            connect,
+            settings,
+            _folder: folder,
+        }
     }
 
     /// The same, but even the smallest batch gets segments of its own, for tests of what becomes of those.
@@ -181,6 +204,16 @@ impl Site {
         self.gateway.clone()
     }
 
+    pub(crate) fn another_gateway(&self) -> Arc<Gateway> {
+        let (ledger, connect) = (Ledger::new(self.log.clone()), self.connect.clone());
+        let settings = Settings { name: "another".into(), ..self.settings.clone() };
+        Gateway::new(ledger, connect, Scratch::in_memory(), Workers::inline(), settings)
+    }
+
+    pub(crate) async fn append(&self, entry: &Entry) {
+        Ledger::new(self.log.clone()).propose(entry).await.unwrap();
+    }
+
     pub(crate) fn plant(&self, mishap: Mishap) {
         *self.log.next_mishap.lock() = Some(mishap);
     }
@@ -188,6 +221,10 @@ impl Site {
     /// From now on, it is as if `node` restarted just before every commit.
     pub(crate) fn keep_doubting(&self, node: NodeId) {
         self.log.unsteady.set(node).unwrap();
+    }
+
+    pub(crate) fn cut_off_the_ledger(&self, is_cut: bool) {
+        self.log.is_out_of_reach.store(is_cut, Relaxed);
     }
 
     pub(crate) fn take_merges(&self, takes: bool) {
@@ -214,13 +251,14 @@ impl Site {
             fit: None,
             replaces: Vec::new(),
             author: None,
+            call: None,
             target: Target::Like(like.layout.clone()),
             fingerprint,
             epoch: state.calendar.now,
             segments,
             matches,
         };
-        Ledger::new(self.log.clone()).propose(&Entry::Commit(commit)).await.unwrap();
+        self.append(&Entry::Commit(commit)).await;
     }
 
     pub(crate) fn ingest(

@@ -611,7 +611,7 @@ fn a_save_whose_name_is_dropped_meanwhile_is_refused_at_once() {
 }
 
 #[test]
-fn a_part_in_doubt_whose_catalog_is_dropped_is_not_sent_again_in_vain() {
+fn a_part_in_doubt_whose_catalog_is_dropped_learns_that_it_was_not_stored_and_begins_anew() {
     with_racks(async |racks| {
         let (admin, doubt) = (racks.gateway_for(&[Right::Admin]), Doubt::default());
         let session = session(racks, Arc::new(connect_as_sender));
@@ -631,10 +631,6 @@ fn a_part_in_doubt_whose_catalog_is_dropped_is_not_sent_again_in_vain() {
             promptly(async |left| session.send(&part, &doubt, overtaken, Some(40), left).await)
                 .await;
         let told = session.conclude(part, true, doubt, sent).await;
-        assert!(
-            matches!(&told, Err(Error::OutcomeUnknown(why)) if why.contains("dropped")),
-            "{:?}",
-            told.err()
-        );
+        assert_eq!(told.map(|told| (told.version, told.parts_awaited)), Ok((Version(4), 1)));
     });
 }

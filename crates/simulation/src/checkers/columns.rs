@@ -21,6 +21,7 @@ pub(crate) fn on_rows(
     prefix: &str,
     batches: &[RecordBatch],
 ) {
+    super::objects::on_rows(world, (catalog, version), prefix, batches);
     let history = world.history.lock();
     let stored = history.at(version).get(catalog).cloned().unwrap_or_default();
     let parcels = Vec::from_iter(stored.values().flat_map(|batch| &batch.parcels));

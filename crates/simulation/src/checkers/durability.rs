@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use skyweave_ledger::{Decision, Entry, Nodes, Segment, State, Status};
 
 use super::Promise;
+use super::tails::logs_taken;
 use crate::history::Step;
 use crate::setup::{Host, Scenario, node_called};
 use crate::tally::moved_in;
@@ -56,9 +57,10 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         Entry::Commit(commit) if after.version() > before.version() => {
             commit.segments.iter().for_each(|new| check(world, after, new, &excused(commit.epoch)));
         }
-        Entry::Group(group) => {
-            let taken = after.catalogs.segments().filter(|(_, of)| of.id == group.log.id);
-            taken.for_each(|(_, log)| check(world, after, log, &excused(group.commits[0].0.epoch)));
+        Entry::Group(_) | Entry::Associate(_) => {
+            for (epoch, log) in logs_taken(entry, after) {
+                check(world, after, log, &excused(epoch));
+            }
         }
         Entry::File(epoch, filing) if !is_void => {
             filing.new.iter().for_each(|new| check(world, after, &new.segment, &excused(*epoch)));

@@ -13,6 +13,7 @@ pub(crate) mod following;
 pub(crate) mod freshness;
 pub(crate) mod healing;
 pub(crate) mod keys;
+pub(crate) mod objects;
 pub(crate) mod patience;
 pub(crate) mod rollback;
 pub(crate) mod saving;
@@ -36,6 +37,8 @@ pub enum Promise {
     Atomicity,
     /// A key is used once, however old it is.
     Keys,
+    /// Each row has the object that a replay in order of version gives it.
+    Objects,
     /// A result is saved whole and once, or not at all, and its caller is not misled as to which.
     Saving,
     /// A follower is given every batch and retraction, once each and in order.

@@ -3,6 +3,7 @@
 //! Queries show this too, but only where one happens to be asked before the segments are merged.
 
 use skyweave_ledger::{Entry, Segment, State, Version};
+use skyweave_store::Epoch;
 
 use super::Promise;
 use crate::history::Step;
@@ -12,10 +13,9 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
     let violate =
         |how| world.trace.violate(Promise::Exactness, format_args!("{how} at {}", after.position));
     match entry {
-        Entry::Group(group) => {
-            let log = after.catalogs.segments().find(|(_, segment)| segment.id == group.log.id);
-            if log.is_some_and(|(_, log)| u64::from(log.committed_rows()) != rows_sent(world, log))
-            {
+        Entry::Group(_) | Entry::Associate(_) => {
+            let mut logs = logs_taken(entry, after).into_iter();
+            if logs.any(|(_, log)| u64::from(log.committed_rows()) != rows_sent(world, log)) {
                 violate("a log segment has other rows than were committed");
             }
         }
@@ -31,6 +31,18 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         }
         _ => {}
     }
+}
+
+/// The log segments of `entry` that `state` has, each with the epoch in which it was staged.
+pub(crate) fn logs_taken<'a>(entry: &Entry, state: &'a State) -> Vec<(Epoch, &'a Segment)> {
+    let (group, founded) = match entry {
+        Entry::Group(group) => (group, None),
+        Entry::Associate(both) => (&both.group, both.founded.as_ref().map(|log| log.id)),
+        _ => return Vec::new(),
+    };
+    let is_new = |log: &Segment| log.id == group.log.id || Some(log.id) == founded;
+    let logs = state.catalogs.segments().filter(|(_, log)| is_new(log));
+    logs.map(|(_, log)| (group.commits[0].0.epoch, log)).collect()
 }
 
 fn tail(state: &State, owner: Version) -> impl Iterator<Item = &Segment> {

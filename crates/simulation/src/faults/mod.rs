@@ -159,7 +159,7 @@ impl Cluster {
         self.pause_with(host, span_ms, self.world.dice.one_in(2));
     }
 
-    fn pause_with(&mut self, host: Host, span_ms: u64, is_frozen: bool) {
+    pub(crate) fn pause_with(&mut self, host: Host, span_ms: u64, is_frozen: bool) {
         self.trouble(host, span_ms);
         let until_ms = self.now_ms() + span_ms;
         if let Some(process) = self.processes.get_mut(&host) {
@@ -221,7 +221,7 @@ impl Cluster {
         }
     }
 
-    fn cut(&mut self, from: BTreeSet<Host>, to: BTreeSet<Host>, span_ms: u64) {
+    pub(crate) fn cut(&mut self, from: BTreeSet<Host>, to: BTreeSet<Host>, span_ms: u64) {
         self.trouble(Host::Member(0), span_ms);
         let now_ms = self.now_ms();
         let cuts = &mut self.world.network.lock().cuts;
@@ -240,11 +240,7 @@ impl Cluster {
     fn upset_ledger(&mut self, span_ms: u64) {
         self.trouble(Host::Member(0), span_ms);
         let (world, any) = (self.world.clone(), self.world.dice.within(0..LEDGER_MEMBERS));
-        let leads = |place: &usize| {
-            let member = world.ledger.lock()[*place].member.clone();
-            member.and_then(|member| member.status()).is_some_and(|status| status.is_leader())
-        };
-        let place = (0..LEDGER_MEMBERS).find(leads).filter(|_| world.dice.one_in(2)).unwrap_or(any);
+        let place = world.leader().filter(|_| world.dice.one_in(2)).unwrap_or(any);
         let (host, kind) = (Host::Member(place), world.dice.within(0..4));
         if kind == 0 {
             world.trace.note("stuck disks of the ledger", format_args!("for {span_ms} ms"));

@@ -87,6 +87,10 @@ fn plant_bugs(world: &World, work: &mut Work) {
                 let slices = right.iter_mut().chain([&mut unit.left]);
                 slices.flat_map(|slice| &mut slice.numbering).for_each(|of| of.void.clear());
             }
+            Bug::ShowsObjectNumbers => {
+                let slices = right.iter_mut().chain([&mut unit.left]);
+                slices.flat_map(|slice| &mut slice.numbering).for_each(|of| of.objects = None);
+            }
             Bug::IgnoresNearbyLogs => {
                 let logs = state.catalogs.kept().flat_map(|of| of.segments.tail_overlapping(cell));
                 let logs = Vec::from_iter(logs.map(|log| log.id));

@@ -40,7 +40,7 @@ impl Client {
 
     pub(crate) async fn ask_health(&self) -> Result<Health> {
         let enquiry = Enquiry::now(&self.world);
-        let asking = self.session.ask(|gateway| gateway.far.clone().health());
+        let asking = self.session.ask_quickly(None, |gateway| gateway.far.clone().health());
         let health = within(Duration::from_secs(30), asking).await;
         health.inspect(|health| enquiry.on_health(&self.world, health))
     }

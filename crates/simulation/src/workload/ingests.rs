@@ -9,10 +9,12 @@ use skyweave_client::Doubt;
 use skyweave_error::Error;
 use skyweave_ledger::{Change, Condition, Find, Keep, Match, Part, Side};
 use skyweave_protocol::Ingest;
+use skyweave_reference::Source;
 use tokio::time::sleep;
 
+use super::queries::PATIENCE;
 use super::{Client, within};
-use crate::checkers::{atomicity, exactness, freshness};
+use crate::checkers::{atomicity, exactness, freshness, objects};
 use crate::history::Parcel;
 use crate::stars::table;
 
@@ -117,6 +119,9 @@ impl Client {
     }
 
     pub(super) fn parcel(&self, catalog: String, key: String, part: Option<Part>) -> Parcel {
+        // A load in parts cannot have objects.
+        let is_barred = part.is_some() && self.world.has_objects_in(&catalog);
+        let catalog = if is_barred { "stars".into() } else { catalog };
         let sizes = if self.world.dice.one_in(20) { 128..512 } else { 2..64 };
         let count = self.world.dice.of_any_scale(sizes) as usize;
         Parcel::new(catalog, key, part, self.stars.visit(&self.world.dice, count))
@@ -158,6 +163,31 @@ impl Client {
     }
 
     async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<Match>) {
+        self.send_within(self.patience(), parcel, matches).await;
+    }
+
+    /// Stores the catalog that the visits of a [peak](crate::peak) are matched with.
+    pub(crate) async fn send_references(&self) {
+        let rows = (0..20).flat_map(|_| self.stars.visit(&self.world.dice, 20)).collect();
+        let parcel = Parcel::new("stars".into(), self.key(), None, rows);
+        self.send_within(PATIENCE, parcel.into(), Vec::new()).await;
+    }
+
+    /// Sends one of those visits, and says whether it was acknowledged.
+    pub(crate) async fn send_patiently(&self, rows: Vec<Source>) -> bool {
+        let margin = self.world.setup.settings.tiling.margin;
+        let own = self.world.has_objects_in("night").then_some("night");
+        let matches = own.into_iter().chain(["stars"]).map(|name| Match::all_pairs(name, margin));
+        let parcel = Parcel::new("night".into(), self.key(), None, rows);
+        self.send_within(PATIENCE, parcel.into(), matches.collect()).await
+    }
+
+    async fn send_within(
+        &self,
+        patience: Duration,
+        parcel: Arc<Parcel>,
+        matches: Vec<Match>,
+    ) -> bool {
         let (world, Parcel { catalog, key, part, rows, extras, replaces }) =
             (&self.world, &*parcel);
         let ingest = Ingest {
@@ -165,9 +195,10 @@ impl Client {
             part: *part,
             may_evolve: world.has_revisions,
             replaces: replaces.clone(),
+            associate: world.association_radius(&parcel),
             ..Ingest::new(catalog, key)
         };
-        let (doubt, patience) = (Doubt::default(), self.patience());
+        let doubt = Doubt::default();
 
         world.trace.note("ingests", format_args!("{:?} to {}", parcel.name(), parcel.catalog));
         atomicity::on_send(world, &parcel);
@@ -189,8 +220,10 @@ impl Client {
         atomicity::on_result(world, &parcel, &ingest, asked_at, &result);
         if let Ok(receipt) = &result {
             freshness::on_acknowledgement(world, receipt.version);
+            objects::on_receipt(world, &parcel, receipt);
             exactness::on_receipt(world, &parcel, &matches, receipt);
         }
         self.sent.lock().push(parcel);
+        result.is_ok()
     }
 }

@@ -100,7 +100,9 @@ impl Client {
                 Join { right: source.clone(), radius: margin, find: nearest, keep: Keep::Left };
             let is_saved = batches.values().any(|batch| batch.saved.is_some());
             self.world.trace.count("saved results read at the end", is_saved.into());
-            let query = Query { join: (!is_saved).then_some(join), ..Query::search(source) };
+            let columns = Vec::from_iter(self.world.has_objects_in(name).then(|| "*".to_owned()));
+            let query =
+                Query { join: (!is_saved).then_some(join), columns, ..Query::search(source) };
             outcome = outcome.and(self.ask(&Asked::of(query), reading).await);
         }
         outcome

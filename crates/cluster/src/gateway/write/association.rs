@@ -18,13 +18,12 @@ use skyweave_ledger::{
 };
 use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_sky::{Cell, Key, Radius};
-use skyweave_store::{SegmentId, nameless};
+use skyweave_store::{SegmentId, StagingId, nameless};
 
 use super::commit::Stored;
 use super::group::{Member, describe, tell_all};
 use super::group_matches::GroupMatches;
 use super::objects::tables_of;
-use super::staging::Staging;
 use super::turns::Contender;
 use crate::gateway::Gateway;
 use crate::gateway::sorting::Sorted;
@@ -194,26 +193,30 @@ impl Gateway {
         turn: &Turn,
     ) -> Result<Committed> {
         let (state, Terms { layout, column, radius }) = (self.roster.ledger.known(), terms.clone());
-        let staging = Staging::new(self.roster.lease(&state), state.position);
+        let _lease = self.roster.lease(&state);
         let candidates = self.candidates((rows, &layout), (&turn.catalog, radius), &state).await?;
         let log = rows.clone();
         let settled = move || settle(&log, &layout, radius, candidates);
-        let Settlement { objects, founded } = self.workers.lane(true).compute(settled).await?;
+        let Settlement { objects, founded: new_objects } =
+            self.workers.lane(true).compute(settled).await?;
         members.iter_mut().for_each(|member| member.stopwatch.lap("associate"));
 
         let mut columns = rows.columns().to_vec();
         columns[column] = objects;
-        let (rows, ids) = (nameless(columns)?, [0, 1].map(|number| staging.id.segment(number)));
-        let mut logs = vec![(describe(ids[0], &rows, &terms.layout), rows.clone())];
-        let of_objects = Layout::of_objects(Radius::ZERO);
-        let founded_at = Spots::of(keys_in(&founded, &of_objects), radius);
-        if founded.num_rows() > 0 {
-            let mut log = describe(ids[1], &founded, &of_objects);
-            // Under the same point, both go to the same nodes and into one file.
-            log.cell = logs[0].0.cell;
-            logs.push((log, founded));
-        }
-        let staged = self.stager.stage_group(&staging, logs.clone(), &state, true).await?;
+        let (rows, of_objects) = (nameless(columns)?, Layout::of_objects(Radius::ZERO));
+        let founded_at = Spots::of(keys_in(&new_objects, &of_objects), radius);
+        let name = |id: StagingId| {
+            let mut logs = vec![(describe(id.segment(0), &rows, &terms.layout), rows.clone())];
+            if new_objects.num_rows() > 0 {
+                let mut log = describe(id.segment(1), &new_objects, &of_objects);
+                // Under the same point, both go to the same nodes and into one file.
+                log.cell = logs[0].0.cell;
+                logs.push((log, new_objects.clone()));
+            }
+            logs
+        };
+        let (staging, staged) = self.stage_logs(name).await?;
+        let ids = [0, 1].map(|number| staging.id.segment(number));
         let [log, founded] = ids.map(|id| staged.iter().find(|log| log.id == id).cloned());
         let log = log.ok_or_else(|| Error::internal("nothing was staged"))?;
         members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
@@ -224,7 +227,7 @@ impl Gateway {
         let (matched_at, spots, turn) = (state.version(), turn.spots.clone(), turn.id);
         let entry = Association { group, column, founded, founded_at, matched_at, spots, turn };
         let (version, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
-        for (log, _) in logs {
+        for log in &staged {
             self.writing.flushing.note_own(log.id);
         }
         Ok(Committed { log: ids[0], rows, version, state })

@@ -50,7 +50,7 @@ pub(super) fn commit_of(
     segments: Vec<Segment>,
 ) -> Commit {
     let (replaces, fit) = (replaced_by(ingest), None);
-    let Ingest { catalog, key, matches, part, as_of, author, .. } = ingest.clone();
+    let Ingest { catalog, key, matches, part, as_of, author, call, .. } = ingest.clone();
     Commit {
         catalog,
         key,
@@ -64,6 +64,7 @@ pub(super) fn commit_of(
         fit,
         replaces,
         author,
+        call,
     }
 }
 

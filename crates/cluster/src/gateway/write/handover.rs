@@ -35,9 +35,10 @@ impl Gateway {
             ));
         }
         let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
-        let Handover { as_of, era, waited, .. } = handover;
+        let Handover { as_of, era, waited, call, .. } = handover;
         self.check_era(as_of, era).await?;
-        let ingest = Ingest { matches, as_of, waited, author, ..Ingest::new(catalog, key) };
+        let ingest =
+            Ingest { matches, as_of, era, waited, author, call, ..Ingest::new(catalog, key) };
         let segments = all_segments(&brief, &vouchers)?;
         let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
@@ -50,7 +51,8 @@ impl Gateway {
         if known.version() < brief.planned {
             self.roster.latest().await?;
         }
-        let stored = self.commit(&staging, commit, &seen, brief.visit.may_evolve).await?;
+        let stored = self.commit(&staging, commit, &seen, brief.visit.may_evolve).await;
+        let stored = stored.or_else(|refusal| self.settle_if_overtaken(&ingest, refusal))?;
         drop(credit);
         arrival.stopwatch.lap("commit");
 

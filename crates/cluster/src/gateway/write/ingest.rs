@@ -51,7 +51,8 @@ impl Gateway {
             self.tidy_if_embedded(&Ingest::new(companion_name(&ingest.catalog), "")).await;
         }
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
-        let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
+        let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
+        let stored = stored.or_else(|refusal| self.settle_if_overtaken(ingest, refusal))?;
         self.acknowledge(ingest, stored, &[], arrival).await
     }
 

@@ -22,6 +22,7 @@ mod headings;
 pub(super) mod ingest;
 mod objects;
 pub(super) mod orders;
+mod overtaken;
 mod pacing;
 pub(super) mod receipt;
 mod relaying;

@@ -2,8 +2,8 @@
 //!
 //! Of two that race, the ledger takes only the first. Within a gateway, the second therefore waits.
 //! Gateways just race, which costs nothing while they seldom meet. But a slow group would lose to
-//! quick ones for ever. So one that has lost twice joins [a queue](skyweave_ledger::Turns) in the
-//! ledger, and so does any that finds a rival there.
+//! quick ones for ever. So one that has been kept back for long joins
+//! [a queue](skyweave_ledger::Turns) in the ledger, and later groups wait for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +19,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::gateway::Gateway;
 use crate::roster::Roster;
 
-/// The first defeat often shows only that this gateway had not read the ledger lately.
-const DEFEATS_BEFORE_QUEUING: u32 = 2;
+/// A group joins the queue once it has lost or waited this often, and for this long. A queue moves
+/// at the pace of its slowest gateway, so one that formed sooner would not dissolve under load.
+const SETBACKS_BEFORE_QUEUING: u32 = 2;
+const TIME_BEFORE_QUEUING: Duration = Duration::from_secs(1);
 
 /// Others wait this long for a group, and a few times as long as its last attempt took. Rivals that
 /// had begun before it joined the queue may cost it some more attempts.
@@ -59,7 +61,8 @@ impl LocalTurns {
 pub(super) struct Contender {
     pub(super) turn: Turn,
     roster: Arc<Roster>,
-    defeats: u32,
+    setbacks: u32,
+    entered: Instant,
     attempt_began: Instant,
     /// Once it has joined the queue, this takes it out again when it is dropped.
     leaving: Option<DropGuard>,
@@ -72,13 +75,21 @@ impl Contender {
         let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
         let turn = Turn { id, catalog, spots, patience: LEAST_PATIENCE };
         let _local_turn = gateway.writing.turns.take(&turn).await;
-        let (roster, attempt_began) = (gateway.roster.clone(), Instant::now());
-        Self { turn, roster, defeats: 0, attempt_began, leaving: None, _local_turn }
+        let (roster, entered) = (gateway.roster.clone(), Instant::now());
+        Self {
+            turn,
+            roster,
+            setbacks: 0,
+            entered,
+            attempt_began: entered,
+            leaving: None,
+            _local_turn,
+        }
     }
 
     /// Notes that a rival has founded objects nearby since its last attempt began.
     pub(super) fn note_defeat(&mut self) {
-        self.defeats += 1;
+        self.setbacks += 1;
         self.turn.patience = LEAST_PATIENCE + ATTEMPTS_IN_A_TURN * self.attempt_began.elapsed();
     }
 
@@ -86,12 +97,13 @@ impl Contender {
     pub(super) async fn await_turn(&mut self) -> Result<()> {
         loop {
             let turns = self.roster.ledger.known().turns;
-            let ahead = turns.ahead_of(&self.turn);
-            if !turns.has(&self.turn) && (ahead.is_some() || self.defeats >= DEFEATS_BEFORE_QUEUING)
-            {
+            let is_starving = self.setbacks >= SETBACKS_BEFORE_QUEUING
+                && self.entered.elapsed() >= TIME_BEFORE_QUEUING;
+            if is_starving && !turns.has(&self.turn) {
                 self.join_queue().await?;
-            } else if let Some(ahead) = ahead {
+            } else if let Some(ahead) = turns.ahead_of(&self.turn) {
                 self.outwait(ahead).await?;
+                self.setbacks += 1;
             } else {
                 self.attempt_began = Instant::now();
                 return Ok(());

@@ -101,6 +101,7 @@ impl Scene {
             fit: None,
             replaces: Vec::new(),
             author: None,
+            call: None,
             target: Target::Like(Arc::new(layout)),
             fingerprint: Fingerprint::default(),
             epoch: self.state.calendar.now,

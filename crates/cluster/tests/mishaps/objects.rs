@@ -1,0 +1,49 @@
+//! Gateways that found objects in one place neither starve one another nor wait for the dead.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use skyweave_ledger::{Entry, Spots, Turn};
+use skyweave_protocol::{Ingest, Rows, Service};
+use skyweave_sky::{Position, Radius};
+use tokio::time::{Instant, sleep};
+
+use crate::site::{ROWS, Site, stars};
+
+/// So many rows at one position. They found an object unless an earlier batch had as many.
+async fn send(gateway: std::sync::Arc<impl Service>, key: &str, rows: u64) {
+    let Rows { heading, batches } = stars();
+    let batches = batches.map_ok(move |all| all.slice(0, rows as usize)).boxed();
+    let ingest = Ingest { associate: Some(Radius::USUAL_MARGIN), ..Ingest::new("night", key) };
+    gateway.ingest(ingest, Rows { heading, batches }).await.unwrap().gather().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_gateway_gets_its_turn_while_a_quick_one_keeps_founding_objects() {
+    let site = Site::new();
+    send(site.gateway(), "quick-1", 1).await;
+    let quick = async {
+        for rows in 2..=ROWS {
+            send(site.gateway(), &format!("quick-{rows}"), rows).await;
+            sleep(Duration::from_millis(40)).await;
+        }
+    };
+    tokio::select! {
+        () = quick => panic!("the slow gateway was starved"),
+        () = send(site.another_gateway(), "slow", 1) => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_turn_of_a_gateway_that_has_died_holds_up_only_one_batch() {
+    let (site, patience) = (Site::new(), Duration::from_secs(2));
+    send(site.gateway(), "first", 1).await;
+    let spots = Spots::of(&[Position::new(1.0, 1.0).unwrap().key()], Radius::USUAL_MARGIN);
+    site.append(&Entry::AskTurn(Turn { id: 1, catalog: "night".into(), spots, patience })).await;
+    site.gateway().version().await.unwrap();
+    for (key, seconds) in [("second", 2), ("third", 0)] {
+        let began = Instant::now();
+        send(site.gateway(), key, 1).await;
+        assert_eq!(began.elapsed().as_secs(), seconds);
+    }
+}
