@@ -64,7 +64,7 @@ The changes were not timed one by one, because a build took ten minutes. Each ha
 | 2 | two of a group's three calls to store it, and so 44 kB for each batch. This is by construction, for the metrics count bytes where they arrive |
 | 3, 4 | not measured. By construction, two wake-ups and one write for each batch |
 | 5 | 0.48 calls for each batch |
-| 6 | in a test with 196 detectors, the fullest gateway gets at most 85 of them if there are 5, 40 if there are 10, and 20 if there are 35 |
+| 6 | in a model of 20 visits of 196 detectors, the fullest gateway gets 64 on average if there are 5, 28 if there are 10, and 18 if there are 35. A hash gave it 86, 77 and 69, and up to 132 |
 
 ## What we guessed wrong, and what is left
 
