@@ -11,6 +11,7 @@ Rights were checked in three ports, each by itself, and none knew of catalogs.
 
 A search for other ways out found four: the list of names in "there is no catalog", the console's batches of tonight, a receipt's tables when another user sends its key again, and a dropped
 table read at an old version after its name had been used again and shared. So grants belong to the catalog and not to its name.
+I first passed over a fifth as too remote, and a test then showed it: an old key that is sent again with a faulty `Match` was refused with the columns of such a dropped table. That message is now withheld.
 
 ## Keeping it off the night's path
 

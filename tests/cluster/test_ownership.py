@@ -6,6 +6,7 @@ import itertools
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import requests
@@ -269,10 +270,16 @@ def test_a_grant_is_not_for_an_earlier_or_a_later_table_of_the_name(users):
     vera, ada, _ = users
     table = f"{vera.name}~draft"
     first = vera.sky.ingest(table, PRIVATE, key=KEY).version
+    ada.sky.ingest(f"{ada.name}~then", NEARBY, key="then")
     vera.sky.drop(table)
     vera.sky.ingest(table, NEARBY)
     vera.sky.share(table, ada.name)
     assert ada.sky.search(table).count() == 1
+    for wanted in skyweave.Match(1, columns="*"), skyweave.Match(1, where="misspelt > 0"):
+        send = partial(
+            ada.sky.ingest, f"{ada.name}~then", NEARBY, key="then", match={table: wanted}
+        )
+        assert COLUMN not in outcome(lambda send=send: dict(send().matches))
     for read in [
         lambda: ada.sky.search(table, at=first),
         lambda: ada.sky.sql(f'SELECT * FROM "{table}"', at=first),

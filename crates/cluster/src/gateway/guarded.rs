@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::{BoxStream, StreamExt};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
     Change, EVERYONE, Mark, Match, Principal, Right, Space, State, Use, Version, split_name,
     without_suggestions,
@@ -195,6 +195,24 @@ impl Guarded {
         Rows { batches: batches.boxed(), ..rows }
     }
 
+    /// A key that is sent again is matched at its own version. A shared name may then have been that of a
+    /// table which is hidden, and a mistake in such a match would be told with that table's columns.
+    fn without_earlier_columns(&self, error: Error, matches: &[Match]) -> Error {
+        let Error::InvalidInput(message) = &error else { return error };
+        let known = self.gateway.roster.ledger.known();
+        let may_tell = |wanted: &&Match| {
+            self.who.needs_grant(&wanted.catalog)
+                && message.starts_with(&format!("the match '{}'", wanted.name))
+                && known.catalogs.kept().any(|of| of.name == wanted.catalog && of.dropped.is_some())
+        };
+        match matches.iter().find(may_tell) {
+            Some(Match { name, catalog, .. }) => invalid!(
+                "the match '{name}' does not suit '{catalog}' at the batch's version; check its columns and conditions"
+            ),
+            None => error,
+        }
+    }
+
     fn discreet(&self, error: Error) -> Error {
         if self.who.catalogs.is_empty() { error } else { without_suggestions(error) }
     }
@@ -213,7 +231,9 @@ impl Service for Guarded {
         self.check_batch(&ingest.catalog, &ingest.matches).await?;
         let ingest = Ingest { author: Some(self.who.author()), ..ingest };
         let rows = self.within_quota(&ingest, rows);
+        let matches = ingest.matches.clone();
         let sent = self.gateway.clone().ingest(ingest, rows).await;
+        let sent = sent.map_err(|error| self.without_earlier_columns(error, &matches));
         Ok(self.readable(sent.map_err(|error| self.discreet(error))?))
     }
 
