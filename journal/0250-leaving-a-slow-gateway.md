@@ -45,6 +45,31 @@ slow from 20 ms to 5 s, at most 4 of 400 calls are made twice.
 Saves, statements and parts are too costly to scout with. They gain from what other calls have found. And a gateway that has not heard from
 the ledger for five seconds now says so to every ping, so that all calls put it last. That came after the table above.
 
+## With real processes
+`python -m bench.failures` ran once for each cell, unoptimised, with 20 processes on five cores of a busy machine. The night had 300 visits of
+about 5,000 rows in 18 s. The camera sent one visit of 189 narrow batches a second for 24 s, with objects, and its median was 490 ms with no fault.
+No call failed, and every answer was right. These are milliseconds.
+
+| fault | night, p99 and longest | camera, longest |
+|---|--:|--:|
+| none | not run | 809 |
+| the leader's rack dies | not run | 1,501 |
+| it falls silent | 271, 344 | **2,539** |
+| so does one more node | 244, 452 | not run |
+| the leader pauses | 296, 327 | not run |
+| a gateway runs for 2 ms in 100 | 239, 415 | **3,686** |
+| a gateway resumes | see below | 1,218 |
+| each sync of the leader and of one node takes 4 s | **503**, 606 | **4,240** |
+
+We first ran two such clusters at once, which overloaded the cores, and the two rows of silence are from then. The other faults had p99s of
+0.8 to 2.7 s, all in the bulge's visits. A resumed gateway's longest wait was 3,077 ms without scouting, of which the commit took 3,011, and 1,110 with it.
+
+The camera thus missed two seconds under three faults. We did not trace those runs, so these causes come from reading the code.
+- **A slow disk.** A group waits a second for a node that answers pings, first when it is passed on and again when it is staged. The node says that it
+  is slow only while a sync has waited two seconds, so it is soon used again. The remedy would be to shun a node whose copy was overtaken by a
+  stand-in, and to give small groups a learnt bar as deliveries have.
+- **A starved gateway** was only about three times slower than that crowded cluster's usual, and a call is late at four.
+
 ## What was left alone
 A gateway gives a silent node 400 ms when it stages a group, matches it or reads a key file, and a node does the same when it fetches a log
 segment. A camera's visit can meet two or three of those in turn, which is its second in the table. We did not halve them, because real
