@@ -519,6 +519,11 @@ These are the [known issues](../docs/known-issues.md).
 - [The deep field's cost was in its number of segments](0231-the-deep-fields-small-segments.md)
 - [A group keeps a table that outgrows its room](0232-tables-that-outgrow-their-room.md)
 - [A count measures only the pairs near the edge of its radius](0233-counting-dense-fields.md)
+- [Servers call each other in plain frames, on links that are opened ahead](0240-plain-frames-between-servers.md)
+- [A node keeps its most crowded cells in the file cache](0241-the-bulge-is-read-ahead.md)
+- [A slow call is not repeated on a node that is just as slow](0242-a-stall-must-not-feed-itself.md)
+- [Ids that the other end can work out are not sent, and what a visit still costs](0243-fewer-bytes-for-a-visit.md)
+- [An order goes first to the node that has lately been quickest](0244-choosing-an-order-s-first-node.md)
 - [Three silent wrong answers that had been left without a fix](0280-three-more-silent-misreadings.md)
 - [Outer matches, the nearest with no radius, and conditions on both sides](0281-outer-unlimited-and-tested-matches.md)
 - [RAND, LEFT JOIN with USING, and EXCEPT ALL](0282-three-forms-of-adql.md)
