@@ -41,6 +41,22 @@ These are medians in milliseconds of processor time, through Python with an embe
 **The dense field still takes 1.8 times as long as the thin one,** where the aim is 1.5. Reading is no longer why. The visit touches dozens of cells and not one, and each is cut, planned and opened by itself.
 The sparse field's time is mostly that of any call: switching threads, and Python.
 
+The broker ran on both builds at once, with `--local-nodes 10 --seed 122 --seconds 15 --batches-per-second 6`. A batch took 225 ms on the nodes before, and 129 after, with the idle work of ten nodes in both.
+Those fields are sparse, and the later build also has cheaper calls. One run of 45 s at the full rate, with single rows but without those calls, reached the galactic plane and took 114 ms.
+Its four cores could not keep up, so its waits mean nothing.
+
+One copy of Hipparcos and of Gaia still takes 1.19 and 1.22 times Parquet.
+
+These are the least of five waits in milliseconds, for the store of 25 million rows. SQL's crate was not optimised, and the command opens the store each time.
+
+| | `search` | SQL | TAP | the command |
+|---|--:|--:|--:|--:|
+| one id | 7 | 22 | 25 | 78 |
+| 1,000 ids | 63 | 109 | 178 | 315 |
+
+**The aims against SciPy are missed, and nothing here was meant to help them.** In one round with 8 million rows on four shared cores, the stored join was 6.5 times as fast, where the aim is 15.
+The sparse field waited 13.6 ms against 1.4. Each of its hand-overs between threads waited for a core, so that needs a quiet machine.
+
 ## What went wrong
 
 - **Picking slowed a stored join** whose left side had an eighth of the right side's rows. With only ids to return, it added a second sweep and saved no decoding: `rows_near` and the copies were about a seventh of that profile.
