@@ -29,7 +29,8 @@ The times include whatever merging went on meanwhile, and the first run lasted f
 | and the other three changes | 9.5 | 1.2 | 398 | 2.1 to 3.7 |
 
 **The last three changes showed no gain in time.** That run had 36 syncs for each visit against 703, so it had hardly any merging, and its build also has other changes of the same hour.
-The largest node's memory fell from 490 to 219 MiB. The target of 1 s has not been tried on a machine with cores to spare.
+The largest node's memory fell from 490 to 219 MiB. A last run, with crowded cells merged beside visits, waited 2.1, 1.3, 1.0 and 1.1 s, at 8.5 s on the nodes with that merging.
+The target of 1 s has not been tried on a machine with cores to spare.
 
 With stacks, answering was 54% of all the servers' time, and two thirds of that was reading: a copy, a checksum and an array for each column of each segment.
 To append the columns straight into one buffer would remove most of that. To merge such cells sooner would remove all of it.
