@@ -43,7 +43,8 @@ impl Machines {
     /// Starts a node on the disk that it last had. Its first letter is its rack.
     fn start(&self, name: &str, address: &str) {
         let store = Arc::new(Store::on(Arc::new(self.disks.lock()[name].clone())).unwrap());
-        let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
+        let nobody: Connect = Arc::new(|_| Err(skyweave_error::Error::Unavailable("down".into())));
+        let spill = Scratch::in_memory();
         let node =
             StorageNode::new(name, &name[..1], store, spill, Workers::inline(), nobody, None);
         self.at.lock().insert(address.to_owned(), node);
