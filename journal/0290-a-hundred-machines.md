@@ -69,3 +69,10 @@ The fault is in what followed: one failed fetch sent both nodes' pieces through 
 The galactic centre's 455 million pairs were counted in 0.53 s on an idle cluster. During a night the slowest counts took 3.6 to 7.6 s, because the astronomers ask about the bulge just when the telescope fills the nodes with it.
 So a count has to be several times cheaper. I tried a flat grid of strips for every dense join (branch `grid-for-pairs`). It made counts at 2" in the bulge 4.4 times quicker, gained about a tenth where pairs are listed, and was twice as slow in sparse fields.
 I had predicted twenty times for counts. Laying out the grid costs about 14 ns for each searched row, where I had guessed 5.
+
+## The question for a second run, written before it
+
+Since the first run, [calls between servers are cheaper](0240-plain-frames-between-servers.md), [an order goes to its quickest node](0244-choosing-an-order-s-first-node.md), nodes do the flush and fetch only the rows that they need, and [a gateway sends a group once](0211-what-a-small-batch-costs-a-gateway.md).
+Each was aimed at a cost that only separate machines have: the price of a message, machines of unequal speed, and one node's link. Did they move the night's p99, does the camera now hold with its full receipts, and is the saved join back near 10 s after a partition?
+
+**The prediction.** The night's p99 falls to about 350 ms. The camera holds 1,200 batches a second on 35 gateways with ids alone, at a p99 near 1 s, and has a p99 of several seconds with full receipts and object ids.
