@@ -336,6 +336,7 @@ These are the [known issues](../docs/known-issues.md).
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)

@@ -130,6 +130,25 @@ def test_a_resend_gives_the_same_table_even_while_it_races_with_itself(sky, name
         sky.ingest(name, tables[0], key="v9", associate=1.0)
 
 
+def test_a_version_has_only_the_objects_of_the_batches_up_to_it(sky, name):
+    def send(number):
+        # Every third batch founds nothing.
+        row = {"id": [number], "ra": [10 + number * 2 // 3 / 1000], "dec": [0.0]}
+        radius = {objects: 200} if number else {}
+        return sky.submit(name, row, associate=1, radius=radius)
+
+    objects, known = f"{name}@objects", {1}
+    send(0).result()
+    receipts = [future.result() for future in [send(number) for number in range(1, 30)]]
+    for earlier, receipt in enumerate(sorted(receipts, key=lambda of: of.version), start=1):
+        known.update(receipt.objects["object_id"].to_pylist())
+        stored = sky.search(objects, at=receipt.version).to_arrow()
+        assert sorted(stored["object_id"].to_pylist()) == sorted(known)
+        assert sorted(receipt.matches[objects]["right_id"].to_pylist()) == sorted(known)
+        assert sky.search(name, at=receipt.version).count() == earlier + 1
+        assert sky.receipt(name, receipt.key).version == receipt.version
+
+
 def test_objects_outlive_retraction_but_not_their_catalog(sky, name):
     tables = [visit(number) for number in range(3)]
     expected = list(replay(tables, 1.0))

@@ -40,8 +40,10 @@ pub struct Candidate {
 pub struct Settlement {
     /// The object of each row.
     pub objects: ArrayRef,
-    /// The log segment of the new objects.
+    /// The log segment of the new objects. Those that one batch founded are a batch in it.
     pub founded: RecordBatch,
+    /// How many objects each batch founded.
+    pub founded_counts: Vec<u32>,
 }
 
 /// Settles the rows of `log` a batch at a time. Pairs are taken by separation, then by the object's
@@ -63,6 +65,8 @@ pub fn settle(
     stored.sort_unstable_by_key(|candidate| candidate.row);
 
     let (mut objects, mut founders) = (vec![0_i64; by_age.len()], BTreeSet::<(Key, usize)>::new());
+    // For each new object, oldest first, its place in its batch and the number of that.
+    let (mut origins, mut founded_counts) = (Vec::<[u64; 2]>::new(), Vec::new());
     for batch in by_age.chunk_by(|&a, &b| batches[a] == batches[b]) {
         let mut pairs = Vec::new();
         for &row in batch {
@@ -89,22 +93,27 @@ pub fn settle(
                 objects[row] = object;
             }
         }
+        let (number, mut count) = (origins.last().map_or(0, |[_, last]| last + 1), 0_u32);
         for &row in batch {
             if objects[row] == 0 {
                 founders.insert((keys[row], row));
                 objects[row] = -(founders.len() as i64);
+                origins.push([count.into(), number]);
+                count += 1;
             }
         }
+        founded_counts.push(count);
     }
 
     let rows = UInt32Array::from_iter_values(founders.iter().map(|&(_, row)| row as u32));
-    let ages = founders.iter().map(|&(_, row)| objects[row].unsigned_abs() - 1);
-    let ages = Arc::new(UInt64Array::from_iter_values(ages));
+    let origins =
+        founders.iter().map(|&(_, row)| origins[objects[row].unsigned_abs() as usize - 1]);
+    let origins = [0, 1].map(|at| UInt64Array::from_iter_values(origins.clone().map(|of| of[at])));
     let objects: ArrayRef = Arc::new(Int64Array::from(objects));
     let mut founded = vec![sort::arrange(&objects, &rows)?];
     for column in [layout.ra, layout.dec, layout.key()] {
         founded.push(sort::arrange(log.column(column), &rows)?);
     }
-    founded.extend([ages as ArrayRef, Arc::new(UInt64Array::from_value(0, rows.len()))]);
-    Ok(Settlement { objects, founded: nameless(founded)? })
+    founded.extend(origins.map(|column| Arc::new(column) as ArrayRef));
+    Ok(Settlement { objects, founded: nameless(founded)?, founded_counts })
 }

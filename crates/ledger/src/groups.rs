@@ -74,6 +74,29 @@ pub struct Verdicts {
 /// The verdicts on the latest groups that this process has applied, by their log segments.
 pub(crate) type LatestVerdicts = Vector<(SegmentId, Arc<Verdicts>)>;
 
+/// What has become of the batches of one log segment so far.
+pub(crate) struct Progress {
+    verdicts: Verdicts,
+    void_rows: u32,
+    /// The catalog and the key of the first batch that was committed.
+    a_batch: Option<(String, String)>,
+    /// The version of the last.
+    newest: Version,
+}
+
+impl Progress {
+    pub(crate) fn new(objects: Option<ObjectNumbers>) -> Self {
+        let numbering = Numbering { objects, ..Numbering::default() };
+        let verdicts = Verdicts { each: Vec::new(), numbering };
+        Self { verdicts, void_rows: 0, a_batch: None, newest: Version::default() }
+    }
+
+    /// The verdict on the first batch that was not committed.
+    pub(crate) fn first_void(&self) -> Option<Result<Version>> {
+        self.verdicts.each.get(*self.verdicts.numbering.void.first()? as usize).cloned()
+    }
+}
+
 impl State {
     /// What became of the group whose log segment is `log`. None if this state has not applied
     /// that group lately, as after reading a checkpoint.
@@ -85,34 +108,54 @@ impl State {
         &mut self,
         Group { log, commits }: Group,
         since: Position,
-        objects: Option<ObjectNumbers>,
     ) -> Result<()> {
         self.check_safe([&log], since)?;
-        let first = Version(self.version().0 + 1);
-        let (mut each, mut void, mut void_rows, mut a_batch) = (Vec::new(), Vec::new(), 0, None);
-        for (number, (commit, footprint)) in (0..).zip(commits) {
-            let (before, rows) = (self.version(), commit.fingerprint.rows as u32);
-            let name = a_batch.is_none().then(|| (commit.catalog.clone(), commit.key.clone()));
-            each.push(self.commit(commit, Some(footprint), Some(since), objects.is_some()));
-            if self.version() == before {
-                void.push(number);
-                void_rows += rows;
-            } else {
-                a_batch = a_batch.or(name);
-            }
+        let mut progress = Progress::new(None);
+        for member in commits {
+            self.commit_next(&mut progress, member, since);
         }
-        let (id, numbering) = (log.id, Numbering { first, void, objects });
+        self.finish_group(progress, log);
+        Ok(())
+    }
+
+    /// Commits the next batch of a log segment, unless it is void.
+    pub(crate) fn commit_next(
+        &mut self,
+        progress: &mut Progress,
+        (commit, footprint): (Commit, Vec<Cell>),
+        since: Position,
+    ) {
+        let Verdicts { each, numbering } = &mut progress.verdicts;
+        let (number, before) = (each.len() as u64, self.version());
+        let rows = commit.fingerprint.rows as u32;
+        let name = progress.a_batch.is_none().then(|| (commit.catalog.clone(), commit.key.clone()));
+        each.push(self.commit(commit, Some(footprint), Some(since), numbering.objects.is_some()));
+        if self.version() == before {
+            numbering.void.push(number);
+            progress.void_rows += rows;
+            return;
+        }
+        if name.is_some() {
+            (progress.a_batch, numbering.first) = (name, self.version());
+        } else {
+            numbering.gaps.extend((progress.newest.0..before.0).map(|_| number));
+        }
+        progress.newest = self.version();
+    }
+
+    /// Adds `log` to its catalog if any of its batches was committed, and remembers their verdicts.
+    pub(crate) fn finish_group(&mut self, progress: Progress, log: Segment) {
+        let (Progress { verdicts, void_rows, a_batch, newest }, id) = (progress, log.id);
         if let Some((catalog, key)) = a_batch {
             let footprint = log.log.as_ref().map(|of| of.footprint.clone()).unwrap_or_default();
-            let logged = Logged { footprint, numbering: numbering.clone(), void_rows };
-            let versions = Versions { oldest: first, newest: self.version() };
+            let logged = Logged { footprint, numbering: verdicts.numbering.clone(), void_rows };
+            let versions = Versions { oldest: verdicts.numbering.first, newest };
             self.add_log(&catalog, &key, Segment { versions, log: Some(logged.into()), ..log });
         }
-        self.verdicts.push_back((id, Arc::new(Verdicts { each, numbering })));
+        self.verdicts.push_back((id, Arc::new(verdicts)));
         if self.verdicts.len() > MOST_GROUPS_REMEMBERED {
             self.verdicts.pop_front();
         }
-        Ok(())
     }
 
     /// Adds `log` to the catalog called `name`. It has the columns of the batch with `key`.

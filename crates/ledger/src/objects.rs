@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Radius;
 
-use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
+use crate::groups::Progress;
 use crate::{
     Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, Position, Segment, Spots, State,
     Target, Version,
@@ -37,9 +37,11 @@ pub struct Association {
     pub group: Group,
     /// Which column of their log segment has the objects.
     pub column: usize,
-    /// A log segment of the new objects, if there are any.
+    /// A log segment of the new objects, if there are any. Those of one batch are a batch in it.
     pub founded: Option<Segment>,
-    /// Where those are.
+    /// How many of them each batch of the group founds.
+    pub founded_counts: Vec<u32>,
+    /// Where they are.
     pub founded_at: Spots,
     /// The version whose objects the batches were matched with.
     pub matched_at: Version,
@@ -175,16 +177,24 @@ impl State {
         (next.version() == self.version()).then_some(verdict)
     }
 
-    /// Gives the version of the last batch. The new objects take the version before the first.
+    /// Gives the version of the last batch. Each batch's new objects take the version before its own.
     pub(crate) fn associate(
         &mut self,
         association: Association,
         since: Position,
     ) -> Result<Version> {
-        let Association { group, column, founded, founded_at, matched_at, spots, turn } =
-            association;
-        let (first, _) = group.commits.first().ok_or_else(|| Error::internal("an empty group"))?;
-        let (name, log, is_alone) = (&first.catalog, group.log.id, group.commits.len() == 1);
+        let Association {
+            group,
+            column,
+            founded,
+            founded_counts,
+            founded_at,
+            matched_at,
+            spots,
+            turn,
+        } = association;
+        let first = group.commits.first().ok_or_else(|| Error::internal("an empty group"))?;
+        let (name, is_alone) = (&first.0.catalog, group.commits.len() == 1);
         let alone = |refusal| if is_alone { refusal } else { group_is_divided() };
         for (commit, _) in &group.commits {
             self.check_has_reached(commit.as_of).map_err(alone)?;
@@ -199,43 +209,46 @@ impl State {
         }
 
         let earlier = companion.map_or(0, |objects| objects.totals().rows as i64);
-        let mut next = self.clone();
-        if let Some(founded) = founded {
-            let layout = match companion {
-                Some(objects) => objects.layout.clone(),
-                None => Layout::of_objects(self.catalogs.layout_of(first)?.margin).into(),
-            };
-            let (id, founding) = (founded.id, self.founding(first, layout, founded, earlier));
-            next.commit_group(founding, since, Some(ObjectNumbers { column: 0, earlier }))?;
-            next.first_void(id).transpose()?;
-            let version = next.version();
-            let companion = companion.map_or(version, |objects| objects.created);
-            next.foundings.note(Founding { companion, version, spots: founded_at });
-        }
-        next.commit_group(group, since, Some(ObjectNumbers { column, earlier }))?;
-        match next.first_void(log) {
-            Some(verdict) if is_alone => verdict,
-            Some(_) => Err(group_is_divided()),
-            None => {
-                *self = next;
-                self.turns.end(turn);
-                Ok(self.version())
+        self.check_safe(founded.iter().chain([&group.log]), since)?;
+        let [mut of_objects, mut of_batches] =
+            [0, column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
+        let (mut next, mut so_far, mut counts) =
+            (self.clone(), earlier, founded_counts.into_iter());
+        for (commit, footprint) in group.commits {
+            if let Some(count @ 1..) = counts.next() {
+                // An object lies where the row that founded it does.
+                let founding = (next.founding(&commit, so_far, count)?, footprint.clone());
+                next.commit_next(&mut of_objects, founding, since);
+                of_objects.first_void().transpose()?;
+                so_far += i64::from(count);
+            }
+            next.commit_next(&mut of_batches, (commit, footprint), since);
+            if let Some(verdict) = of_batches.first_void() {
+                return if is_alone { verdict } else { Err(group_is_divided()) };
             }
         }
+        if let Some(founded) = founded {
+            next.finish_group(of_objects, founded);
+            // Where there are no objects yet, the first batch founds some.
+            let companion = companion.map_or(Version(self.version().0 + 1), |of| of.created);
+            next.foundings.note(Founding { companion, version: next.version(), spots: founded_at });
+        }
+        next.finish_group(of_batches, group.log);
+        *self = next;
+        self.turns.end(turn);
+        Ok(self.version())
     }
 
-    /// The verdict on the first batch that the group of `log` did not commit.
-    fn first_void(&self, log: skyweave_store::SegmentId) -> Option<Result<Version>> {
-        let verdicts = self.verdicts_of(log)?;
-        verdicts.each.get(*verdicts.numbering.void.first()? as usize).cloned()
-    }
-
-    /// The companion's batch for the objects in `log`, which the group of `commit` founds.
-    fn founding(&self, commit: &Commit, layout: Arc<Layout>, log: Segment, earlier: i64) -> Group {
-        let (first, last) = (earlier + 1, earlier + i64::from(log.home_rows));
+    /// The companion's batch for the `count` objects that `commit` founds, after so many `earlier`.
+    fn founding(&self, commit: &Commit, earlier: i64, count: u32) -> Result<Commit> {
+        let layout = match self.catalogs.companion(&commit.catalog, self.version()) {
+            Some(objects) => objects.layout.clone(),
+            None => Layout::of_objects(self.catalogs.layout_of(commit)?.margin).into(),
+        };
+        let (first, last) = (earlier + 1, earlier + i64::from(count));
         let ids = Ids::only(first).spanning(Ids::only(last));
         let (part, segments, matches, fit, replaces) = Default::default();
-        let commit = Commit {
+        Ok(Commit {
             catalog: companion_name(&commit.catalog),
             author: None,
             call: None,
@@ -244,18 +257,12 @@ impl State {
             part,
             as_of: self.version(),
             target: Target::Like(layout),
-            fingerprint: Fingerprint {
-                rows: log.home_rows.into(),
-                hash: commit.fingerprint.hash,
-                ids,
-            },
+            fingerprint: Fingerprint { rows: count.into(), hash: commit.fingerprint.hash, ids },
             epoch: commit.epoch,
             segments,
             matches,
             fit,
             replaces,
-        };
-        let footprint = coarsened(log.homes().to_vec(), MOST_CELLS_OF_A_FOOTPRINT);
-        Group { log, commits: vec![(commit, footprint)] }
+        })
     }
 }

@@ -177,7 +177,7 @@ impl State {
                 }
             }
             Entry::Commit(commit) => return self.commit(commit, None, since, false),
-            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position), None)?,
+            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position))?,
             Entry::Associate(association) => {
                 return self.associate(*association, since.unwrap_or(position));
             }

@@ -33,10 +33,12 @@ pub struct Logged {
 /// has only the number of its batch within the group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Numbering {
-    /// The version of the first batch that was committed. The others follow it without a gap.
+    /// The version of the first batch that was committed. The others follow it.
     pub first: Version,
     /// The numbers of the batches that were refused, or were stored already, in order.
     pub void: Vec<u64>,
+    /// For each version in their midst that another catalog took, the next batch's number, in order.
+    pub gaps: Vec<u64>,
     /// Set if the rows have objects.
     pub objects: Option<ObjectNumbers>,
 }
@@ -45,7 +47,9 @@ impl Numbering {
     /// The version of the batch with this `number`. If it has none, nothing may show its rows.
     pub fn version(&self, number: u64) -> Option<Version> {
         let void_before = self.void.binary_search(&number).err()?;
-        Some(Version(self.first.0.wrapping_add(number.saturating_sub(void_before as u64))))
+        let committed_before = number.saturating_sub(void_before as u64);
+        let skipped = self.gaps.partition_point(|&gap| gap <= number) as u64;
+        Some(Version(self.first.0.wrapping_add(committed_before).wrapping_add(skipped)))
     }
 }
 
@@ -108,7 +112,8 @@ mod tests {
 
     #[test]
     fn the_batches_that_are_committed_have_consecutive_versions() {
-        let numbering = Numbering { first: Version(7), void: vec![0, 2, 3], objects: None };
+        let numbering =
+            Numbering { first: Version(7), void: vec![0, 2, 3], ..Numbering::default() };
         let versions = [0, 1, 2, 3, 4, 5].map(|number| Some(numbering.version(number)?.0));
         assert_eq!(versions, [None, Some(7), None, None, Some(8), Some(9)]);
     }

@@ -657,14 +657,16 @@ fn a_commit_whose_sender_knew_of_a_version_that_is_yet_to_come_is_void() {
     assert!(cluster.apply(Entry::Commit(early)).unwrap_err().is_overtaken());
 }
 
-/// Batches at key `at` that were matched with the objects as they are now, and found one more.
+/// Batches at key `at` that were matched with the objects as they are now, and each found one more.
 fn association(cluster: &Cluster, keys: &[&str], at: u64) -> Entry {
     let group = group(keys.iter().map(|key| cluster.staged(key)).collect());
     let log = Some(Footprint::of([at].into_iter()).for_log().into());
-    let founded = Some(Segment { cell: Cell::point(at), log, ..segment(&[0, 1, 2]) });
+    let (home_rows, founded_counts) = (keys.len() as u32, vec![1; keys.len()]);
+    let founded = Some(Segment { cell: Cell::point(at), log, home_rows, ..segment(&[0, 1, 2]) });
     let spots = Spots::of(&[at], Radius::USUAL_MARGIN);
     let (column, founded_at, matched_at, turn) = (3, spots.clone(), cluster.0.version(), 0);
-    let both = Association { group, column, founded, founded_at, matched_at, spots, turn };
+    let both =
+        Association { group, column, founded, founded_counts, founded_at, matched_at, spots, turn };
     Entry::Associate(both.into())
 }
 
@@ -701,6 +703,24 @@ fn a_neighbour_arcminutes_away_voids_an_association_only_once_its_places_are_for
         [(); 2].map(|()| Err(objects_changed()))
     );
     cluster.apply(late_and_far).unwrap();
+}
+
+#[test]
+fn the_objects_of_each_batch_take_the_version_before_its_own() {
+    let mut cluster = Cluster::new();
+    let Entry::Associate(mut both) = association(&cluster, &["a", "b", "c", "d"], 0) else {
+        unreachable!()
+    };
+    both.founded_counts = vec![2, 0, 1, 1];
+    let logs = [both.founded.as_ref().unwrap().id, both.group.log.id];
+    assert_eq!(cluster.apply(Entry::Associate(both)), Ok(Version(7)));
+    for (log, versions) in logs.into_iter().zip([vec![1, 4, 6], vec![2, 3, 5, 7]]) {
+        let verdicts = cluster.0.verdicts_of(log).unwrap();
+        for (number, version) in versions.into_iter().map(Version).enumerate() {
+            assert_eq!(verdicts.each[number], Ok(version));
+            assert_eq!(verdicts.numbering.version(number as u64), Some(version));
+        }
+    }
 }
 
 #[test]

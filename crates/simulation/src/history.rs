@@ -141,7 +141,7 @@ impl History {
         self.sendings.get_mut(&name).expect("a gateway commits only whole parcels")
     }
 
-    /// Adds the version in which an association has `founded` objects, just before its batches.
+    /// Adds the version with the objects that a batch has `founded`, just before its own.
     fn add_objects(&mut self, founded: Parcel) {
         self.state.catalogs.version.0 += 1;
         let (version, mut catalogs) = (self.state.version(), self.latest());
@@ -232,23 +232,26 @@ impl World {
             && after.version() > start.version()
         {
             let founded = checkers::objects::on_commit(self, whole, after.version());
-            if whole.founded.is_some() {
-                self.history.lock().add_objects(founded);
-            }
             let part = |group| Entry::Associate(Association { group, ..(**whole).clone() }.into());
-            self.take_commits(&whole.group, |first| applied(part(first)).1);
+            for (number, objects) in founded.into_iter().enumerate() {
+                if !objects.rows.is_empty() {
+                    self.history.lock().add_objects(objects);
+                }
+                self.take_commit(&whole.group, number, |first| applied(part(first)).1);
+            }
         }
         self.take_step(entry.bare().clone(), is_void, after);
     }
 
     /// `apply` gives the state after a group of only the first few commits.
     fn take_commits(&self, group: &Group, apply: impl Fn(Group) -> State) {
-        for (number, (commit, _)) in group.commits.iter().enumerate() {
-            let after =
-                apply(Group { commits: group.commits[..=number].to_vec(), ..group.clone() });
-            let is_void = after.verdicts_of(group.log.id).is_none_or(|of| of.each[number].is_err());
-            self.take_step(Entry::Commit(commit.clone()), is_void, after);
-        }
+        (0..group.commits.len()).for_each(|number| self.take_commit(group, number, &apply));
+    }
+
+    fn take_commit(&self, group: &Group, number: usize, apply: impl Fn(Group) -> State) {
+        let after = apply(Group { commits: group.commits[..=number].to_vec(), ..group.clone() });
+        let is_void = after.verdicts_of(group.log.id).is_none_or(|of| of.each[number].is_err());
+        self.take_step(Entry::Commit(group.commits[number].0.clone()), is_void, after);
     }
 
     fn take_step(&self, entry: Entry, is_void: bool, after: State) {

@@ -43,28 +43,32 @@ fn replay(objects: &mut Vec<Source>, rows: &[Source], radius_arcsec: f64) -> Obj
     settled
 }
 
-/// Replays the batches of an `association`, whose `last` has that version. Gives the new objects.
-pub(crate) fn on_commit(world: &World, association: &Association, last: Version) -> Parcel {
+/// Replays the batches of an `association`, whose `last` has that version. Gives the new objects
+/// of each, which take the version before its own if there are any.
+pub(crate) fn on_commit(world: &World, association: &Association, last: Version) -> Vec<Parcel> {
     let (mut history, commits) = (world.history.lock(), &association.group.commits);
-    let companion = companion_name(&commits[0].0.catalog);
-    let mut objects = history.rows(&companion, history.state.version());
-    let (earlier, mut rows) = (objects.len(), 0);
-    for ((commit, _), version) in commits.iter().zip(last.0 + 1 - commits.len() as u64..) {
-        let parcel = history.sending_of(commit).parcel.clone();
+    let (companion, mut version) = (companion_name(&commits[0].0.catalog), history.state.version());
+    let mut objects = history.rows(&companion, version);
+    let (earlier, mut rows, mut each) = (objects.len(), 0, Vec::new());
+    for (commit, _) in commits {
+        let (parcel, before) = (history.sending_of(commit).parcel.clone(), objects.len());
         let radius = world.association_radius(&parcel).expect("it asked for objects");
         let settled = replay(&mut objects, &parcel.rows, radius.angle().arcsec());
         rows += settled.len();
-        history.object_ids.insert(Version(version), settled);
+        version.0 += 1 + u64::from(objects.len() > before);
+        history.object_ids.insert(version, settled);
+        let (key, new) = (format!("from-{}", before + 1), objects[before..].to_vec());
+        each.push(Parcel::new(companion.clone(), key, None, new));
     }
-    let founded = objects.split_off(earlier);
+    let founded = objects.len() - earlier;
     let claimed = association.founded.as_ref().map_or(0, |log| log.home_rows as usize);
-    if claimed != founded.len() {
-        let how = format!("{claimed} objects were founded by {last}, not {}", founded.len());
+    if (claimed, last) != (founded, version) {
+        let how = format!("{claimed} objects were founded by {last}, not {founded} by {version}");
         world.trace.violate(Promise::Objects, how);
     }
-    world.trace.count("rows that joined an object", rows - founded.len());
+    world.trace.count("rows that joined an object", rows - founded);
     world.trace.count("associations of several", (commits.len() > 1).into());
-    Parcel::new(companion, format!("from-{}", earlier + 1), None, founded)
+    each
 }
 
 /// Checks the objects of rows of `catalog` at `version`, if they have any under names with `prefix`.

@@ -15,8 +15,8 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
     match entry {
         Entry::Group(_) | Entry::Associate(_) => {
             let mut logs = logs_taken(entry, after).into_iter();
-            if logs.any(|(_, log)| u64::from(log.committed_rows()) != rows_sent(world, log)) {
-                violate("a log segment has other rows than were committed");
+            if logs.any(|(_, log)| !is_as_sent(world, log)) {
+                violate("a log segment has other rows or versions than were committed");
             }
         }
         Entry::Flush(_, flushed) if !is_void => {
@@ -49,9 +49,17 @@ fn tail(state: &State, owner: Version) -> impl Iterator<Item = &Segment> {
     state.catalogs.kept().filter(move |of| of.created == owner).flat_map(|of| of.segments.tail())
 }
 
-/// How many rows the senders of the batches with the versions of `log` sent.
-fn rows_sent(world: &World, log: &Segment) -> u64 {
+/// Whether `log` has as many rows as were sent in its versions, and gives each batch its own version.
+fn is_as_sent(world: &World, log: &Segment) -> bool {
     let catalogs = world.history.lock().at(log.versions.newest);
-    let batches = catalogs.values().flat_map(|batches| batches.values());
-    batches.filter(|of| log.versions.contains(of.version)).map(|of| of.rows().count() as u64).sum()
+    // The versions of a catalog's batches may alternate with those of its objects.
+    let own =
+        catalogs.values().filter(|of| of.values().any(|of| of.version == log.versions.newest));
+    let batches = own.flat_map(|batches| batches.values());
+    let batches = Vec::from_iter(batches.filter(|of| log.versions.contains(of.version)));
+    let numbering = &log.log.as_ref().expect("it is a log segment").numbering;
+    let numbers = 0..(batches.len() + numbering.void.len()) as u64;
+    let versions = Vec::from_iter(numbers.filter_map(|number| numbering.version(number)));
+    let rows: usize = batches.iter().map(|of| of.rows().count()).sum();
+    rows == log.committed_rows() as usize && batches.iter().all(|of| versions.contains(&of.version))
 }

@@ -43,13 +43,25 @@ struct Terms {
 struct Committed {
     log: SegmentId,
     rows: RecordBatch,
-    /// That of its last batch.
-    version: Version,
+    /// Those of its batches.
+    versions: Vec<Version>,
     state: State,
 }
 
 fn keys_in<'a>(log: &'a RecordBatch, layout: &Layout) -> &'a [Key] {
     log.column(layout.key()).as_primitive::<UInt64Type>().values()
+}
+
+/// The versions of a group's batches, given that of the `last`. The objects that a batch founds
+/// take the version before its own.
+fn versions_ending_with(last: Version, founded_counts: &[u32]) -> Vec<Version> {
+    let steps = founded_counts.iter().map(|&count| 1 + u64::from(count > 0));
+    let mut version = last.0.wrapping_sub(steps.clone().sum());
+    let next = |step| {
+        version = version.wrapping_add(step);
+        Version(version)
+    };
+    steps.map(next).collect()
 }
 
 fn too_large() -> Error {
@@ -197,7 +209,7 @@ impl Gateway {
         let candidates = self.candidates((rows, &layout), (&turn.catalog, radius), &state).await?;
         let log = rows.clone();
         let settled = move || settle(&log, &layout, radius, candidates);
-        let Settlement { objects, founded: new_objects } =
+        let Settlement { objects, founded: new_objects, founded_counts } =
             self.workers.lane(true).compute(settled).await?;
         members.iter_mut().for_each(|member| member.stopwatch.lap("associate"));
 
@@ -225,17 +237,27 @@ impl Gateway {
         let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
         let group = Group { log, commits: members.iter().map(commit).collect() };
         let (matched_at, spots, turn) = (state.version(), turn.spots.clone(), turn.id);
-        let entry = Association { group, column, founded, founded_at, matched_at, spots, turn };
+        let entry = Association {
+            group,
+            column,
+            founded,
+            founded_counts: founded_counts.clone(),
+            founded_at,
+            matched_at,
+            spots,
+            turn,
+        };
         let (version, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
         for log in &staged {
             self.writing.flushing.note_own(log.id);
         }
-        Ok(Committed { log: ids[0], rows, version, state })
+        let versions = versions_ending_with(version, &founded_counts);
+        Ok(Committed { log: ids[0], rows, versions, state })
     }
 
     /// Tells the batches of a group that they are stored, and matches them.
     async fn announce(self: &Arc<Self>, terms: &Terms, members: Vec<Member>, group: Committed) {
-        let (Committed { log, rows, version, state }, count) = (group, members.len());
+        let (Committed { log, rows, versions, state }, count) = (group, members.len());
         metrics::counter!("skyweave_groups_total").increment(1);
         metrics::counter!("skyweave_grouped_batches_total").increment(count as u64);
         // These are short cuts. Without them, each batch's objects and pairs are read from the nodes.
@@ -251,12 +273,12 @@ impl Gateway {
             Some((tables, is_in_order.then(|| GroupMatches::new(catalog, rows, numbering))))
         });
         let (tables, mut matches) = at_hand.unwrap_or_default();
-        let (mut tables, first) = (tables.into_iter(), version.0 + 1 - count as u64);
+        let mut tables = tables.into_iter();
         for (number, Member { commit, verdict, mut stopwatch, .. }) in (0..).zip(members) {
             let stored = Stored {
                 shared: matches.as_mut().map(|all| all.add(number, &commit)).unwrap_or_default(),
                 objects: tables.next(),
-                ..Stored::new(state.clone(), Version(first + number), commit.fingerprint.rows)
+                ..Stored::new(state.clone(), versions[number as usize], commit.fingerprint.rows)
             };
             stopwatch.lap("commit");
             let _ = verdict.send((Ok(stored), stopwatch));

@@ -13,7 +13,9 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::UInt64Type;
 use skyweave_batch::{as_type, committed_rows};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Layout, Match, Numbering, Snapshot, State, Version, Versions};
+use skyweave_ledger::{
+    Commit, Layout, Match, Numbering, Snapshot, State, Version, Versions, companion_name,
+};
 use skyweave_query::{Carried, PIECE_BYTES, Plan};
 use skyweave_store::{batch_bytes, nameless};
 use tokio::sync::oneshot;
@@ -138,6 +140,11 @@ impl Gateway {
         all.retain(|(of, _)| {
             of.catalog != group.catalog || of.uncertainty.counted_order().is_none()
         });
+        // If objects were founded in the midst of the group, its batches see different ones.
+        if !group.numbering.gaps.is_empty() {
+            let objects = companion_name(&group.catalog);
+            all.retain(|(of, _)| of.catalog != objects);
+        }
         all.sort_by_key(|(_, askers)| Reverse(askers.len()));
         all.truncate(MOST_MATCHES);
         let (ticket, _lease) = (self.desk.issue_for_receipt(), self.roster.lease(state));
