@@ -188,3 +188,18 @@ def test_verify_accepts_the_answer_and_finds_one_wrong_number(tmp_path, asked, s
     assert verdict.returncode == 1
     assert "\n1 missing" in verdict.stdout
     assert "\n1 with a wrong" in verdict.stdout
+
+
+def test_a_density_counts_the_partitions_of_hats_that_are_far_from_the_region(sky, name, tmp_path):
+    ra, dec = np.random.default_rng(1).uniform(-2, 2, (2, 4000))
+    rows = {"id": np.arange(4000), "ra": 122 + ra, "dec": 22 + dec, "e": np.ones(4000)}
+    sky.ingest(name, rows)
+    sky.export(name, tmp_path / "hats", rows_per_partition=100)
+    left = {"id": [1], "ra": [122.0], "dec": [22.0]}
+    asked = {"region": skyweave.Cone(122, 22, 0.01), "prior": Prior(0.5, order=5), "find": "best"}
+    of_table, of_hats = (
+        sky.match(left, right, 300, error=100, right_error="e", **asked).to_arrow()
+        for right in (rows, tmp_path / "hats")
+    )
+    assert 0.1 < of_table["p_match"][0].as_py() < 0.9
+    assert of_hats["p_match"].to_pylist() == of_table["p_match"].to_pylist()

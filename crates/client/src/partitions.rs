@@ -21,6 +21,8 @@ impl Input {
         if !is_filed_so
             || !self.names.id.as_ref().is_some_and(is_column)
             || query.at_epoch.is_some()
+            // A prior's density counts the rows of a whole pixel, however far they are.
+            || query.uncertainty.counted_order().is_some() && join.right == Source::Upload(upload)
             || join.radius == Radius::UNLIMITED
         {
             return self;
