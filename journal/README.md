@@ -368,6 +368,8 @@ These are the [known issues](../docs/known-issues.md).
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 - [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
 - [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
+- [A self-match at the epoch of its left or right rows lost pairs](bug-self_match_at_a_rows_epoch_loses_pairs.md)
+- [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
 
 ## The decisions
 

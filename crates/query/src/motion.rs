@@ -52,6 +52,11 @@ impl Binding {
         self.at_epoch() == Some(if side == Side::Left { AtEpoch::Left } else { AtEpoch::Right })
     }
 
+    /// Whether two rows may be another distance apart when they change sides.
+    pub(crate) fn measures_by_side(&self) -> bool {
+        self.gives_epochs(Side::Left) || self.gives_epochs(Side::Right)
+    }
+
     /// Whether the match needs this `quantity` of a side's rows, if they have it.
     pub(crate) fn uses(&self, side: Side, quantity: Quantity) -> bool {
         let is_timely =

@@ -32,9 +32,14 @@ impl Allowance {
         let mut partners = Self::partners(question, neighbours, left);
         let (may_be_alone, must_be_alone) = (partners.fewest == 0, partners.rows.is_empty());
 
-        let found = partners.rows.len();
-        partners.rows.retain(|row| row.partner.is_some_and(|to| question.reports(left, to.row)));
-        if partners.rows.len() < found {
+        let mut are_any_turned = false;
+        partners.rows.retain_mut(|row| {
+            let turned = row.partner.and_then(|to| neighbours.listed_instead(left, &to));
+            are_any_turned |= turned.is_some();
+            row.required &= turned.is_none();
+            turned.is_none_or(|turned| !turned.is_sure)
+        });
+        if are_any_turned {
             partners = Self::any_of(partners.rows);
         }
 

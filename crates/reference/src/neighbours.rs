@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 use crate::allowance::TOLERANCE_ARCSEC;
-use crate::astrometry::{Offset, RELATIVE_TOLERANCE};
-use crate::geometry::{angle_arcsec, unit_vector};
+use crate::astrometry::{Epoch, Offset, RELATIVE_TOLERANCE};
+use crate::geometry::{Vector, angle_arcsec, unit_vector};
 use crate::question::{Find, Method, Question};
 use crate::source::Source;
 use crate::tree::{Point, Tree};
@@ -55,6 +55,51 @@ impl<'a> Neighbours<'a> {
         self.around(1, row, self.left.as_ref().unwrap_or(&self.right))
     }
 
+    /// The pair of `left` and `partner` turned round, if a self-match lists that in its place.
+    pub(crate) fn listed_instead(&self, left: usize, partner: &Neighbour) -> Option<Neighbour> {
+        if self.question.reports(left, partner.row) {
+            return None;
+        }
+        match self.question.astrometry.and_then(|astrometry| astrometry.epoch) {
+            Some(Epoch::Left | Epoch::Right) => {
+                let rows = [partner.row, left];
+                self.pair(
+                    0,
+                    rows,
+                    rows.map(|it| unit_vector(self.question.left[it].position_deg())),
+                )
+            }
+            // It is a pair both ways or neither way, however it is rounded.
+            _ => Some(Neighbour { row: left, is_sure: true, ..*partner }),
+        }
+    }
+
+    /// The `other` row as a neighbour of a `row` of this `side`, if it is one.
+    fn pair(
+        &self,
+        side: usize,
+        [row, other]: [usize; 2],
+        stored: [Vector; 2],
+    ) -> Option<Neighbour> {
+        let Question { radius_arcsec, astrometry, .. } = &self.question;
+        let [left, right] = if side == 0 { [row, other] } else { [other, row] };
+        let sources = [&self.question.left[left], &self.question.right_rows()[right]];
+        let offset = astrometry.as_ref().map(|it| it.offset(sources, [left, right]));
+        let sep_arcsec =
+            offset.map_or_else(|| angle_arcsec(stored[0], stored[1]), |offset| offset.arcsec);
+        let (offset, sigma) = (offset.unwrap_or_default(), astrometry.and_then(|it| it.sigma));
+        let is_within = |side: f64| {
+            sep_arcsec <= radius_arcsec + side * TOLERANCE_ARCSEC
+                && sigma
+                    .is_none_or(|sigma| offset.sigma <= sigma * (1.0 + side * RELATIVE_TOLERANCE))
+        };
+        (is_within(1.0) && (self.question.right.is_some() || other != row)).then(|| {
+            let is_same =
+                sep_arcsec == 0.0 && sources[0].position_deg() == sources[1].position_deg();
+            Neighbour { row: other, sep_arcsec, is_sure: is_same || is_within(-1.0), offset }
+        })
+    }
+
     fn around(&self, side: usize, row: usize, indexes: &[Index]) -> Vec<Neighbour> {
         let Question { radius_arcsec, astrometry, .. } = self.question;
         let sides = [self.question.left, self.question.right_rows()];
@@ -63,28 +108,7 @@ impl<'a> Neighbours<'a> {
             (unit_vector(source.position_deg()), astrometry.and_then(|it| it.sigma));
         let mut found = Vec::new();
         let mut consider = |&(other, vector): &Point| {
-            let [left, right] = if side == 0 { [row, other] } else { [other, row] };
-            let offset =
-                astrometry.map(|it| it.offset([&sides[0][left], &sides[1][right]], [left, right]));
-            let sep_arcsec =
-                offset.map_or_else(|| angle_arcsec(centre, vector), |offset| offset.arcsec);
-            let offset = offset.unwrap_or_default();
-            let is_within = |side: f64| {
-                sep_arcsec <= radius_arcsec + side * TOLERANCE_ARCSEC
-                    && sigma.is_none_or(|sigma| {
-                        offset.sigma <= sigma * (1.0 + side * RELATIVE_TOLERANCE)
-                    })
-            };
-            if is_within(1.0) && (self.question.right.is_some() || other != row) {
-                let is_same =
-                    sep_arcsec == 0.0 && others[other].position_deg() == source.position_deg();
-                found.push(Neighbour {
-                    row: other,
-                    sep_arcsec,
-                    is_sure: is_same || is_within(-1.0),
-                    offset,
-                });
-            }
+            found.extend(self.pair(side, [row, other], [centre, vector]));
         };
         let own_arcsec = self.reaches_arcsec[side].get(row).unwrap_or(&0.0)
             + sigma.map_or(radius_arcsec, |_| 0.0);

@@ -10,7 +10,7 @@ use crate::source::Source;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Find {
     /// All of them. In a self-match each pair comes once, the smaller (id, index) on the left,
-    /// except that [`Keep::Left`] has each pair both ways round.
+    /// unless it is a pair only the other way round. [`Keep::Left`] and a prior have both ways.
     All,
     /// The nearest so many. Ties go to the smaller (id, index).
     Nearest(usize),
@@ -129,7 +129,10 @@ impl<'a> Question<'a> {
             (Keep::Unmatched, false) => Vec::new(),
             _ => partners
                 .iter()
-                .filter(|partner| self.reports(left, partner.row))
+                .filter(|partner| {
+                    let turned = neighbours.listed_instead(left, partner);
+                    turned.is_none_or(|turned| turned.sep_arcsec > self.radius_arcsec)
+                })
                 .map(|partner| Row {
                     left,
                     right: Some(partner.row),
@@ -148,11 +151,12 @@ impl<'a> Question<'a> {
         rows.filter(|&row| self.selected.is_none_or(|selected| selected[row]))
     }
 
-    /// Whether a pair is listed this way round, rather than only the other way.
+    /// Whether a pair is listed this way round even if it is a pair the other way too.
     pub(crate) fn reports(&self, left: usize, right: usize) -> bool {
         self.right.is_some()
             || self.find != Find::All
             || self.keep == Keep::Left
+            || self.astrometry.is_some_and(|astrometry| astrometry.prior.is_some())
             || (&self.left[left].id, left) < (&self.left[right].id, right)
     }
 }

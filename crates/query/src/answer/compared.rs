@@ -1,5 +1,6 @@
 //! Joining runs whose rows move or have errors.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
@@ -18,6 +19,8 @@ use crate::{Segments, Side, Task};
 pub(super) struct Compared {
     measures: Measures,
     classes: Classes,
+    /// In a self-match, the measures that the rows have when they are on the other side.
+    turned: OnceCell<Measures>,
 }
 
 impl Compared {
@@ -50,8 +53,7 @@ impl Job<'_> {
 
     /// The rows of `run` in their classes, which are worked out once however many runs it is joined with.
     pub(super) fn classed<'r>(&self, run: &'r Run<'_>) -> Result<Classed<'r>> {
-        let make = || self.compared(run.side, run.points(), self.measures(run)?);
-        Ok(once(run.compared(), make)?.with(run.points()))
+        Ok(self.compared_run(run)?.with(run.points()))
     }
 
     /// The same for some `partners` in the `right` runs, which are at these `points`.
@@ -71,12 +73,17 @@ impl Job<'_> {
         self.compared(Side::Right, points, Measures(used.map(gather).collect()))
     }
 
+    fn compared_run<'r>(&self, run: &'r Run<'_>) -> Result<&'r Compared> {
+        once(run.compared(), || self.compared(run.side, run.points(), self.measures(run)?))
+    }
+
     fn compared(&self, side: Side, points: Points<'_>, measures: Measures) -> Result<Compared> {
         let limit = self.task.binding().limit().ok_or_else(|| Error::internal("no limit"))?;
         let targets = self.widening()?.targets[side as usize];
         Ok(Compared {
             classes: Classes::of(points, &measures.astrometry(), limit, targets),
             measures,
+            turned: OnceCell::new(),
         })
     }
 
@@ -97,6 +104,29 @@ impl Job<'_> {
         };
         let id = array_value_to_string(&run.column(layout.id)?, row).map_err(Error::internal)?;
         Err(error.within(format_args!("the {side} row with the id {id}")))
+    }
+
+    /// Which of a self-match's pairs are within the limit when they are turned round, in order.
+    /// The `right_rows` are then on the left, and probe.
+    pub(super) fn measure_turned(
+        &self,
+        comparison: Comparison,
+        right: &Run<'_>,
+        [left_rows, right_rows]: [Vec<u32>; 2],
+    ) -> Result<Pairs> {
+        let sides = [&self.turned(right, Side::Left)?, &self.turned(&self.left, Side::Right)?];
+        let mut pairs = Pairs { probing: right_rows, searched: left_rows, ..Pairs::default() };
+        comparison.measure(sides, &mut pairs);
+        Ok(pairs)
+    }
+
+    /// The rows of `run` as they are measured on the other `side`. They must not be searched by class.
+    fn turned<'r>(&self, run: &'r Run<'_>, side: Side) -> Result<Classed<'r>> {
+        let is_used = |quantity| self.task.binding().uses(side, quantity);
+        let read = || Measures::read(self.task.layout(run.side), is_used, |it| run.column(it));
+        let compared = self.compared_run(run)?;
+        let astrometry = once(&compared.turned, read)?.astrometry();
+        Ok(Classed { astrometry, ..compared.with(run.points()) })
     }
 
     /// The column of `sep_sigma` for `pairs` with a `right` run, if the answer has one.

@@ -144,12 +144,16 @@ impl Job<'_> {
         })
     }
 
-    fn join(&self, right: &Run<'_>, prober: Side, enough: usize) -> Result<Pairs> {
+    /// Whether the left rows are of batches that all came after the `right` rows.
+    pub(super) fn is_after(&self, right: &Run<'_>) -> bool {
         let Slice { versions, shown, .. } = self.left.slice;
         let oldest_left = shown.as_ref().map_or(versions.oldest, |shown| shown.versions.oldest);
+        self.task.binding().is_of_batches && right.slice.versions.newest < oldest_left
+    }
+
+    fn join(&self, right: &Run<'_>, prober: Side, enough: usize) -> Result<Pairs> {
         let is_of_batches = self.task.binding().is_of_batches;
-        let is_earlier = is_of_batches && right.slice.versions.newest < oldest_left;
-        if !self.task.is_self_match() || is_earlier {
+        if !self.task.is_self_match() || self.is_after(right) {
             let is_count = self.task.binding().is_count && self.task.pair_test.is_none();
             if is_count && self.is_by_distance_alone() {
                 let [left, right] = [&self.left, right].map(Run::points);
@@ -166,10 +170,10 @@ impl Job<'_> {
                 (left_ranks.identity(left_row).0, right_ranks.identity(right_row).0);
             (is_of_batches && left != right).then_some(right < left)
         };
-        // Every left row must appear on the left, so each gets all its partners. A test of pairs must
-        // see each both ways round too.
+        // Every left row must appear on the left, so each gets all its partners. A pair that may pass
+        // only one way round must be seen both ways too.
         let join = self.task.binding().query.join.as_ref();
-        if join.is_some_and(|join| join.keep == Keep::Left) || self.task.pair_test.is_some() {
+        if join.is_some_and(|join| join.keep == Keep::Left) || self.may_pass_one_way() {
             return self.join_if(right, prober, enough, |left_row, right_row| {
                 by_age(left_row, right_row).unwrap_or_else(|| {
                     left_ranks.identity(left_row) != right_ranks.identity(right_row)

@@ -13,18 +13,27 @@ use super::{BYTES_PER_PAIR, Effort, Job, PIECE_BYTES};
 use crate::{Keep, Output, Side};
 
 impl Job<'_> {
-    /// Drops the pairs that fail the task's test, if it has one.
+    /// Whether two rows may be a pair one way round, and not the other.
+    pub(super) fn may_pass_one_way(&self) -> bool {
+        self.task.pair_test.is_some() || self.task.binding().measures_by_side()
+    }
+
+    /// Drops the pairs that fail the task's test, if it has one, and those that a self-match has twice.
     pub(super) fn test(&self, pairs: &mut Pairs, right: &Run<'_>, prober: Side) -> Result<()> {
-        if self.task.pair_test.is_none() || pairs.probing.is_empty() {
+        let query = &self.task.binding().query;
+        let wants_both_ways = query.uncertainty.prior.is_some()
+            || query.join.as_ref().is_some_and(|join| join.keep == Keep::Left);
+        let may_repeat = self.task.is_self_match()
+            && self.may_pass_one_way()
+            && !wants_both_ways
+            && !self.is_after(right);
+        if (self.task.pair_test.is_none() && !may_repeat) || pairs.probing.is_empty() {
             return Ok(());
         }
         let mut rows = [&pairs.probing[..], &pairs.searched];
         rows.rotate_left(prober as usize);
         let mut passed = self.passing([&self.left, right], rows, &pairs.separation_arcsec)?;
-        let query = &self.task.binding().query;
-        let wants_both_ways = query.uncertainty.prior.is_some()
-            || query.join.as_ref().is_some_and(|join| join.keep == Keep::Left);
-        if self.task.is_self_match() && !wants_both_ways {
+        if may_repeat {
             self.drop_repeats(right, rows, &pairs.separation_arcsec, &mut passed)?;
         }
         retain(&mut pairs.probing, &passed);
@@ -109,11 +118,30 @@ impl Job<'_> {
                 && may_be_left.is_none_or(|passing| passing[right])
         };
         let doubted = Vec::from_iter((0..passed.len()).filter(may_repeat));
-        let [left_rows, right_rows] =
+        if doubted.is_empty() {
+            return Ok(());
+        }
+        let [ours, theirs] =
             [left_rows, right_rows].map(|rows| Vec::from_iter(doubted.iter().map(|&of| rows[of])));
-        let separations = Vec::from_iter(doubted.iter().map(|&pair| separations[pair]));
-        let turned = self.passing([right, &self.left], [&right_rows, &left_rows], &separations)?;
-        doubted.into_iter().zip(turned).for_each(|(pair, is_repeat)| passed[pair] = !is_repeat);
+        let turned = match self.comparison(Side::Left) {
+            Some(comparison) if self.task.binding().measures_by_side() => {
+                self.measure_turned(comparison, right, [ours, theirs])?
+            }
+            _ => Pairs {
+                probing: theirs,
+                searched: ours,
+                separation_arcsec: doubted.iter().map(|&pair| separations[pair]).collect(),
+                ..Pairs::default()
+            },
+        };
+        let rows = [&turned.probing[..], &turned.searched];
+        let verdicts = self.passing([right, &self.left], rows, &turned.separation_arcsec)?;
+        // The turned pairs are in the order of the doubted ones, but lack those beyond the limit.
+        let mut verdicts = turned.searched.iter().zip(&turned.probing).zip(verdicts).peekable();
+        for pair in doubted {
+            let verdict = verdicts.next_if(|(of, _)| *of == (&left_rows[pair], &right_rows[pair]));
+            passed[pair] = !verdict.is_some_and(|(_, is_repeat)| is_repeat);
+        }
         Ok(())
     }
 

@@ -94,8 +94,9 @@ impl Comparison {
         )
     }
 
-    /// Measures the candidates that follow the measured `pairs`, and keeps those that pass.
-    pub(super) fn measure(self, sides: [&Classed<'_>; 2], pairs: &mut Pairs) {
+    /// Measures the candidates that follow the measured `pairs`, and keeps those that pass, in order.
+    /// The rows' classes play no part.
+    pub fn measure(self, sides: [&Classed<'_>; 2], pairs: &mut Pairs) {
         let mut kept = pairs.separation_arcsec.len();
         for start in (kept..pairs.probing.len()).step_by(PAIRS_AT_ONCE) {
             let some = start..pairs.probing.len().min(start + PAIRS_AT_ONCE);
