@@ -277,3 +277,15 @@ def test_the_commands_move_rows_as_python_does(tmp_path):
         assert done.returncode == 0, done.stderr
     for file in ("a.parquet", "b.parquet", "pairs/stars.parquet"):
         check(pq.read_table(tmp_path / file), expected(LEFT, RIGHT, 5, 2016))
+
+
+def test_a_saved_result_is_moved_or_refused(sky, stored, name):
+    gaia, seen_later = stored(GAIA), stored({**IN_2026, "ref_epoch": [2026.0]})
+    sky.search(gaia).save(f"{name}_stars")
+    sky.search(seen_later).save(f"{name}_seen")
+    assert len(sky.match(f"{name}_stars", seen_later, 1, at_epoch=2026)) == 1
+    assert len(sky.match(f"{name}_seen", gaia, 1, at_epoch="left")) == 1
+    sky.match(gaia, stored(STILL), 1, columns="*").save(name)
+    for sides, at_epoch in [((name, gaia), 2026), ((name, gaia), "right"), ((gaia, name), "left")]:
+        with pytest.raises(InvalidInput, match="saved result with no proper motions"):
+            sky.match(*sides, 1, at_epoch=at_epoch).to_arrow()

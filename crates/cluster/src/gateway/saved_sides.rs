@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::ColumnNames;
+use skyweave_batch::{ColumnNames, DeclaredMotion};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{State, Version};
+use skyweave_ledger::{AtEpoch, State, Version};
 use skyweave_protocol::{Heading, Rows, Stopwatch, Want};
 use skyweave_query::{Query, Source, relabel};
 
@@ -23,10 +23,13 @@ pub(super) fn take_as_uploads(
 ) -> Result<Vec<String>> {
     let (sent, mut names) = (uploads.len(), Vec::new());
     let (Some(join), None) = (&mut query.join, &query.batch) else { return Ok(names) };
-    for side in [&mut query.left, &mut join.right] {
+    for (side, own_epoch) in [(&mut query.left, AtEpoch::Left), (&mut join.right, AtEpoch::Right)] {
         let Source::Catalog(name) = side else { continue };
         let layout = &state.catalogs.at(name, version)?.layout;
         if layout.is_saved() {
+            if query.at_epoch.is_some_and(|at_epoch| at_epoch != own_epoch) {
+                check_can_move(name, &layout.schema)?;
+            }
             // The same on both sides is one upload, and so a self-match.
             if !names.contains(name) {
                 uploads.push(heading(name, &layout.schema)?);
@@ -36,6 +39,16 @@ pub(super) fn take_as_uploads(
         }
     }
     Ok(names)
+}
+
+/// A result does not record which of its columns were motions, so only the usual names can say.
+fn check_can_move(name: &str, schema: &Schema) -> Result<()> {
+    if DeclaredMotion::default().find(schema)?.changes_with_time() {
+        return Ok(());
+    }
+    Err(invalid!(
+        "'{name}' is a saved result with no proper motions that can be found, so at_epoch cannot move its rows; save it with columns called pmra, pmdec and ref_epoch, or match its rows as a table"
+    ))
 }
 
 /// The rows come in no fixed order, so they cannot be numbered in place of ids.
