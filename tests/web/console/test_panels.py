@@ -176,4 +176,5 @@ def test_visits_are_shown_with_their_waits_whichever_gateway_took_them(
         assert rows == f"{true_rows:,}"
         assert 0.99 * least_s <= u.Quantity(wait).to_value(u.s) <= 1.01 * most_s
     assert console.figures("#visits-figures")["longest"] == max(listed[:, 2], key=u.Quantity)
-    assert console.find("#waits .dots").get_attribute("d").count("M") == len(sent)
+    dots = console.run("return document.querySelector('#waits .dots').getAttribute('d')")
+    assert dots.count("M") == len(sent)
