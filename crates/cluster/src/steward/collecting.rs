@@ -8,7 +8,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Checkpoint, Decision, Entry, Holders, State};
 use skyweave_protocol::Sweep;
 use skyweave_store::Epoch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{REST_PER_LISTING, Steward};
 use crate::census::{list_by_node, sighted, take_stock};
@@ -16,6 +16,10 @@ use crate::stagger::staggered_by_size;
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The log grows as large as the last checkpoint before it is folded. If the state has since lost a
+/// third of its size, that is too long, so the steward looks this often for such a loss.
+const WEIGH_STATE_EVERY: Duration = Duration::from_secs(300);
 
 impl Steward {
     /// Apart from the rounds, since a sweep names every segment and nothing is in a hurry for it.
@@ -108,25 +112,41 @@ impl Steward {
 
     /// A large checkpoint is stored slowly, and that is no reason to put off repairs.
     pub(super) async fn keep_folding(&self) {
+        let (mut last_bytes, mut weighed) = (0, Instant::now());
         loop {
             sleep(self.upkeep.collect_after / 2).await;
+            let is_weighing = last_bytes > 0 && weighed.elapsed() >= WEIGH_STATE_EVERY;
+            let fold = async |state| match self.fold().await? {
+                None if is_weighing => self.fold_if_under(state, last_bytes / 3 * 2).await,
+                folded => Ok(folded),
+            };
             // Like any write, a fold must not go to a ledger that has lost entries.
-            if let Err(error) = self.roster.latest().and_then(|_| self.fold()).await {
-                tracing::warn!(%error, "cannot fold the ledger");
+            match self.roster.latest().and_then(fold).await {
+                Ok(Some(bytes)) => (last_bytes, weighed) = (bytes, Instant::now()),
+                Ok(None) if is_weighing => weighed = Instant::now(),
+                Ok(None) => {}
+                Err(error) => tracing::warn!(%error, "cannot fold the ledger"),
             }
         }
     }
 
-    pub(super) async fn fold(&self) -> Result<()> {
-        let Steward { roster, workers, upkeep, .. } = self;
-        let Some(state) = roster.ledger.due_for_folding(upkeep.least_fold_bytes) else {
-            return Ok(());
-        };
-        let checkpoint = workers.in_background(move || Checkpoint::of(&state)).await?;
+    /// Folds the log if that is due, and gives the size of its checkpoint.
+    pub(super) async fn fold(&self) -> Result<Option<usize>> {
+        match self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes) {
+            Some(state) => self.fold_if_under(state, usize::MAX).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn fold_if_under(&self, state: State, most_bytes: usize) -> Result<Option<usize>> {
+        let checkpoint = self.workers.in_background(move || Checkpoint::of(&state)).await?;
         let (position, bytes) = (checkpoint.position.0, checkpoint.state.len());
-        roster.ledger.fold(checkpoint).await?;
+        if bytes >= most_bytes {
+            return Ok(None);
+        }
+        self.roster.ledger.fold(checkpoint).await?;
         metrics::gauge!("skyweave_checkpoint_bytes").set(bytes as f64);
         tracing::info!(position, bytes, "folded the ledger");
-        Ok(())
+        Ok(Some(bytes))
     }
 }

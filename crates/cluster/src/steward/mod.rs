@@ -290,7 +290,7 @@ impl Steward {
         let shift = self.merge_all(state, Urgency::Tidying).await?;
         let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
         let state = self.see_replacements(shift.term, state).await?;
-        self.fold().await.map(|()| state)
+        self.fold().await.map(|_| state)
     }
 
     /// Merges the small segments of an embedded store's `catalog`, if there are enough. Other calls and other
