@@ -371,6 +371,7 @@ These are the [known issues](../docs/known-issues.md).
 - [A self-match at the epoch of its left or right rows lost pairs](bug-self_match_at_a_rows_epoch_loses_pairs.md)
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
+- [An epoch that only a later batch declares moves nothing in its receipt](bug-late_epoch_moves_nothing.md)
 
 ## The decisions
 
