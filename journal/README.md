@@ -540,6 +540,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)
 - [The rebuilt engine on 100 machines](0290-a-hundred-machines.md)
 - [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
+- [An independent check of objects, owners, motion and the nodes' flush](0295-the-check-of-objects-and-owners.md)
+- [Are the changed fault tests as strict as before?](0296-the-changes-to-fault-tests.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
