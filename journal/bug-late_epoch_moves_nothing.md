@@ -1,6 +1,6 @@
 # An epoch that only a later batch declares moves nothing in its receipt
 
-**Only the documents are corrected.** The behaviour is unchanged, and is what [the page on motions](../docs/motion.md) describes.
+**This is open,** and breaks P169 of [the promises](../docs/promises.md). [The page on motions](../docs/motion.md) describes what happens for now.
 
 **Found by** an independent review. A catalog's first batch had a column `ref_epoch`, and a later one came with `epoch="ref_epoch"`.
 Its receipt lacked the pair with a star that had moved, although the docstrings said that a batch with an epoch is matched at it. `at_epoch="left"` is the way to ask for that pair.
