@@ -30,7 +30,7 @@ The sky loaded in 158 s, and left 4.3 GiB on a node, where the release left 6.5 
 | 8 | the same, with no astronomers | 52 | 432 | 611 | 257 |
 | 10 | a rack with a gateway and the leader fell silent at the peak | 60 | 714 | 1,132 | 365 |
 
-No visit failed. The median fell as predicted, and the p99 was at the bad end of the prediction. Night 6 was not played, because I gave its senders too little time to prepare it.
+No visit failed, and every answer was right. The median fell as predicted, and the p99 was at the bad end of the prediction. Night 6 was not played, because I gave its senders too little time to prepare it.
 No night stalled for seconds, so those stalls on one machine were probably its shared disk.
 
 **The p99 is the run through the bulge, and nothing else.** I guessed at its cause three times.
@@ -76,3 +76,37 @@ Since the first run, [calls between servers are cheaper](0240-plain-frames-betwe
 Each was aimed at a cost that only separate machines have: the price of a message, machines of unequal speed, and one node's link. Did they move the night's p99, does the camera now hold with its full receipts, and is the saved join back near 10 s after a partition?
 
 **The prediction.** The night's p99 falls to about 350 ms. The camera holds 1,200 batches a second on 35 gateways with ids alone, at a p99 near 1 s, and has a p99 of several seconds with full receipts and object ids.
+
+## The second run
+
+This was commit `9183c3ca`, on other machines of the same kind and another sky. It took 37 core-hours. All the changes were played together, so it does not say what each gained alone.
+
+| night | | p50 ms | p99 ms | max ms | the bulge's p50 | a field's p99, s |
+|--:|---|--:|--:|--:|--:|--:|
+| 0 | straight after the load | 60 | 414 | 2,303 | 294 | 5.0 |
+| 1, 2 | | 59, 51 | 449, 518 | 741, 654 | 268, 273 | 2.3, 2.0 |
+| 3, 4, 5 | after three earlier nights | 47, 52, 49 | 381, 352, 366 | 510, 597, 522 | 255, 211, 213 | 3.0, 1.9, 2.4 |
+| 6 | a rack fell silent at the peak | 60 | 552 | 836 | 303 | 3.7 |
+
+Every answer was right, and the night came out as predicted. Senders still repeat 600 to 700 calls a night on another node. The cure is still fewer calls, segments and files for each bulge visit, and a log in place of small files has not been built.
+
+The saved join took 8.1 s, 15 s after the partition had healed. I did not count the pieces that the gateway carried, and this partition was half as long, so the run does not prove that the fix was what helped.
+
+### The camera collapsed, and I had predicted that it would hold
+
+| 35 gateways, 1,200 batches a second | answered a second | batches in a group | a batch's calls to nodes | its ms on nodes | its ms on gateways |
+|---|--:|--:|--:|--:|--:|
+| first run: ids only, one sender, no readers | 1,193 | 11.3 | 2.2 | 4.6 | 5.2 |
+| ids only, four senders, with light curves and queries | 239 | 3.9 | 78 | 55 | 28 |
+| full receipts and object ids, likewise | 348 | 2.8 | 23 | 27 | 20 |
+
+The loads are not the same, and the last began just as the one before had ended. But **this is probably a regression**, which ten nodes on one machine do not show: there the same build [answers all 1,200 a second](0292-the-loads-on-a-quiet-machine.md).
+The mean node and the five gateways with machines of their own were only about half busy. One node grew to 3,178 MiB, which is over the limit of 3 GiB.
+
+I have no profile of it, so the cause is a guess. Three changes each multiply the calls, and each was measured with few servers.
+
+1. [Patches are now dealt evenly to all gateways](0211-what-a-small-batch-costs-a-gateway.md). I asked for that, to relieve the fullest gateway. It made the groups a third of the size, so there are three times as many log segments.
+2. Each node fetches its own excerpt of each of those, from its holder, for a match with the catalog's own rows.
+3. Every replica fetches them again for a flush.
+
+Once the flush falls behind, each match names more log segments, which slows the flush further. The next step is to play 90 nodes and 35 gateways as pinned processes on one machine, and count the calls for a batch as the tail grows.
