@@ -21,7 +21,6 @@ These are the [known issues](../docs/known-issues.md).
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [An epoch that only a later batch declares moves nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
@@ -372,6 +371,7 @@ These are the [known issues](../docs/known-issues.md).
 - [A self-match at the epoch of its left or right rows lost pairs](bug-self_match_at_a_rows_epoch_loses_pairs.md)
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
+- [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 
 ## The decisions
 

@@ -1,12 +1,21 @@
-# An epoch that only a later batch declares moves nothing in its receipt
+# An epoch that only a later batch declared moved nothing in its receipt
 
-**This is open,** and breaks P169 of [the promises](../docs/promises.md). [The page on motions](../docs/motion.md) describes what happens for now.
+**Fixed.** It broke P169 of [the promises](../docs/promises.md).
 
 **Found by** an independent review. A catalog's first batch had a column `ref_epoch`, and a later one came with `epoch="ref_epoch"`.
-Its receipt lacked the pair with a star that had moved, although the docstrings said that a batch with an epoch is matched at it. `at_epoch="left"` is the way to ask for that pair.
+Its receipt lacked the pair with a star that had moved, although the docstrings said that a batch with an epoch is matched at it.
 
-**Cause.** A receipt moves rows by default only if the catalog's first batch declared an epoch or a motion. The check of a later batch compares only the names of the columns.
+**Cause.** One flag of the catalog, set by its first batch, meant two things: that receipts move rows, and that every row's epoch had been checked.
+The check of a later batch compared only the names of the columns. So two first batches that raced could disagree as well. If the one with `epoch` lost, its receipt moved nothing.
+If it won, the other's rows went unchecked into a catalog that claimed to have checked them, and a row with no epoch was silently matched with stars that had not moved.
 
-**What failed.** Refusing every such batch in `check_fits` broke a right use. If a catalog took its epoch from a file's header, a later batch may give `epoch` as a number in place of its own header's.
+**Options.**
 
-**What was not tried.** The gateway could set `at_epoch` to `"left"` in the matches of such a batch before it records them, or refuse just the batches that ask for a match with moving rows.
+- Refusing every such batch in `check_fits` broke a right use. If a catalog took its epoch from a file's header, a later batch may give `epoch` as a number in place of its own header's.
+- The gateway could set `at_epoch` to `"left"` in the batch's matches. We did not build that. `match(batch=key)` does not read the recorded matches, so it would differ from the receipt.
+  The batch's epochs would not be checked before it was stored, and the direct route and the race would each need a patch too.
+- Chosen: the declaration changes the catalog's layout, as a unit does that a column had lacked. Layouts have versions, so earlier receipts stay as they were, and every route already handles a batch that changes one.
+
+The flag is now two. `is_declared` is set by any batch, and `was_always_declared` only by the first. Without the second, a match still checks the rows that it reads.
+A batch that was not checked, and loses the race to create its catalog to one that was, is told to come again, which the client does by itself.
+A key that was stored before any epoch was declared, and is sent again with one, is a `Conflict`, for its receipt could not move anything.

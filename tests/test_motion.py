@@ -30,6 +30,8 @@ KINDS = [
 STILL = {"id": [1], "ra": [10.0], "dec": [0.0]}
 GAIA = {**STILL, "pmra": [0.0], "pmdec": [3600.0], "ref_epoch": [2016.0]}
 IN_2026 = {"id": [7], "ra": [10.0], "dec": [0.01]}
+DATED = pa.table({**IN_2026, "ref_epoch": [2026.0]})
+UNDATED = pa.table({**IN_2026, "ref_epoch": [None]}, DATED.schema)
 
 
 @pytest.fixture(scope="module")
@@ -206,6 +208,58 @@ def test_the_motion_of_a_skycoord_is_recognised():
     east, north = [[0], [3.6]] * u.arcsec / u.yr
     star = SkyCoord([10] * u.deg, [0] * u.deg, pm_ra_cosdec=east, pm_dec=north)
     assert skyweave.match(star, IN_2026, 0.001, epoch=2016, at_epoch=2026).count() == 1
+
+
+@pytest.mark.parametrize("rows, more", [(1, {}), (1, {"associate": 1}), (30_000, {})], ids=str)
+def test_an_epoch_that_only_a_later_batch_declares_moves_rows_from_then_on(sky, name, rows, more):
+    sky.ingest(gaia := f"{name}_gaia", GAIA)
+    ids = np.arange(rows)
+    visit = {"id": ids, "ra": 10 + ids / 1000, "dec": [0.01] * rows, "ref_epoch": [2026.0] * rows}
+    asked = {"match": gaia, "radius": 1, **more}
+    late = {"epoch": "ref_epoch"}
+    batches = [("before", {}, 0), ("declaring", late, 1), ("again", late, 1), ("after", {}, 1)]
+    for key, declared, pairs in batches:
+        assert len(sky.ingest(name, visit, key=key, **declared, **asked).matches[gaia]) == pairs
+    for key, declared, pairs in batches:
+        assert len(sky.ingest(name, visit, key=key, **declared, **asked).matches[gaia]) == pairs
+        assert len(sky.receipt(name, key).matches[gaia]) == pairs
+        assert sky.match(name, gaia, 1, batch=key).count() == pairs
+    with pytest.raises(skyweave.Conflict):
+        sky.ingest(name, visit, key="before", **late, **asked)
+
+
+def test_a_missing_epoch_is_refused_before_and_after_a_later_batch_declares_one(sky, name):
+    sky.ingest(name, UNDATED)
+    with pytest.raises(InvalidInput, match="row 0"):
+        sky.ingest(name, UNDATED, epoch="ref_epoch")
+    sky.ingest(name, DATED, epoch="ref_epoch")
+    with pytest.raises(InvalidInput, match="the id 7"):
+        sky.match(name, GAIA, 1, at_epoch="left").to_arrow()
+
+
+@pytest.mark.parametrize("loser_declares", [True, False])
+def test_first_batches_that_race_agree_on_whether_they_have_epochs(sky, name, loser_declares):
+    sky.ingest(gaia := f"{name}_gaia", GAIA)
+    table, late = DATED if loser_declares else UNDATED, {"epoch": "ref_epoch"}
+    ours, theirs = (late, {}) if loser_declares else ({}, late)
+
+    def overtaken():
+        yield from table.to_batches()
+        sky.ingest(name, DATED, **theirs)
+
+    def send():
+        asked = {"key": "loser", "match": gaia, "radius": 1, **ours}
+        stream = pa.RecordBatchReader.from_batches(table.schema, overtaken())
+        try:
+            return sky.ingest(name, stream, **asked)
+        except skyweave.Unavailable:
+            return sky.ingest(name, table, **asked)
+
+    if loser_declares:
+        assert len(send().matches[gaia]) == 1
+    else:
+        with pytest.raises(InvalidInput, match="row 0"):
+            send()
 
 
 def test_columns_that_were_only_recognised_change_nothing_until_an_epoch_is_asked_for(sky, name):

@@ -27,8 +27,8 @@ class Match:
         where: A condition in SQL that filters rows before they are matched, or
             `{"left": "...", "right": "..."}`. All the batch's rows are still stored. A term that
             needs both sides, such as `left.mag < right.mag - 1`, is tested on each pair.
-        at_epoch: The epoch to which rows are moved, as in `Sky.match`. If the batch's catalog was
-            created with `epoch` or `pm`, it is `"left"` by default.
+        at_epoch: The epoch to which rows are moved, as in `Sky.match`. If the batch was given an
+            `epoch`, it is `"left"` by default.
         sigma: Keeps the pairs that are within so many standard deviations, as in `Sky.match`.
         prior: Gives each pair a probability, and lets `find` be `"best"`. See `Prior`.
         catalog: The catalog to match with, if that is not the table's name in the dict. This lets

@@ -114,9 +114,8 @@ class Sky:
                 `retracted`. If none is given, a new one is made. If the call is then interrupted,
                 as by Ctrl-C, the traceback names it, and the exception has it as `key`.
             epoch: When the rows were at their positions, as a Julian year, an astropy `Time` or a
-                column's name. A number is stored in a column called `epoch_jyear`. If this catalog
-                was created with `epoch` or `pm`, the receipt moves each catalog that has proper
-                motions to this epoch. Otherwise give its `Match` an `at_epoch`.
+                column's name. A number is stored in a column called `epoch_jyear`. The receipt
+                moves each catalog that has proper motions to this epoch.
             pm: The proper motion `(east, north)`, as columns' names or numbers. They are in mas/yr
                 unless a column has a unit, and the first is already times cos(dec). Gaia's `pmra`,
                 `pmdec` and `ref_epoch` need not be named. The catalog's first batch settles which

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use serde::{Deserialize, Serialize};
@@ -126,7 +127,7 @@ impl DeclaredMotion {
             Some(known) => {
                 known.motion_names().get(&Quantity::Epoch) == Some(&names_of(Quantity::Epoch)[1])
             }
-            None => usual.changes_with_time() || self.0.keys().any(|it| it.is_of_time()),
+            None => usual.changes_with_time() || self.is_of_time(),
         };
         let is_lacking = !usual.has(Quantity::Epoch) && !self.has(Quantity::Epoch);
         let all = self.0.clone().into_iter().chain([(Quantity::Epoch, Declared::Number(year))]);
@@ -186,7 +187,27 @@ impl DeclaredMotion {
             [Some(_), Some(_)] => {}
             _ => columns.retain(|quantity, _| !halves.contains(quantity)),
         }
-        let motion = Motion { columns, is_declared: self.0.keys().any(|it| it.is_of_time()) };
+        let is_declared = self.is_of_time();
+        self.checked(Motion { columns, is_declared, was_always_declared: is_declared }, schema)
+    }
+
+    /// A catalog's `layout` once a later batch has said this, which [fits](Self::check_fits) it.
+    pub(crate) fn declared_in(&self, layout: Arc<Layout>) -> Result<Arc<Layout>> {
+        if layout.motion.is_declared || !self.is_of_time() {
+            return Ok(layout);
+        }
+        let motion = Motion { is_declared: true, ..layout.motion.clone() };
+        let motion = self.checked(motion, &layout.schema)?;
+        Ok(Arc::new(Layout { motion, ..Layout::clone(&layout) }))
+    }
+
+    /// Whether an epoch or a motion is declared.
+    fn is_of_time(&self) -> bool {
+        self.0.keys().any(|quantity| quantity.is_of_time())
+    }
+
+    /// Refuses a declared `motion` that has no epoch, or whose columns are in unknown units.
+    fn checked(&self, motion: Motion, schema: &Schema) -> Result<Motion> {
         if motion.is_declared && !motion.has(Quantity::Epoch) {
             let argument = if self.has(Quantity::PmEast) { "pm" } else { "pm_error" };
             return Err(invalid!(

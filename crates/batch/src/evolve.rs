@@ -1,7 +1,8 @@
 //! How a catalog's columns change to take a batch, and when they may not.
 //!
 //! No change may lose a value. Some need no asking, for they only settle what nobody has declared:
-//! the type of a column that has had only nulls or only guesses from CSV, and a missing unit.
+//! the type of a column that has had only nulls or only guesses from CSV, a missing unit, and an
+//! epoch or a motion that was only recognised by its name.
 
 use std::sync::Arc;
 
@@ -243,6 +244,7 @@ fn join(
     if layout.margin != given.margin
         || layout.role_names() != given.role_names()
         || layout.motion_names() != given.motion_names()
+        || layout.motion.was_always_declared && !given.motion.was_always_declared
     {
         return Err(Error::Unavailable(
             "the catalog was begun meanwhile with another margin, id, position or motion; send the batch again".into(),
@@ -275,7 +277,11 @@ fn join(
     added.sort_unstable();
     fields.extend(added.iter().map(|&column| theirs.get(column).field.clone()));
     seen.extend(added.iter().map(|&column| theirs.get(column).seen));
-    Ok((with_fields(layout, fields)?, seen))
+    let mut joined = with_fields(layout, fields)?;
+    if given.motion.is_declared && !joined.motion.is_declared {
+        Arc::make_mut(&mut joined).motion.is_declared = true;
+    }
+    Ok((joined, seen))
 }
 
 /// How `commit`, whose values are as `noted`, fits `catalogs` as they are now.

@@ -122,13 +122,13 @@ pub(crate) fn fitted_layout(
         }
     }
     if is_fixed && found.is_empty() {
-        return Ok((layout.clone(), refusals));
+        return Ok((names.motion.declared_in(layout.clone())?, refusals));
     }
     for field in given.fields().iter().filter(|field| found.contains_key(field.name().as_str())) {
         fields.push(stored(field, false, false)?);
         refusals.push(None);
     }
-    Ok((with_fields(layout, fields)?, refusals))
+    Ok((names.motion.declared_in(with_fields(layout, fields)?)?, refusals))
 }
 
 pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Result<DataType> {

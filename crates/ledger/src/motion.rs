@@ -18,9 +18,11 @@ pub const GIVE_A_YEAR: &str =
 pub struct Motion {
     /// The column of each quantity that the rows have.
     pub columns: BTreeMap<Quantity, usize>,
-    /// Whether the sender named an epoch or a motion. If not, they were only recognised by their usual
-    /// names, and they change nothing until a match asks for an epoch. Errors are always named.
+    /// Whether any batch so far has named an epoch or a motion. If not, they were only recognised by their
+    /// usual names, and they change nothing until a match asks for an epoch. Errors are always named.
     pub is_declared: bool,
+    /// Whether the first batch did, so that every row was checked as it arrived.
+    pub was_always_declared: bool,
 }
 
 impl Motion {

@@ -99,7 +99,7 @@ impl Job<'_> {
         // Columns that were only recognised by their names have not been checked before.
         let check =
             || measures.first_fault(layout, binding.gives_epochs(side), run.selected.as_deref());
-        let Some((row, error)) = (!layout.motion.is_declared).then(check).flatten() else {
+        let Some((row, error)) = (!layout.motion.was_always_declared).then(check).flatten() else {
             return Ok(measures);
         };
         let id = array_value_to_string(&run.column(layout.id)?, row).map_err(Error::internal)?;
