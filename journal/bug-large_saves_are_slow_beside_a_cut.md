@@ -27,7 +27,7 @@ The code explains that as follows. These steps were read, and not timed one by o
 
 1. A cut-off node tries each holder until it has been silent for five seconds (`read_from`, in `cluster/src/peers.rs`). It does so every time, though it knows that they have all been silent.
 2. Units that want the same segment wait for one fetch (`get_or_insert_async`, in `cluster/src/node/fetch.rs`). A failure is not shared, so the next of them then tries for five seconds of its own. The waits add up, across saves too.
-3. The node answers the gateway's pings, so the gateway keeps choosing it. When a request for several cells fails, their units are sent again in smaller requests, which may go to the same node, or to another on its side (`cluster/src/gateway/routing.rs`).
+3. The node answers the gateway's pings, so the gateway keeps choosing it. When a request for several cells fails, their units are sent again in smaller requests, which may go to the same node, or to another on its side (`cluster/src/gateway/read/routing.rs`).
 4. A query asks another node as well once the first has finished nothing for three seconds. A save waits for 60 s (`SAVING_PATIENCE`), so it sits through every one of those failures.
 
 **The fix.** A fetch for a unit now fails at once if all the holders have been silent for four seconds, have failed a ping or have an ailing disk, and miss one more ping, as it did already for the pieces of a save (`are_out_of_reach`, in `cluster/src/node/fetch.rs`).

@@ -6,7 +6,7 @@
 
 **Cause.** A query at an old version is answered from what its gateway knows already, which may be a moment out of date. But a query that names a batch may also name a later catalog, which that gateway had not yet heard of.
 
-**Fix.** If such a query names a catalog that the gateway does not know, it first asks the ledger for the latest state (`pin_query`, in `cluster/src/gateway/query.rs`).
+**Fix.** If such a query names a catalog that the gateway does not know, it first asks the ledger for the latest state (`pin_query`, in `cluster/src/gateway/read/query.rs`).
 
 **Test.** `a_batch_is_matched_with_a_later_catalog_that_its_gateway_has_not_heard_of`, in `crates/cluster/tests/mishaps/repeats.rs`. It failed with the same error without the fix.
 

@@ -8,7 +8,7 @@ That broke P60 of [the promises](../docs/promises.md). The night is `python -m t
 **The cause.** A piece of a saved result stays on the node that made it, and two others fetch it from there. If they could not, one stand-in after another was asked to, each for seconds and in vain.
 The maker still answered the gateway, so the piece was not made elsewhere either.
 
-**The fix** is in `crates/cluster/src/gateway/piece_copies.rs`. If a node cannot fetch a piece that the gateway can read, the gateway carries it there. It then carries the other pieces of that save
+**The fix** is in `crates/cluster/src/gateway/read/piece_copies.rs`. If a node cannot fetch a piece that the gateway can read, the gateway carries it there. It then carries the other pieces of that save
 that are to leave or reach either node, without waiting for them to fail too.
 
 **The test** is `the_gateway_carries_the_pieces_of_a_save_that_nodes_cannot_fetch`, in `crates/cluster/tests/mishaps/cut_links.rs`. It was seen to fail without the fix.

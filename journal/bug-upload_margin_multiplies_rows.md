@@ -7,7 +7,7 @@ But in a store whose cells had split under the usual margin, and which was then 
 
 **Cause.** [An earlier fix](bug-changed_margin_multiplies_rows.md) narrows a new catalog's margin to fit the cells that there are. An upload's margin was held only to the setting.
 
-**Fix.** An upload gets no margin if its query reaches further than a new catalog's margin would (`upload_margin`, in `cluster/src/gateway/query.rs`). Its rows are then read in their own cells, as for any wide radius.
+**Fix.** An upload gets no margin if its query reaches further than a new catalog's margin would (`upload_margin`, in `cluster/src/gateway/read/query.rs`). Its rows are then read in their own cells, as for any wide radius.
 
 **Test.** `test_an_upload_gets_no_margin_that_is_far_wider_than_the_cells`, in `tests/embedded/test_changed_margin.py`, was seen to fail first.
 

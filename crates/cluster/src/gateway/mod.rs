@@ -1,33 +1,14 @@
 //! A gateway: it follows the ledger, commits batches and plans queries. It keeps nothing.
 
-mod backup;
-mod carrying;
-mod dispatch;
-mod grouping;
+pub(crate) mod admin;
 mod guarded;
 mod history;
 mod keys;
 mod lateness;
-pub(crate) mod membership;
-mod outer;
-mod overview;
-mod piece_copies;
-mod query;
-mod restore;
-mod routing;
-mod save;
-mod saved_sides;
-mod scouting;
+mod read;
 mod sharing;
-mod size;
 mod sorting;
-mod spreading;
 mod stalls;
-mod statement;
-mod stripes;
-mod summary;
-mod survey;
-mod tally;
 mod write;
 
 use std::sync::atomic::AtomicBool;
@@ -48,15 +29,15 @@ use skyweave_sky::TilingPolicy;
 use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
+use self::admin::overview::Lookout;
+use self::admin::summary::summarise;
+use self::admin::tally::Tally;
 pub use self::guarded::Guarded;
 use self::history::LastLook;
 use self::keys::Keys;
-use self::overview::Lookout;
 pub use self::sharing::Limits;
 use self::sharing::{Desk, ThreadsByUser};
 use self::stalls::rows_unless_stalled;
-use self::summary::summarise;
-use self::tally::Tally;
 pub use self::write::orders::DirectRoute;
 use self::write::{Stager, Writing};
 use crate::roster::Roster;

@@ -9,7 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::*;
 use crate::census::sighted;
-use crate::gateway::membership::examine;
+use crate::gateway::admin::membership::examine;
 use crate::steward::Steward;
 use crate::{StorageNode, Upkeep, Workers};
 

@@ -12,7 +12,7 @@ use skyweave_ledger::{
 use skyweave_protocol::{Excerpt, race};
 
 use super::Keys;
-use crate::gateway::backup::READS_AT_ONCE;
+use crate::gateway::admin::backup::READS_AT_ONCE;
 use crate::peers::PATIENCE;
 
 /// An excerpt, and the nodes that have its file, in the order to ask them.

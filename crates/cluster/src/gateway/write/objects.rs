@@ -17,7 +17,7 @@ use skyweave_store::nameless;
 
 use super::together::Matching;
 use crate::gateway::Gateway;
-use crate::gateway::query::Reading;
+use crate::gateway::read::query::Reading;
 
 const WIDEST_RADIUS_ARCSEC: f64 = 300.0;
 

@@ -14,7 +14,7 @@ use skyweave_protocol::Ingest;
 
 use super::ingest::PLACES_PER_PART;
 use crate::gateway::Gateway;
-use crate::gateway::backup::READS_AT_ONCE;
+use crate::gateway::admin::backup::READS_AT_ONCE;
 
 impl Gateway {
     /// Whether the rows that were `noted` under this key have structures, and now hash to what was

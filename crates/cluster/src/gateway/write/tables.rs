@@ -19,7 +19,7 @@ use skyweave_sky::Cell;
 use super::group_matches::SharedPairs;
 use super::together::{Left, Matching};
 use crate::gateway::Gateway;
-use crate::gateway::dispatch::Job;
+use crate::gateway::read::dispatch::Job;
 use crate::gateway::sharing::{Room, Ticket};
 use crate::leases::Lease;
 

@@ -16,10 +16,10 @@ use skyweave_sky::{Cell, Radius};
 use skyweave_store::SegmentId;
 
 use crate::gateway::Gateway;
-use crate::gateway::dispatch::Job;
-use crate::gateway::routing::try_once;
+use crate::gateway::read::dispatch::Job;
+use crate::gateway::read::routing::try_once;
+use crate::gateway::read::spreading::Charged;
 use crate::gateway::sharing::{Holding, Room};
-use crate::gateway::spreading::Charged;
 use crate::peers::PATIENCE;
 use crate::shelf::{Fetched, Shelf};
 

@@ -12,10 +12,10 @@ use skyweave_protocol::{SegmentRows, Shipment};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::{SegmentId, batch_bytes};
 
-use super::Gateway;
 use super::backup::READS_AT_ONCE;
-use super::stalls::unless_stalled;
-use super::write::staging::{GROUP_BYTES, Group, Staging};
+use crate::gateway::Gateway;
+use crate::gateway::stalls::unless_stalled;
+use crate::gateway::write::staging::{GROUP_BYTES, Group, Staging};
 
 /// The segments that are yet to come, by their names in the back-up, and their columns.
 type Awaited = HashMap<SegmentId, (Segment, Columns)>;
@@ -29,7 +29,7 @@ struct Columns {
 }
 
 impl Gateway {
-    pub(super) async fn take_shipment(
+    pub(in crate::gateway) async fn take_shipment(
         self: &Arc<Self>,
         Shipment { contents, segments, .. }: Shipment,
     ) -> Result<Version> {

@@ -15,13 +15,13 @@ use skyweave_sky::{Cell, Key, Radius, Region, Tiling};
 use skyweave_store::StagingId;
 use tokio_util::sync::CancellationToken;
 
-use super::Gateway;
 use super::dispatch::Job;
 use super::saved_sides::take_as_uploads;
-use super::sharing::{Place, Ticket};
 use super::size::are_small;
-use super::sorting::Incoming;
-use super::write::receipt::catalog_for_batch;
+use crate::gateway::Gateway;
+use crate::gateway::sharing::{Place, Ticket};
+use crate::gateway::sorting::Incoming;
+use crate::gateway::write::receipt::catalog_for_batch;
 use crate::shelf::Kept;
 use crate::workers::start;
 
@@ -32,16 +32,16 @@ const COPIES_WHILE_BUILDING: usize = 4;
 const MOST_SPLITS_FOR_MISSING: usize = 1 << 15;
 
 /// What a task is answered from, and how much of the answer is wanted.
-pub(super) struct Reading<'a> {
-    pub(super) state: &'a State,
-    pub(super) version: Version,
-    pub(super) want: Want,
-    pub(super) missing: &'a [Range<Key>],
-    pub(super) save: Option<Save>,
+pub(in crate::gateway) struct Reading<'a> {
+    pub(in crate::gateway) state: &'a State,
+    pub(in crate::gateway) version: Version,
+    pub(in crate::gateway) want: Want,
+    pub(in crate::gateway) missing: &'a [Range<Key>],
+    pub(in crate::gateway) save: Option<Save>,
 }
 
 impl Gateway {
-    pub(super) async fn prepare_query(
+    pub(in crate::gateway) async fn prepare_query(
         &self,
         mut query: Query,
         run: &Run,
@@ -85,7 +85,7 @@ impl Gateway {
         })
     }
 
-    pub(super) async fn run_query(
+    pub(in crate::gateway) async fn run_query(
         self: &Arc<Self>,
         mut query: Query,
         run: Run,
@@ -120,7 +120,7 @@ impl Gateway {
     }
 
     /// The answer to a query that is bound already, whether it came alone or in a statement.
-    pub(super) async fn run_task(
+    pub(in crate::gateway) async fn run_task(
         self: &Arc<Self>,
         task: Arc<Task>,
         uploads: Vec<Rows>,
@@ -189,7 +189,7 @@ impl Gateway {
     }
 
     /// The job and its cells. Testing those against a costly region takes a turn, and can be stopped.
-    pub(super) async fn with_cells(&self, job: Job) -> Result<(Job, Vec<Cell>)> {
+    pub(in crate::gateway) async fn with_cells(&self, job: Job) -> Result<(Job, Vec<Cell>)> {
         if !job.plan.task.binding().query.has_costly_region() {
             let cells = job.plan.cells();
             return Ok((job, cells));
@@ -205,7 +205,7 @@ impl Gateway {
     }
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
-    pub(super) async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
+    pub(in crate::gateway) async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
         self.enrol().await?;
         let is_old = at.is_some_and(|at| at <= self.roster.ledger.known().version());
         let state = if is_old { self.roster.recent().await? } else { self.roster.latest().await? };
@@ -239,7 +239,7 @@ impl Gateway {
     }
 
     /// Checks a query and compiles it. If that could take long, it is done in its user's turn.
-    pub(super) async fn bind(
+    pub(in crate::gateway) async fn bind(
         &self,
         query: Query,
         uploads: &[Heading],
@@ -275,7 +275,7 @@ impl Gateway {
     }
 
     /// A query must be bound and run with one `state`, for its uploads' margins depend on that.
-    pub(super) fn intakes(
+    pub(in crate::gateway) fn intakes(
         &self,
         query: &Query,
         uploads: &[Heading],
@@ -366,7 +366,7 @@ fn cut_around(missing: &[Range<Key>], tiling: &mut Tiling) -> Result<()> {
 }
 
 /// The rows of the catalog called `name` that one side of `task` may read.
-pub(super) fn snapshot(
+pub(in crate::gateway) fn snapshot(
     task: &Task,
     side: Side,
     name: &str,
@@ -429,7 +429,7 @@ fn batch_in<'a>(catalog: &'a Catalog, key: &str) -> Result<&'a Batch> {
 }
 
 /// The layout of each of the query's sources.
-pub(super) fn layouts(
+pub(in crate::gateway) fn layouts(
     query: &Query,
     intakes: &[Arc<Intake>],
     state: &State,

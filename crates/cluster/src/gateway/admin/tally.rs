@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// Counts of one kind, which are made one at a time.
-pub(super) struct Tally<T> {
+pub(in crate::gateway) struct Tally<T> {
     begun: Arc<AtomicU64>,
     /// Held through a count.
     last: Arc<Mutex<Option<Count<T>>>>,
@@ -36,7 +36,7 @@ impl<T> Default for Tally<T> {
 
 impl<T: Clone + Send + 'static> Tally<T> {
     /// The outcome of a count that began after this call: this `count`, or another asker's.
-    pub(super) async fn join(
+    pub(in crate::gateway) async fn join(
         &self,
         count: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {

@@ -12,8 +12,8 @@ use skyweave_store::{SegmentId, Usage};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::Gateway;
 use super::summary::shown_rows;
+use crate::gateway::Gateway;
 use crate::roster::Sightings;
 use crate::{CatalogOverview, Density, NodeOverview, Overview};
 
@@ -30,7 +30,7 @@ type Shared = (Arc<Overview>, Instant);
 
 /// Each lock goes with its sum, which outlives a caller who gives up. So each takes one thread at most.
 #[derive(Default)]
-pub(super) struct Lookout {
+pub(in crate::gateway) struct Lookout {
     last: Arc<Mutex<Option<Shared>>>,
     mapping: Arc<Mutex<()>>,
 }

@@ -4,7 +4,7 @@ use skyweave_ledger::{State, Version};
 use skyweave_query::{Query, Source};
 use skyweave_sky::{Cell, Key, Overlap};
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 /// So many can be dealt evenly to two, three or four gateways.
 const STRIPES: u64 = 12;

@@ -7,9 +7,9 @@ use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_sky::Cell;
 
-use super::Gateway;
 use super::dispatch::Job;
 use super::save::Saving;
+use crate::gateway::Gateway;
 
 impl Gateway {
     /// The jobs whose answers add up to that of `job`. For any other query, that is the job itself.

@@ -27,15 +27,15 @@ use skyweave_sky::{Cell, EVERY_KEY};
 use skyweave_store::{SegmentId, batch_bytes, fresh_id};
 use tokio_util::sync::CancellationToken;
 
-use super::Gateway;
 use super::piece_copies::{Copying, Detours};
-use super::sharing::Ticket;
-use super::write::ingest::check_names;
-use super::write::staging::Staging;
+use crate::gateway::Gateway;
+use crate::gateway::sharing::Ticket;
+use crate::gateway::write::ingest::check_names;
+use crate::gateway::write::staging::Staging;
 use crate::peers::NodePeer;
 
 /// A piece waits its turn to be copied, so one that is slow is seldom worth making again elsewhere.
-pub(super) const SAVING_PATIENCE: Patience = Patience {
+pub(in crate::gateway) const SAVING_PATIENCE: Patience = Patience {
     silence: Duration::from_secs(1),
     at_most: Duration::from_secs(60),
     ..Patience::BRIEF
@@ -51,7 +51,7 @@ const GATHERED_PER_LEAST_STORED: usize = 64;
 type Replies = BoxStream<'static, Result<Reply>>;
 
 /// One attempt to save a result.
-pub(super) struct Saving {
+pub(in crate::gateway) struct Saving {
     save: Save,
     layout: Arc<Layout>,
     state: State,
@@ -61,20 +61,20 @@ pub(super) struct Saving {
     numbers: AtomicU32,
     /// How large the pieces are so far, so that a result which passes a quota is ended early.
     bytes: AtomicU64,
-    pub(super) efforts: Mutex<Efforts>,
+    pub(in crate::gateway) efforts: Mutex<Efforts>,
     stored: Mutex<Vec<Segment>>,
     detours: Mutex<Detours>,
 }
 
 impl Saving {
     /// Whether rows of `schema` can be stored just as a node makes them.
-    pub(super) fn takes(&self, schema: &Schema) -> bool {
+    pub(in crate::gateway) fn takes(&self, schema: &Schema) -> bool {
         let mut fields = schema.fields().iter().zip(self.layout.schema.fields());
         fields.all(|(made, stored)| made.data_type() == stored.data_type())
     }
 
     /// Counts in the segment of a piece that is part of the answer, as one that lost a race is not.
-    pub(super) fn accept(&self, piece: &mut Piece) {
+    pub(in crate::gateway) fn accept(&self, piece: &mut Piece) {
         self.bytes.fetch_add(piece.stored.as_ref().map_or(0, |of| of.bytes), Relaxed);
         self.stored.lock().extend(piece.stored.take());
     }
@@ -97,13 +97,13 @@ impl Saving {
 impl Gateway {
     /// The replies to a `save` that has been done. They need nothing of its question, so a doubt
     /// can be settled even after the version that was asked has expired.
-    pub(super) async fn saved_earlier(&self, save: &Save) -> Result<Option<Replies>> {
+    pub(in crate::gateway) async fn saved_earlier(&self, save: &Save) -> Result<Option<Replies>> {
         let done = already_saved(save, &self.latest().await?);
         Ok(done.map(|done| stream::once(ready(Ok(done))).boxed()))
     }
 
     /// Saves the rows that `answer` gives, whose columns are `schema`, unless that has been done.
-    pub(super) async fn save(
+    pub(in crate::gateway) async fn save(
         self: &Arc<Self>,
         save: Save,
         schema: &Schema,
@@ -215,7 +215,7 @@ impl Gateway {
     }
 
     /// Has `node` answer `work` and keep the piece, and then has other nodes copy it.
-    pub(super) async fn answer_and_store(
+    pub(in crate::gateway) async fn answer_and_store(
         &self,
         saving: &Saving,
         &(node, ref peer): &(NodeId, NodePeer),

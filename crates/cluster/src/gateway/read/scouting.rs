@@ -7,8 +7,8 @@ use skyweave_error::Result;
 use skyweave_query::{Plan, Side};
 use skyweave_sky::Extremes;
 
-use super::Gateway;
 use super::dispatch::Job;
+use crate::gateway::Gateway;
 
 impl Gateway {
     /// Gives each side of `job` that has radii of its own the extremes of those.

@@ -14,9 +14,9 @@ use skyweave_query::{Carried, Join, MOST_SPREAD_BYTES, Piece};
 use skyweave_sky::Cell;
 use skyweave_store::batch_bytes;
 
-use super::Gateway;
 use super::dispatch::Job;
-use super::sharing::{Holding, Ticket};
+use crate::gateway::Gateway;
+use crate::gateway::sharing::{Holding, Ticket};
 use crate::lane::Lane;
 use crate::shelf::Kept;
 
@@ -26,11 +26,11 @@ const SMALL_UPLOAD_BYTES: usize = 512 << 10;
 type Replies = BoxStream<'static, Result<Reply>>;
 
 /// Something that is charged to its user's share of the gateway's memory.
-pub(super) type Charged<T> = (T, Vec<Holding>);
+pub(in crate::gateway) type Charged<T> = (T, Vec<Holding>);
 
 impl Gateway {
     /// The answer for the left rows of `cells`, by whichever way moves fewer rows.
-    pub(super) fn carry_out(self: &Arc<Self>, job: Job, cells: Vec<Cell>) -> Replies {
+    pub(in crate::gateway) fn carry_out(self: &Arc<Self>, job: Job, cells: Vec<Cell>) -> Replies {
         let Some(rounds) = job.plan.rounds(&cells).filter(|_| job.saving.is_none()) else {
             return self.dispatch(job, cells);
         };
@@ -75,7 +75,7 @@ impl Gateway {
     }
 
     /// The left rows of `cells`, as they are carried, unless they are too many to hold.
-    pub(super) async fn left_rows(
+    pub(in crate::gateway) async fn left_rows(
         self: &Arc<Self>,
         job: &Job,
         cells: &[Cell],
@@ -93,7 +93,7 @@ impl Gateway {
     }
 
     /// A segment of the left `rows` for each cell that they reach, unless the copies are too many.
-    pub(super) async fn spread(
+    pub(in crate::gateway) async fn spread(
         &self,
         job: &Job,
         rows: &RecordBatch,
@@ -108,7 +108,7 @@ impl Gateway {
         }))
     }
 
-    pub(super) fn lane_of(&self, job: &Job) -> Lane {
+    pub(in crate::gateway) fn lane_of(&self, job: &Job) -> Lane {
         self.workers.lane(job.plan.task.is_receipt()).on_behalf_of(&job.asker())
     }
 }

@@ -16,10 +16,10 @@ use skyweave_sky::{Cell, EVERY_KEY};
 use skyweave_store::{SegmentId, batch_bytes};
 use tokio::time::Instant;
 
-use super::Gateway;
 use super::carrying::Uploaded;
 use super::save::Saving;
-use super::sharing::{Room, Ticket, Window};
+use crate::gateway::Gateway;
+use crate::gateway::sharing::{Room, Ticket, Window};
 use crate::leases::Lease;
 use crate::peers::PATIENCE;
 use crate::shelf::Kept;
@@ -40,13 +40,13 @@ const BYTES_PER_CELL: usize = 2 * size_of::<Portion>();
 const TIME_OF_A_QUICK_RECEIPT: Duration = Duration::from_secs(1);
 
 /// A plan, with what it takes to carry it out.
-pub(super) struct Job {
-    pub(super) plan: Plan,
-    pub(super) members: Arc<Members>,
-    pub(super) uploads: HashMap<SegmentId, Arc<Kept>>,
-    pub(super) ticket: Arc<Ticket>,
+pub(in crate::gateway) struct Job {
+    pub(in crate::gateway) plan: Plan,
+    pub(in crate::gateway) members: Arc<Members>,
+    pub(in crate::gateway) uploads: HashMap<SegmentId, Arc<Kept>>,
+    pub(in crate::gateway) ticket: Arc<Ticket>,
     /// Set if the nodes are to store their pieces.
-    pub(super) saving: Option<Arc<Saving>>,
+    pub(in crate::gateway) saving: Option<Arc<Saving>>,
     /// Known once its cells have been weighed.
     expected_time: OnceLock<Duration>,
     began: Instant,
@@ -55,7 +55,7 @@ pub(super) struct Job {
 
 impl Job {
     /// Whose turns its work takes, and how large it is.
-    pub(super) fn asker(&self) -> Asker {
+    pub(in crate::gateway) fn asker(&self) -> Asker {
         let expected_time = self.expected_time.get().copied().unwrap_or_default();
         let mut asker = Asker { expected_time, ..self.ticket.asker() };
         if self.plan.task.is_receipt() && self.began.elapsed() > TIME_OF_A_QUICK_RECEIPT {
@@ -65,7 +65,11 @@ impl Job {
     }
 
     /// A job for one step of this one, whose plan reads the same state.
-    pub(super) fn step(&self, plan: Plan, uploads: HashMap<SegmentId, Arc<Kept>>) -> Self {
+    pub(in crate::gateway) fn step(
+        &self,
+        plan: Plan,
+        uploads: HashMap<SegmentId, Arc<Kept>>,
+    ) -> Self {
         let (members, ticket, _lease) =
             (self.members.clone(), self.ticket.clone(), self._lease.clone());
         let (saving, expected_time) = Default::default();
@@ -73,7 +77,7 @@ impl Job {
     }
 
     /// The same job, whose pieces the nodes store for `saving` if they can as they are.
-    pub(super) fn storing_for(self, saving: Option<Arc<Saving>>) -> Self {
+    pub(in crate::gateway) fn storing_for(self, saving: Option<Arc<Saving>>) -> Self {
         Self { saving: saving.filter(|saving| saving.takes(self.plan.task.schema())), ..self }
     }
 }
@@ -93,7 +97,7 @@ impl From<Vec<Unit>> for Bundle {
 
 impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
-    pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
+    pub(in crate::gateway) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
         let (expected_time, _lease) = (OnceLock::new(), self.roster.lease(state).into());
         Job {
@@ -109,7 +113,7 @@ impl Gateway {
     }
 
     /// The answer for the left rows of `cells`.
-    pub(super) fn dispatch(
+    pub(in crate::gateway) fn dispatch(
         self: &Arc<Self>,
         job: Job,
         cells: Vec<Cell>,

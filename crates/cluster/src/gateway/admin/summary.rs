@@ -3,7 +3,7 @@
 use skyweave_ledger::{Catalog, Catalogs};
 use skyweave_protocol::CatalogSummary;
 
-pub(super) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
+pub(in crate::gateway) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
     let mut cells: Vec<_> = catalog.segments.cut().map(|segment| segment.cell).collect();
     cells.dedup();
     CatalogSummary {
@@ -20,6 +20,6 @@ pub(super) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
     }
 }
 
-pub(super) fn shown_rows(catalog: &Catalog) -> u64 {
+pub(in crate::gateway) fn shown_rows(catalog: &Catalog) -> u64 {
     catalog.rows_shown(catalog.totals(), catalog.last_changed())
 }

@@ -7,9 +7,9 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Entry, Member, NodeId, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 
-use super::Gateway;
 use crate::census::{Census, sighted};
 use crate::debt::Debt;
+use crate::gateway::Gateway;
 use crate::roster::{ROUND, Roster, Sightings};
 use crate::stagger::staggered;
 use crate::{Upkeep, Workers};
@@ -18,7 +18,7 @@ use crate::{Upkeep, Workers};
 const RACKS_FOR_THE_FULL_PROMISE: usize = 5;
 
 impl Gateway {
-    pub(super) async fn keep_enrolling(&self) {
+    pub(in crate::gateway) async fn keep_enrolling(&self) {
         loop {
             match self.roster.call_roll().await.and_then(|state| self.check_founded(&state)) {
                 Ok(()) => {
@@ -35,7 +35,7 @@ impl Gateway {
     }
 
     /// Succeeds once this gateway has greeted the nodes, and the cluster can take batches.
-    pub(super) async fn enrol(&self) -> Result<()> {
+    pub(in crate::gateway) async fn enrol(&self) -> Result<()> {
         let enrol = || async { self.check_founded(&self.roster.call_roll().await?) };
         self.enrolled.get_or_try_init(enrol).await.copied()
     }
@@ -59,12 +59,12 @@ impl Gateway {
         racks.map_err(|refusal| Error::Unavailable(refusal.to_string()))
     }
 
-    pub(super) fn racks_needed(&self) -> usize {
+    pub(in crate::gateway) fn racks_needed(&self) -> usize {
         if self.settings.accepts_weaker_promise { 0 } else { RACKS_FOR_THE_FULL_PROMISE }
     }
 
     /// Puts the node at `address` in service, whether it is new or had been drained.
-    pub(super) async fn take_in(&self, address: &String) -> Result<String> {
+    pub(in crate::gateway) async fn take_in(&self, address: &String) -> Result<String> {
         let state = self.roster.call_roll_with(Some(address)).await?;
         let sighting = self.roster.sightings().remove(address);
         let name = sighting.ok_or_else(|| Error::internal("a node was not greeted"))?.answer?.name;
@@ -73,7 +73,7 @@ impl Gateway {
     }
 
     /// The metrics of every node that answers.
-    pub(super) async fn node_metrics(&self) -> Vec<Metrics> {
+    pub(in crate::gateway) async fn node_metrics(&self) -> Vec<Metrics> {
         let members = &self.roster.ledger.known().members;
         let ask = |node: NodeId| async move {
             let peer = self.roster.peer(members, node).ok()?;
@@ -85,7 +85,7 @@ impl Gateway {
     }
 
     /// Asks every node what it has, for the ledger knows only what each once confirmed.
-    pub(super) async fn assess(&self) -> Result<Health> {
+    pub(in crate::gateway) async fn assess(&self) -> Result<Health> {
         let (state, absent_ledger_members) =
             tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
         let state = state?;

@@ -10,13 +10,13 @@ use skyweave_ledger::{Holders, Layout, Members, Placement, Segment};
 use skyweave_protocol::Shipment;
 use skyweave_store::{SegmentId, budget};
 
-use super::Gateway;
-use super::stalls::LapsingLease;
+use crate::gateway::Gateway;
+use crate::gateway::stalls::LapsingLease;
 use crate::peers::read_from;
 use crate::workers::start;
 
 /// No more segments than this wait in memory, however slow the caller is.
-pub(super) const READS_AT_ONCE: usize = 8;
+pub(in crate::gateway) const READS_AT_ONCE: usize = 8;
 
 /// The `rows` of `segment` with the lasting ids of their objects, for other tools read back-ups too.
 fn with_object_ids(segment: &Segment, rows: RecordBatch) -> Result<RecordBatch> {
@@ -31,7 +31,7 @@ fn with_object_ids(segment: &Segment, rows: RecordBatch) -> Result<RecordBatch> 
 }
 
 impl Gateway {
-    pub(super) async fn ship(
+    pub(in crate::gateway) async fn ship(
         self: Arc<Self>,
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
@@ -74,7 +74,7 @@ impl Gateway {
     }
 
     /// Reads from whichever holder has a sound copy, and gives the columns their names.
-    pub(super) async fn read_whole(
+    pub(in crate::gateway) async fn read_whole(
         &self,
         members: &Members,
         layout: &Layout,

@@ -12,9 +12,9 @@ use skyweave_query::{Assignment, Piece, Unit, slices_of};
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
-use super::Gateway;
 use super::dispatch::Job;
 use super::save::SAVING_PATIENCE;
+use crate::gateway::Gateway;
 use crate::peers::{NodePeer, PATIENCE, PATIENCE_IN_A_QUEUE};
 use crate::turns::Asker;
 
@@ -23,7 +23,7 @@ const MOST_ATTEMPTS: usize = 4;
 
 impl Gateway {
     /// The piece for `units`, from the node that `assignment` names if it can give it.
-    pub(super) async fn send(
+    pub(in crate::gateway) async fn send(
         &self,
         job: &Job,
         units: Vec<Unit>,
@@ -69,7 +69,7 @@ impl Gateway {
     }
 
     /// The request for `units`, and the nodes that it could go to, with the `chosen` one first.
-    pub(super) fn address(
+    pub(in crate::gateway) fn address(
         &self,
         job: &Job,
         units: Vec<Unit>,
@@ -113,7 +113,7 @@ impl Gateway {
 }
 
 /// The result of `call`, unless it is overdue or fails in a way that another node might not.
-pub(super) async fn try_once<T>(
+pub(in crate::gateway) async fn try_once<T>(
     peer: &NodePeer,
     patience: Patience,
     call: impl Future<Output = Result<T>>,

@@ -10,9 +10,9 @@ use skyweave_ledger::{AtEpoch, State, Version};
 use skyweave_protocol::{Heading, Rows, Stopwatch, Want};
 use skyweave_query::{Query, Source, relabel};
 
-use super::Gateway;
 use super::query::Reading;
-use super::sharing::Ticket;
+use crate::gateway::Gateway;
+use crate::gateway::sharing::Ticket;
 
 /// Makes each side of a match that is a saved result into an upload, whose heading it adds to those
 /// of the `uploads`. It gives the names of those results, in that order.

@@ -11,8 +11,8 @@ use skyweave_protocol::{Prepared, Reply, Run, Want};
 use skyweave_query::{Binding, Chains, Grouping, Plan, Query, Round, Task};
 use skyweave_sky::Cell;
 
-use super::Gateway;
-use super::sharing::{Holding, Place, Ticket};
+use crate::gateway::Gateway;
+use crate::gateway::sharing::{Holding, Place, Ticket};
 use crate::lane::Lane;
 use crate::leases::Lease;
 
@@ -40,7 +40,7 @@ struct Grouper {
 }
 
 impl Gateway {
-    pub(super) async fn prepare_grouping(
+    pub(in crate::gateway) async fn prepare_grouping(
         self: &Arc<Self>,
         grouping: Grouping,
         ticket: Arc<Ticket>,
@@ -58,7 +58,7 @@ impl Gateway {
         })
     }
 
-    pub(super) async fn run_grouping(
+    pub(in crate::gateway) async fn run_grouping(
         self: &Arc<Self>,
         grouping: Grouping,
         run: Run,

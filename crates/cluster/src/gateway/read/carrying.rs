@@ -14,8 +14,8 @@ use skyweave_error::Result;
 use skyweave_query::{Piece, Unit, slices_of};
 use skyweave_store::{SegmentId, nameless};
 
-use super::Gateway;
 use super::dispatch::Job;
+use crate::gateway::Gateway;
 use crate::peers::read_from;
 use crate::shelf::{Fetched, Kept, Shelf};
 
@@ -23,14 +23,14 @@ use crate::shelf::{Fetched, Kept, Shelf};
 const MOST_CARRIED_BYTES: usize = 32 << 20;
 
 /// The uploaded segments that some units name.
-pub(super) struct Uploaded {
+pub(in crate::gateway) struct Uploaded {
     segments: HashMap<SegmentId, Arc<Kept>>,
     bytes: usize,
     has_stored_rows: bool,
 }
 
 impl Uploaded {
-    pub(super) fn named_by(units: &[Unit], job: &Job) -> Self {
+    pub(in crate::gateway) fn named_by(units: &[Unit], job: &Job) -> Self {
         let named = slices_of(units).map(|(_, slice)| slice.segment);
         let segments: HashMap<_, _> = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
@@ -41,12 +41,12 @@ impl Uploaded {
     }
 
     /// Whether the units go to a node, and these segments with them.
-    pub(super) fn travels(&self) -> bool {
+    pub(in crate::gateway) fn travels(&self) -> bool {
         self.has_stored_rows && self.bytes <= MOST_CARRIED_BYTES
     }
 
     /// How much is in memory on its way to a node, or on its way from one.
-    pub(super) fn moving_bytes(&self) -> usize {
+    pub(in crate::gateway) fn moving_bytes(&self) -> usize {
         match (self.travels(), self.has_stored_rows) {
             (true, _) => self.bytes,
             (false, true) => LARGEST_SEGMENT_BYTES,
@@ -57,7 +57,10 @@ impl Uploaded {
 
 impl Gateway {
     /// The segments as a request carries them.
-    pub(super) async fn load(&self, uploaded: Uploaded) -> Result<HashMap<SegmentId, RecordBatch>> {
+    pub(in crate::gateway) async fn load(
+        &self,
+        uploaded: Uploaded,
+    ) -> Result<HashMap<SegmentId, RecordBatch>> {
         let segments = uploaded.segments;
         let is_any_spilled = segments.values().any(|kept| kept.rows.is_spilled());
         let load = move || segments.iter().map(|(id, kept)| Ok((*id, kept.rows.load()?))).collect();
@@ -65,7 +68,7 @@ impl Gateway {
     }
 
     /// The piece for `units`, made on this gateway.
-    pub(super) async fn answer_here(
+    pub(in crate::gateway) async fn answer_here(
         &self,
         job: &Job,
         units: Vec<Unit>,

@@ -14,8 +14,8 @@ use skyweave_query::slices_of;
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
-use super::Gateway;
 use super::dispatch::Job;
+use crate::gateway::Gateway;
 
 /// The nodes are asked about this many copies in one round, which takes a few megabytes.
 const COPIES_IN_A_ROUND: usize = 30_000;

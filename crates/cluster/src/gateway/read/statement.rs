@@ -17,10 +17,10 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Gateway;
 use super::query::Reading;
-use super::sharing::{Place, Pool, Ticket, UserThreads};
 use super::size::are_small;
+use crate::gateway::Gateway;
+use crate::gateway::sharing::{Place, Pool, Ticket, UserThreads};
 use crate::leases::Lease;
 use crate::workers::relay;
 
@@ -71,7 +71,7 @@ impl Cluster for Leaves {
 }
 
 impl Gateway {
-    pub(super) async fn prepare_statement(
+    pub(in crate::gateway) async fn prepare_statement(
         self: &Arc<Self>,
         statement: Statement,
         partitions: Option<u16>,
@@ -103,7 +103,7 @@ impl Gateway {
         Ok(Prepared { version, schema, upload_columns, cuts, origin, digest })
     }
 
-    pub(super) async fn run_statement(
+    pub(in crate::gateway) async fn run_statement(
         self: &Arc<Self>,
         statement: Statement,
         run: Run,
