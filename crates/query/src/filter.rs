@@ -14,9 +14,7 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::prelude::{Expr, SessionConfig};
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr as Sql, ExprWithAlias, visit_expressions,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
 use skyweave_batch::columns_by_name;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
@@ -28,6 +26,7 @@ use crate::fractions::as_in_conditions;
 use crate::pace::Cost;
 use crate::sieve::Sieve;
 use crate::task::separation_field;
+use crate::walk::visit_expressions;
 use crate::{
     Condition, Output, Segments, Side, Test, carry, check_orders_no_mixture, exactly, explain,
     grammar,

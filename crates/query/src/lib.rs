@@ -45,6 +45,7 @@ mod task;
 mod task_cache;
 mod unit;
 mod unlimited;
+pub mod walk;
 mod whole;
 mod widened;
 mod xor;

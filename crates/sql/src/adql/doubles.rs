@@ -8,8 +8,9 @@ use std::ops::ControlFlow::Continue;
 
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Statement, Value, visit_expressions_mut,
+    FunctionArguments, Statement, Value,
 };
+use skyweave_query::walk::visit_expressions_mut;
 
 use crate::tables::find_function;
 

@@ -12,9 +12,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause,
-    Query, SetExpr, Statement, Top, TopQuantity, Value, VisitMut, VisitorMut,
+    Query, SetExpr, Statement, Top, TopQuantity, Value, VisitorMut,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::VisitMut;
 
 use crate::exact::{call, plain_query};
 use doubles::as_double;

@@ -18,8 +18,9 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr as Term, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderBy, Query, SetExpr, Statement, Value, VisitMut, VisitorMut,
+    Expr, OrderBy, Query, SetExpr, Statement, Value, VisitorMut,
 };
+use skyweave_query::walk::VisitMut;
 
 use super::names::{NAMED, OF_SUBQUERY, call, named_as_subquery};
 use super::sorts::takes_many_rows;

@@ -11,9 +11,10 @@ use std::ops::ControlFlow::Continue;
 
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr,
-    Value, visit_expressions,
+    Value,
 };
 use skyweave_error::{Result, invalid};
+use skyweave_query::walk::visit_expressions;
 
 use super::grouped::place_of;
 use super::hidden::SORT_KEY;

@@ -15,8 +15,9 @@ use datafusion::logical_expr::Expr as Term;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr,
-    Statement, Value, VisitMut, VisitorMut,
+    Statement, Value, VisitorMut,
 };
+use skyweave_query::walk::VisitMut;
 
 use super::parts::OwnParts;
 use super::rephrase::has_group_by;

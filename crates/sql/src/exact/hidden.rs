@@ -10,9 +10,10 @@ use std::ptr;
 
 use datafusion::sql::sqlparser::ast::{
     Distinct, ExcludeSelectItem, Expr, GroupByExpr, Ident, Query, Select, SelectItem, SetExpr,
-    Statement, Visit, VisitMut, Visitor, VisitorMut,
+    Statement, Visitor, VisitorMut,
 };
 use skyweave_error::{Error, Result};
+use skyweave_query::walk::{Visit, VisitMut};
 
 use super::decoys::select_decoys;
 use super::rephrase::select_all_from;

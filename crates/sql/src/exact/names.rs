@@ -17,8 +17,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr as Sql, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
-    Ident, Statement, UnaryOperator, Value, visit_expressions_mut,
+    Ident, Statement, UnaryOperator, Value,
 };
+use skyweave_query::walk::visit_expressions_mut;
 
 pub(crate) const NAMED: &str = "named";
 

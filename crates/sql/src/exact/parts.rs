@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Continue};
 
-use datafusion::sql::sqlparser::ast::{Expr, Query, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, Query, Visitor};
+use skyweave_query::walk::Visit;
 
 use super::sorts::takes_many_rows;
 

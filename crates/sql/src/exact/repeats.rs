@@ -9,8 +9,8 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, OrderBy, Select, SelectItem, SelectItemQualifiedWildcardKind, TableWithJoins,
-    Visit, visit_expressions,
 };
+use skyweave_query::walk::{Visit, visit_expressions};
 
 use super::spelling::{Scope, excluded, last_part};
 

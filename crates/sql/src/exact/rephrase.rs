@@ -7,12 +7,12 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use datafusion::sql::sqlparser::ast::{
     CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, NamedWindowExpr,
     OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TypedString,
-    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
-    WindowType, visit_expressions, visit_expressions_mut,
+    UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
+use skyweave_query::walk::{VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::alike::has_own_subquery;
 use super::call;

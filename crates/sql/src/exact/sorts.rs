@@ -13,11 +13,11 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
-    OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, Value, VisitMut,
-    VisitorMut, visit_expressions, visit_expressions_mut,
+    OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, Value, VisitorMut,
 };
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::carry;
+use skyweave_query::walk::{VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::grouped::place_of;
 use super::names::{NAMED, call};

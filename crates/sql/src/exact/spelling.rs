@@ -13,9 +13,10 @@ use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart,
     OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
     SetQuantifier, Statement, TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins,
-    VisitMut, VisitorMut, WildcardAdditionalOptions,
+    VisitorMut, WildcardAdditionalOptions,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::VisitMut;
 
 use super::repeats::{has_names, mark_repeats, plain_columns};
 use super::shared::qualify_with_first_table;

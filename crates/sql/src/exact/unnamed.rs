@@ -14,8 +14,9 @@ use std::ops::ControlFlow::{self, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut,
+    TableWithJoins, VisitorMut,
 };
+use skyweave_query::walk::VisitMut;
 
 use super::sorts::qualify_arguments;
 use super::using::{has_sharing_join, name_of};

@@ -14,9 +14,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, Join, JoinConstraint, JoinOperator, Query, Select, Statement, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut,
+    TableWithJoins, VisitorMut,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::VisitMut;
 
 use super::rephrase::select_all_from;
 

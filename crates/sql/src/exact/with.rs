@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Ident, ObjectNamePart, Query, Statement, TableAlias, TableFactor, VisitMut, VisitorMut,
+    Ident, ObjectNamePart, Query, Statement, TableAlias, TableFactor, VisitorMut,
 };
+use skyweave_query::walk::VisitMut;
 
 use super::repeats::marked;
 

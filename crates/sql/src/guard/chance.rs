@@ -5,11 +5,10 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Select, Statement, TableFactor, Visit, Visitor, visit_expressions,
-};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, Statement, TableFactor, Visitor};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::Language;
+use skyweave_query::walk::{Visit, visit_expressions};
 
 /// Functions that are planned as a `CASE`, which has their arguments twice.
 const REPEATING: [&str; 4] = ["coalesce", "ifnull", "nvl", "nullif"];

@@ -10,9 +10,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Function, GroupByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
-    Statement, TableFactor, UnaryOperator, Value, Visit, Visitor, WindowType, visit_expressions,
+    Statement, TableFactor, UnaryOperator, Value, Visitor, WindowType,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::{Visit, visit_expressions};
 
 /// The longest list that a statement has room for may be there four times.
 const MOST_TERMS: usize = 530_000;

@@ -9,9 +9,10 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr as Term, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{GroupByExpr, Select, SelectItem, Statement, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{GroupByExpr, Select, SelectItem, Statement, Visitor};
 use skyweave_error::invalid;
 use skyweave_query::carry;
+use skyweave_query::walk::Visit;
 
 use crate::exact::OwnParts;
 

@@ -3,10 +3,10 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, GroupByExpr, Ident, Select, SelectItem, Statement, Visit, Visitor,
-    visit_expressions_mut,
+    Distinct, Expr, Function, GroupByExpr, Ident, Select, SelectItem, Statement, Visitor,
 };
 use skyweave_error::{Result, invalid};
+use skyweave_query::walk::{Visit, visit_expressions_mut};
 
 pub(super) fn is_unnest(call: &Function) -> bool {
     matches!(&call.name.0[..], [name] if name.as_ident().is_some_and(|name| name.value.eq_ignore_ascii_case("unnest")))

@@ -4,9 +4,10 @@ use std::collections::HashSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, GroupByExpr, Query, SetExpr, Statement, TableFactor, TableWithJoins, Visit, Visitor,
+    Distinct, GroupByExpr, Query, SetExpr, Statement, TableFactor, TableWithJoins, Visitor,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::Visit;
 
 /// Refuses a limit that would take any rows, where the first of such an order were meant.
 pub(super) fn check_limits_keep_their_order(statement: &Statement) -> Result<()> {

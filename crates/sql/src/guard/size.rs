@@ -5,9 +5,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, SetExpr, Statement, TableFactor, Value, Visit, Visitor,
+    Expr, Query, Select, SetExpr, Statement, TableFactor, Value, Visitor,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::Visit;
 
 use super::weight::planning_bytes;
 use super::width::check_width;

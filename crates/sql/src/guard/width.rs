@@ -9,9 +9,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::{
     ObjectName, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetQuantifier,
-    Statement, TableFactor, Visit, Visitor,
+    Statement, TableFactor, Visitor,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::Visit;
 
 use super::weight::MOST_TERMS;
 

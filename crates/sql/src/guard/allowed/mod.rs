@@ -15,9 +15,10 @@ use std::fmt::Display;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, Statement, TableFactor, Value, Visit, Visitor,
+    Expr, Query, Select, Statement, TableFactor, Value, Visitor,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::walk::Visit;
 
 use super::text::read_only;
 use windows::NamedWindows;
