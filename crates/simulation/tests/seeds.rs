@@ -11,6 +11,9 @@ use skyweave_simulation::{
     run_peak,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// What must happen in at least so many of 3,300 runs. Most are about half of what is usual.
 const REACHED: &[(&str, u64)] = &[
     ("commits", 1650),
