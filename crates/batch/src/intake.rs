@@ -314,6 +314,12 @@ impl Intake {
         }
         let [ra, dec] = [layout.ra, layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>().values());
+        if Position::are_all_as_checked(ra, dec) {
+            for (column, values) in [(layout.ra, ra.clone()), (layout.dec, dec.clone())] {
+                columns[column] = Arc::new(Float64Array::new(values, None));
+            }
+            return Ok(columns);
+        }
         let (mut checked_ra, mut checked_dec) =
             (Vec::with_capacity(ra.len()), Vec::with_capacity(ra.len()));
         for (row, (&ra, &dec)) in ra.iter().zip(dec).enumerate() {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::trigonometry::{SMALL, arcsine, arcsine_of_small, cosine, sine, sine_of_small};
-use crate::{Angle, Cell, Key};
+use crate::{Angle, Cell, Key, with_vectors};
 
 /// An ICRS position, with RA in `[0, 360)` and declination in `[-90, 90]` degrees.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,20 @@ impl Position {
             return Err(invalid!("RA is {ra_deg}; give decimal degrees from 0 to 360"));
         }
         Self::new(ra_deg, dec_deg)
+    }
+
+    /// Whether [`Position::new`] would accept every one of these rows, and change no bit of any.
+    pub fn are_all_as_checked(ra_deg: &[f64], dec_deg: &[f64]) -> bool {
+        // Floats that have no sign are in the order of their bits. With no early exit, the loop is vectorised.
+        let is_usual = |ra: f64, dec: f64| {
+            (ra.to_bits() < 360_f64.to_bits())
+                & (dec.abs() <= 90.0)
+                & (dec.to_bits() != (-0_f64).to_bits())
+        };
+        with_vectors(
+            #[inline(always)]
+            || ra_deg.iter().zip(dec_deg).fold(true, |all, (&ra, &dec)| all & is_usual(ra, dec)),
+        )
     }
 
     /// The right ascension in degrees.
