@@ -533,7 +533,14 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Truncate => each(&|numbers| rounded(numbers, &second()?, false)),
             NumberFunction::Modulo => each(&|numbers| remainders(numbers, &second()?)),
             NumberFunction::NanAsNull => each(&nans_as_nulls),
-            NumberFunction::Canonical => each(&canonical),
+            NumberFunction::Canonical => match &arguments[0] {
+                // A constant stays one, or each comparison with it would first repeat it for every row.
+                ColumnarValue::Scalar(constant) if wanted.is_floating() => {
+                    let one = canonical(&constant.to_array()?)?;
+                    datafusion::common::ScalarValue::try_from_array(&one, 0).map(Into::into)
+                }
+                _ => each(&canonical),
+            },
             NumberFunction::Ordinal => each(&|floats| {
                 let doubles = canonical(&cast(floats, &DataType::Float64)?)?;
                 let ordinal = |double: f64| flip(double.to_bits().cast_signed());

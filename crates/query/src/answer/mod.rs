@@ -100,7 +100,7 @@ impl Task {
     /// Whether a match tells rows apart by their places in their batches.
     fn reads_identities(&self) -> bool {
         self.is_self_match()
-            || self.binding().query.join.as_ref().is_some_and(|it| !it.is_every_pair())
+            || self.binding().query.join.as_ref().is_some_and(|it| it.find == Find::Mutual)
     }
 
     /// Room for `slack` times the rows that are expected, or else for so many `counterparts` of each.

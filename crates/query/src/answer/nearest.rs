@@ -157,7 +157,7 @@ impl Job<'_> {
 
     /// Each left row with each of its partners, or with none. None if finding them takes too long.
     fn partners(&self, right: &Ranked<'_>, k: usize, effort: &Effort) -> Result<Option<Vec<Row>>> {
-        let (left, identities) = (self.left.points(), self.left.identities()?);
+        let (left, identities) = (self.left.points(), self.left.needed_identities()?);
         let mut rows: Vec<Row> = Vec::new();
         if self.task.pair_test.is_some() && self.task.binding().pushdown.is_some() {
             // A statement asks only whether a row has a partner, and not which is the nearest.
@@ -332,7 +332,7 @@ impl Job<'_> {
 impl<'a> Ranked<'a> {
     pub(super) fn of(runs: &'a [Rc<Run<'a>>]) -> Result<Self> {
         let runs = Vec::from_iter(runs.iter().map(Rc::as_ref));
-        let identities = runs.iter().map(|run| run.identities()).collect::<Result<_>>()?;
+        let identities = runs.iter().map(|run| run.needed_identities()).collect::<Result<_>>()?;
         Ok(Self { runs, identities, failure: OnceCell::new() })
     }
 

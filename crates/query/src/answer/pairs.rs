@@ -1,5 +1,7 @@
 //! A unit's share of all the pairs.
 
+use std::cell::OnceCell;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Float64Array, UInt32Array};
@@ -163,6 +165,17 @@ impl Job<'_> {
             }
             return self.join_if(right, prober, enough, |_, _| true);
         }
+        // Every left row must appear on the left, so each gets all its partners. A pair that may pass
+        // only one way round must be seen both ways too.
+        let join = self.task.binding().query.join.as_ref();
+        let is_both_ways =
+            join.is_some_and(|join| join.keep == Keep::Left) || self.may_pass_one_way();
+        if !is_of_batches
+            && !is_both_ways
+            && let Some(pairs) = self.join_in_order_of_ids(right, prober, enough)?
+        {
+            return Ok(pairs);
+        }
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
         // A batch is paired with every row of an earlier batch, and with none of a later one.
         let by_age = |left_row, right_row| {
@@ -170,10 +183,7 @@ impl Job<'_> {
                 (left_ranks.identity(left_row).0, right_ranks.identity(right_row).0);
             (is_of_batches && left != right).then_some(right < left)
         };
-        // Every left row must appear on the left, so each gets all its partners. A pair that may pass
-        // only one way round must be seen both ways too.
-        let join = self.task.binding().query.join.as_ref();
-        if join.is_some_and(|join| join.keep == Keep::Left) || self.may_pass_one_way() {
+        if is_both_ways {
             return self.join_if(right, prober, enough, |left_row, right_row| {
                 by_age(left_row, right_row).unwrap_or_else(|| {
                     left_ranks.identity(left_row) != right_ranks.identity(right_row)
@@ -190,6 +200,36 @@ impl Job<'_> {
                     || !(passes(may_be_right, left_row) && passes(may_be_left, right_row))
             })
         })
+    }
+
+    /// The pairs of a plain self-match, each once, unless a filter keeps some rows off one side.
+    ///
+    /// Most candidates are a row and itself, and most others differ in their ids. So identities, which
+    /// must be decoded, are read only once two rows turn out to share an id.
+    fn join_in_order_of_ids(
+        &self,
+        right: &Run<'_>,
+        prober: Side,
+        enough: usize,
+    ) -> Result<Option<Pairs>> {
+        if self.left.swappable()?.or(right.swappable()?).is_some() {
+            return Ok(None);
+        }
+        let (left_ids, right_ids, shift) =
+            (self.left.ids()?, right.ids()?, self.left.shift_to(right));
+        let ranks = OnceCell::new();
+        let is_before = |left_row, right_row| {
+            let by_identity =
+                || match ranks.get_or_init(|| Ok((self.left.ranks()?, right.ranks()?))) {
+                    Ok((left, right)) => left.identity(left_row).cmp(&right.identity(right_row)),
+                    Err(_) => Ordering::Equal,
+                };
+            left_ids.of(left_row).cmp(&right_ids.of(right_row)).then_with(by_identity).is_lt()
+        };
+        let pairs = self.join_if(right, prober, enough, |left_row, right_row| {
+            shift != Some(right_row.wrapping_sub(left_row)) && is_before(left_row, right_row)
+        })?;
+        ranks.into_inner().transpose().map(|_| Some(pairs))
     }
 
     /// Whether two rows are near enough just when they are stored within the radius of each other.

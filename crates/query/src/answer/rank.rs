@@ -18,13 +18,34 @@ pub(super) enum Id<'a> {
     Text(&'a str),
 }
 
-enum Ids {
+/// The ids of a run's rows.
+pub(super) enum Ids {
     Signed(ScalarBuffer<i64>),
     Unsigned(ScalarBuffer<u64>),
     Text(StringArray),
 }
 
+impl Ids {
+    pub(super) fn new(ids: &ArrayRef) -> Result<Self> {
+        Ok(match ids.data_type() {
+            DataType::Utf8 => Self::Text(ids.as_string().clone()),
+            DataType::UInt64 => Self::Unsigned(values::<UInt64Type>(ids)?),
+            _ => Self::Signed(values::<Int64Type>(ids)?),
+        })
+    }
+
+    #[inline]
+    pub(super) fn of(&self, row: usize) -> Id<'_> {
+        match self {
+            Self::Signed(ids) => Id::Signed(ids[row]),
+            Self::Unsigned(ids) => Id::Unsigned(ids[row]),
+            Self::Text(ids) => Id::Text(ids.value(row)),
+        }
+    }
+}
+
 /// The identities of a run's rows.
+#[derive(Default)]
 pub(super) struct Identities {
     /// Every row's version, unless there are `versions`.
     pub(super) version: Version,
@@ -42,20 +63,11 @@ impl Identities {
 
 /// The ranks of a run's rows.
 pub(super) struct Ranks {
-    ids: Ids,
-    identities: Identities,
+    pub(super) ids: Ids,
+    pub(super) identities: Identities,
 }
 
 impl Ranks {
-    pub(super) fn new(ids: &ArrayRef, identities: Identities) -> Result<Self> {
-        let ids = match ids.data_type() {
-            DataType::Utf8 => Ids::Text(ids.as_string().clone()),
-            DataType::UInt64 => Ids::Unsigned(values::<UInt64Type>(ids)?),
-            _ => Ids::Signed(values::<Int64Type>(ids)?),
-        };
-        Ok(Self { ids, identities })
-    }
-
     #[inline]
     pub(super) fn identity(&self, row: usize) -> Identity {
         self.identities.of(row)
@@ -63,11 +75,6 @@ impl Ranks {
 
     #[inline]
     pub(super) fn of(&self, row: usize) -> (Id<'_>, Identity) {
-        let id = match &self.ids {
-            Ids::Signed(ids) => Id::Signed(ids[row]),
-            Ids::Unsigned(ids) => Id::Unsigned(ids[row]),
-            Ids::Text(ids) => Id::Text(ids.value(row)),
-        };
-        (id, self.identity(row))
+        (self.ids.of(row), self.identity(row))
     }
 }

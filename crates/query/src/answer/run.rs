@@ -16,7 +16,7 @@ use skyweave_store::{Selection, array_bytes};
 
 use super::blocks::Choice;
 use super::compared::Compared;
-use super::rank::{Identities, Ranks};
+use super::rank::{Identities, Ids, Ranks};
 use crate::filter::Filter;
 use crate::pace::widest_bytes;
 use crate::{Segments, Side, Slice, Task};
@@ -286,14 +286,30 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn ranks(&self) -> Result<&Ranks> {
-        once(&self.known.ranks, || {
-            Ranks::new(&self.column(self.task.layout(self.side).id)?, self.identities()?)
-        })
+        once(&self.known.ranks, || Ok(Ranks { ids: self.ids()?, identities: self.identities()? }))
     }
 
     /// Where its rows' motions, errors and classes are kept, once they are known.
     pub(super) fn compared(&self) -> &OnceCell<Compared> {
         &self.known.compared
+    }
+
+    /// Its identities if the match needs every row's, and otherwise none, for they must be decoded.
+    /// The rows of a tie get theirs from [`Run::ranks`].
+    pub(super) fn needed_identities(&self) -> Result<Identities> {
+        if self.task.reads_identities() { self.identities() } else { Ok(Identities::default()) }
+    }
+
+    /// If both are read from the same columns, what to add to a row of this to get the same row of `other`.
+    pub(super) fn shift_to(&self, other: &Run<'_>) -> Option<usize> {
+        let is_same = std::ptr::addr_eq(self.segments, other.segments)
+            && (self.slice.segment, &self.part) == (other.slice.segment, &other.part)
+            && self.keys.ptr_eq(&other.keys);
+        is_same.then(|| self.rows.start.wrapping_sub(other.rows.start))
+    }
+
+    pub(super) fn ids(&self) -> Result<Ids> {
+        Ids::new(&self.column(self.task.layout(self.side).id)?)
     }
 
     pub(super) fn identities(&self) -> Result<Identities> {
