@@ -109,13 +109,22 @@ impl Column {
         self.shape.varies && self.bytes > 0
     }
 
-    pub(super) fn decode<'row>(
+    /// Room for its values in so many `rows`.
+    pub(super) fn begin(&self, rows: usize) -> Packed {
+        let mut values = Packed::default();
+        values.bytes.reserve(rows * self.bytes);
+        values
+    }
+
+    /// Adds its values in `rows` to `values`.
+    pub(super) fn add<'row>(
         &self,
-        mut rows: impl Iterator<Item = &'row [u8]>,
+        values: &mut Packed,
+        mut rows: impl ExactSizeIterator<Item = &'row [u8]>,
         heap: Option<&Heap>,
         file: &InputFile,
-    ) -> Result<ArrayRef> {
-        let (mut values, mut array) = (Packed::default(), Vec::new());
+    ) -> Result<()> {
+        let mut array = Vec::new();
         let fixed_bits = if self.shape.varies { 0 } else { self.shape.lengths.iter().product() };
         if !self.shape.varies
             && !self.shape.is_string()
@@ -124,9 +133,9 @@ impl Column {
         {
             // Nearly every column of numbers has one of these widths, and leaves no row for the loop.
             match self.bytes {
-                2 => values.bytes = side_by_side::<2>(&mut rows, self.start),
-                4 => values.bytes = side_by_side::<4>(&mut rows, self.start),
-                8 => values.bytes = side_by_side::<8>(&mut rows, self.start),
+                2 => side_by_side::<2>(&mut rows, self.start, &mut values.bytes),
+                4 => side_by_side::<4>(&mut rows, self.start, &mut values.bytes),
+                8 => side_by_side::<8>(&mut rows, self.start, &mut values.bytes),
                 _ => {}
             }
         }
@@ -150,6 +159,10 @@ impl Column {
             }
             values.end_row(true);
         }
+        Ok(())
+    }
+
+    pub(super) fn finish(&self, mut values: Packed) -> Result<ArrayRef> {
         if let Scaling::OtherSign = self.scaling {
             values.flip_signs(self.shape.element);
         }
@@ -189,13 +202,17 @@ impl Column {
     }
 }
 
-/// The `WIDTH` bytes at `start` of each of the `rows`.
+/// Adds the `WIDTH` bytes at `start` of each of the `rows` to `bytes`.
 fn side_by_side<'row, const WIDTH: usize>(
-    rows: impl Iterator<Item = &'row [u8]>,
+    rows: impl ExactSizeIterator<Item = &'row [u8]>,
     start: usize,
-) -> Vec<u8> {
-    let value = |row: &[u8]| row[start..].as_chunks::<WIDTH>().0[0];
-    Vec::from_iter(rows.map(value)).into_flattened()
+    bytes: &mut Vec<u8>,
+) {
+    let end = bytes.len();
+    bytes.resize(end + rows.len() * WIDTH, 0);
+    for (value, row) in bytes[end..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(rows) {
+        value.copy_from_slice(&row[start..start + WIDTH]);
+    }
 }
 
 /// The lengths that TDIM gives, if they make up `repeat`.

@@ -29,6 +29,11 @@ use crate::text::decode;
 const DOUBTFUL_NULL: &str = "has a TNULL that astropy and the FITS standard take for different \
     values; write it with another fill_value or, in Python, pass Table.read(path) to take astropy's";
 
+/// Every column is taken from so much of a table before the next rows are touched. Those rows then
+/// stay in the processor's cache, and are fetched from memory only once.
+const CACHED_BYTES: usize = 24 << 10;
+const LEAST_CACHED_ROWS: usize = 64;
+
 pub(crate) struct Part {
     file: InputFile,
     schema: SchemaRef,
@@ -181,14 +186,26 @@ impl Part {
         heap: Option<&Heap>,
     ) -> Result<RecordBatch> {
         let rows = bytes.chunks(self.row_bytes);
-        let texts =
-            Vec::from_iter(rows.clone().take_while(|_| self.columns.is_empty()).map(decode));
-        let lines = Vec::from_iter(texts.iter().map(|text| &**text));
-        let decode = |&column: &usize| match self.ascii_columns.get(column) {
-            Some(column) => column.decode(&lines, &self.file),
-            None => self.columns[column].decode(rows.clone(), heap, &self.file),
+        let columns = if self.columns.is_empty() {
+            let texts = Vec::from_iter(rows.clone().map(decode));
+            let lines = Vec::from_iter(texts.iter().map(|text| &**text));
+            let decode = |&column: &usize| self.ascii_columns[column].decode(&lines, &self.file);
+            selection.columns.iter().map(decode).collect::<Result<_>>()?
+        } else {
+            let chosen = selection.columns.iter().map(|&column| &self.columns[column]);
+            let mut chosen =
+                Vec::from_iter(chosen.map(|column| (column, column.begin(rows.len()))));
+            let step = (CACHED_BYTES / self.row_bytes).max(LEAST_CACHED_ROWS);
+            for some in bytes.chunks(step * self.row_bytes) {
+                for (column, values) in &mut chosen {
+                    column.add(values, some.chunks_exact(self.row_bytes), heap, &self.file)?;
+                }
+            }
+            chosen
+                .into_iter()
+                .map(|(column, values)| column.finish(values))
+                .collect::<Result<_>>()?
         };
-        let columns = selection.columns.iter().map(decode).collect::<Result<_>>()?;
         assemble(&selection.schema, columns, rows.len())
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, BooleanArray, FixedSizeListArray, ListArray, PrimitiveArray, StringArray, make_array,
 };
-use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
@@ -26,7 +26,8 @@ impl Packed {
             ($arrow:ty, $native:ty, $is_valid:expr) => {{
                 let chunks = self.bytes.as_chunks().0.iter();
                 let values: Vec<_> = chunks.map(|bytes| <$native>::from_be_bytes(*bytes)).collect();
-                let has_nulls = !values.iter().all($is_valid);
+                // With no early exit, the loop is vectorised.
+                let has_nulls = values.iter().map($is_valid).fold(false, |any, is| any | !is);
                 let nulls = has_nulls.then(|| values.iter().map($is_valid).collect());
                 Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls))
             }};
@@ -44,10 +45,12 @@ impl Packed {
             DataType::UInt32 => numbers!(UInt32Type, u32),
             DataType::UInt64 => numbers!(UInt64Type, u64),
             DataType::Float32 => {
-                numbers!(Float32Type, f32, |x| !x.is_nan() && is_free(x.to_bits().into()))
+                let null = shape.null.and_then(|null| u32::try_from(null).ok());
+                numbers!(Float32Type, f32, |x| !x.is_nan() & (Some(x.to_bits()) != null))
             }
             DataType::Float64 => {
-                numbers!(Float64Type, f64, |x| !x.is_nan() && is_free(x.to_bits().into()))
+                let null = shape.null.and_then(|null| u64::try_from(null).ok());
+                numbers!(Float64Type, f64, |x| !x.is_nan() & (Some(x.to_bits()) != null))
             }
             DataType::Boolean => Arc::new(BooleanArray::from_iter(self.bytes.iter().map(logical))),
             _ if shape.is_string() => strings((0..self.ends.len()).map(|row| self.row(row)), shape),
@@ -84,7 +87,12 @@ fn logical(byte: &u8) -> Option<bool> {
 }
 
 /// A string ends at its first NUL, and spaces pad one of fixed length. An empty one is null.
-fn strings<'bytes>(strings: impl Iterator<Item = &'bytes [u8]>, shape: &Shape) -> ArrayRef {
+fn strings<'bytes>(strings: impl Iterator<Item = &'bytes [u8]> + Clone, shape: &Shape) -> ArrayRef {
+    if shape.element != Element::WideChar
+        && let Some(all) = as_utf8(strings.clone(), !shape.lengths.is_empty())
+    {
+        return Arc::new(all);
+    }
     let string = |bytes: &'bytes [u8]| {
         let mut text = if shape.element == Element::WideChar {
             let units = bytes.as_chunks().0.iter().map(|unit| u16::from_be_bytes(*unit));
@@ -102,4 +110,25 @@ fn strings<'bytes>(strings: impl Iterator<Item = &'bytes [u8]>, shape: &Shape) -
         Some(text).filter(|text| !text.is_empty())
     };
     Arc::new(StringArray::from_iter(strings.map(string)))
+}
+
+/// The same if all of them are UTF-8, which is far quicker to check for all at once than for each.
+fn as_utf8<'bytes>(
+    strings: impl Iterator<Item = &'bytes [u8]>,
+    are_padded: bool,
+) -> Option<StringArray> {
+    let count = strings.size_hint().0;
+    let (mut text, mut ends) = (Vec::with_capacity(8 * count), Vec::with_capacity(count + 1));
+    ends.push(0);
+    for bytes in strings {
+        let mut length = bytes.iter().position(|&byte| byte == 0).unwrap_or(bytes.len());
+        while are_padded && length > 0 && bytes[length - 1] == b' ' {
+            length -= 1;
+        }
+        text.extend_from_slice(&bytes[..length]);
+        ends.push(i32::try_from(text.len()).ok()?);
+    }
+    let are_valid = BooleanBuffer::collect_bool(ends.len() - 1, |row| ends[row] < ends[row + 1]);
+    let nulls = Some(NullBuffer::new(are_valid)).filter(|nulls| nulls.null_count() > 0);
+    StringArray::try_new(OffsetBuffer::new(ends.into()), text.into(), nulls).ok()
 }
