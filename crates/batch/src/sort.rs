@@ -5,8 +5,8 @@ use arrow::compute::take;
 use skyweave_error::{Error, Result};
 use skyweave_sky::Key;
 
-/// Fewer words than this are sorted sooner by comparing them.
-const LEAST_FOR_RADIX: usize = 512;
+/// Fewer words are sorted sooner by comparing them. So are more, for they do not fit in the processor's cache.
+const WORDS_FOR_RADIX: std::ops::Range<usize> = 512..1 << 18;
 
 /// With more bits in a digit, a pass would write to more places than the processor's cache has room for.
 const MOST_DIGIT_BITS: u32 = 11;
@@ -32,7 +32,7 @@ pub(crate) fn order(keys: &[Key]) -> UInt32Array {
 
 /// Sorts by the three leading digits with a radix sort, and compares only the words that those leave tied.
 fn sorted(mut words: Vec<u64>) -> Vec<u64> {
-    if words.len() < LEAST_FOR_RADIX || words.is_sorted() {
+    if !WORDS_FOR_RADIX.contains(&words.len()) || words.is_sorted() {
         words.sort_unstable();
         return words;
     }
@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn the_order_is_that_of_a_stable_sort_however_the_keys_are_bunched() {
-        for count in [0, 1, 511, 512, 5000, 300_000] {
+        for count in [0, 1, 511, 512, 5000, 200_000] {
             for mask in [Key::MAX >> 2, 0xff, 0x3000_0000_0000_0fff, 0x00ff_f000_0000_0001, 0] {
                 let key = |n: u64| n.wrapping_mul(0x9e37_79b9_7f4a_7c15) & mask;
                 let keys = Vec::from_iter((0..count).map(key));
