@@ -544,6 +544,7 @@ These are the [known issues](../docs/known-issues.md).
 - [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
 - [An independent check of objects, owners, motion and the nodes' flush](0295-the-check-of-objects-and-owners.md)
 - [Are the changed fault tests as strict as before?](0296-the-changes-to-fault-tests.md)
+- [Slowness multiplied a small batch's calls on ninety nodes](0300-small-batches-on-ninety-nodes.md)
 - [What had become slower than the release on one machine](0330-slower-than-the-release.md)
 - [Searching for 32 rows in step made the join slower](0331-searching-in-step.md)
 - [Loading and reading FITS waited for memory](0332-sorting-and-reading-in-the-cache.md)
