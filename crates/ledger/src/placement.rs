@@ -232,6 +232,7 @@ mod tests {
             Epoch(0),
             &mut tiling,
             &members,
+            Teams::of,
         );
         assert!(cell.children().all(|child| placement.nodes(child) == Some(&nodes)));
         assert_eq!(placement.nodes(Cell::new(2, 8).unwrap()), None);
