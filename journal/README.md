@@ -530,6 +530,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Ids that the other end can work out are not sent, and what a visit still costs](0243-fewer-bytes-for-a-visit.md)
 - [An order goes first to the node that has lately been quickest](0244-choosing-an-order-s-first-node.md)
 - [Crowded cells go to fixed teams of nodes](0320-crowded-cells-go-to-fixed-teams.md)
+- [Matching few rows against many waits for memory](0321-few-rows-against-many.md)
 - [Three silent wrong answers that had been left without a fix](0280-three-more-silent-misreadings.md)
 - [Outer matches, the nearest with no radius, and conditions on both sides](0281-outer-unlimited-and-tested-matches.md)
 - [RAND, LEFT JOIN with USING, and EXCEPT ALL](0282-three-forms-of-adql.md)
