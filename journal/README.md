@@ -537,6 +537,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Kafka's offsets as keys](0283-offsets-as-keys.md)
 - [Reading fewer partitions of HATS, and FITS columns faster](0284-hats-partitions-and-fits-columns.md)
 - [A manual that says first what most people need](0285-the-manual.md)
+- [What a newcomer stumbled on in the manual](0360-a-newcomer-reads-the-manual.md)
 - [Huge pages are for large allocations only, and the threads stay as they are](0170-huge-pages-and-threads.md)
 - [What a visit costs, and where the rest of it goes](0171-what-a-visit-costs.md)
 - [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)
