@@ -5,7 +5,9 @@ import hmac
 import itertools
 import json
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from functools import partial
 
 import pytest
@@ -14,6 +16,7 @@ from adbc_driver_flightsql import dbapi
 
 import skyweave
 from skyweave import EVERYONE, Conflict, Denied, NotFound
+from tests.audit.relay import Relay
 from tests.flight_sql.conftest import addresses, bearing
 from tests.local_cluster import BINARY, Cluster, eventually
 from tests.skies import crowds, with_column
@@ -406,6 +409,35 @@ def test_tokens_of_an_earlier_release_still_share_what_they_create(cluster, user
         cluster.operate("transfer", "unowned", "telescope")
         telescope.ingest("unowned", with_column(STARS, "mag", STARS["ra"]), key="second")
     ada.assert_cannot_change("unowned", STARS, "second", Denied)
+
+
+def test_a_share_whose_answer_is_lost_does_not_undo_a_later_unshare(users):
+    vera, ada, _ = users
+    vera.sky.ingest(table := f"{vera.name}~withdrawn", PRIVATE)
+    withdrawals, turn = [], threading.Lock()
+
+    def is_shared():
+        with suppress(NotFound):
+            return ada.sky.search(table).count()
+
+    class LosingTheAnswer(Relay):
+        def _answer(self, client, gateway):
+            while data := gateway.recv(1 << 16):
+                with turn:
+                    if not withdrawals and is_shared():
+                        withdrawals.append(vera.sky.unshare(table, ada.name))
+                        self.redirect(address)
+                    client.sendall(data)
+
+    address = vera.url.removeprefix("grpc://")
+    with (
+        closing(LosingTheAnswer(address, frame_count=-1)) as relay,
+        skyweave.connect(relay.url, token=vera.token) as sky,
+        suppress(skyweave.OutcomeUnknown),
+    ):
+        sky.share(table, ada.name, timeout=120)
+    assert withdrawals
+    assert not is_shared()
 
 
 def test_ownership_survives_a_back_up_and_a_restore(cluster, users, tmp_path):

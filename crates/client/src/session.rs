@@ -311,7 +311,12 @@ impl Session {
                 })
             };
             let changed = self.insist(time_left(), attempt).await.flatten();
-            if !changed.as_ref().is_err_and(Error::is_outdated) {
+            // An attempt in doubt may have landed and then been undone, as a share is by an unshare.
+            // To ask afresh would do it a second time.
+            let may_be_undone =
+                matches!(change, Change::Share { .. } | Change::Transfer(..) | Change::Quota(..));
+            let may_ask_afresh = !may_be_undone || doubt.is_clear();
+            if !(may_ask_afresh && changed.as_ref().is_err_and(Error::is_outdated)) {
                 break changed;
             }
             // The load that was to be given up has become a batch, so that is retracted instead.
