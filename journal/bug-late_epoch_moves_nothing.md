@@ -19,3 +19,6 @@ If it won, the other's rows went unchecked into a catalog that claimed to have c
 The flag is now two. `is_declared` is set by any batch, and `was_always_declared` only by the first. Without the second, a match still checks the rows that it reads.
 A batch that was not checked, and loses the race to create its catalog to one that was, is told to come again, which the client does by itself.
 A key that was stored before any epoch was declared, and is sent again with one, is a `Conflict`, for its receipt could not move anything.
+
+Our first version judged that by the layout that the batch was stored with, and its own test then failed once with a false `Conflict`. By our reading, a gateway that had not yet heard of the
+declaration had routed a direct visit, which so kept the older layout. A repeat is now judged by the catalog's layout at the batch's version, which is also what its receipt goes by.

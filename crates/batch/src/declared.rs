@@ -202,7 +202,7 @@ impl DeclaredMotion {
     }
 
     /// Whether an epoch or a motion is declared.
-    fn is_of_time(&self) -> bool {
+    pub fn is_of_time(&self) -> bool {
         self.0.keys().any(|quantity| quantity.is_of_time())
     }
 

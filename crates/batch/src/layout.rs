@@ -122,7 +122,7 @@ pub(crate) fn fitted_layout(
         }
     }
     if is_fixed && found.is_empty() {
-        return Ok((names.motion.declared_in(layout.clone())?, refusals));
+        return Ok((layout.clone(), refusals));
     }
     for field in given.fields().iter().filter(|field| found.contains_key(field.name().as_str())) {
         fields.push(stored(field, false, false)?);

@@ -179,6 +179,14 @@ impl Gateway {
                 Some(layout) => Purpose::Repeat(layout),
                 None => owner.map(Columns::from).map_or_else(create, join),
             };
+            // The receipt of a batch that came before any epoch was declared can move nothing.
+            if let Some(((then, _), stored)) = earlier.zip(state.catalogs.get(catalog))
+                && part.is_none()
+                && heading.names.motion.is_of_time()
+                && !stored.layout_at(then).motion.is_declared
+            {
+                return Err(conflict(catalog, key));
+            }
             let take = if ingest.associate.is_some() { Intake::with_objects } else { Intake::new };
             let intake = match take(&heading.schema, &heading.names, purpose) {
                 Err(_) if earlier.is_some() => return Err(conflict(catalog, key)),
