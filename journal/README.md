@@ -372,6 +372,7 @@ These are the [known issues](../docs/known-issues.md).
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
 - [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
+- [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
 
 ## The decisions
 
@@ -464,6 +465,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Long ids in ADQL's functions, and NaNs in filters](0270-long-ids-and-nans-in-arithmetic.md)
 - [Owners and private spaces](0271-owners-and-private-spaces.md)
 - [Sorts, groups and joins on disk](0272-statements-on-disk.md)
+- [Large statements on a release build](0341-large-statements-on-a-release-build.md)
 - [Full joins, lists, saved sides and partitions](0273-full-joins-lists-and-partitions.md)
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [Following a catalog](0101-following-a-catalog.md)
@@ -517,6 +519,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Declaring an epoch and a proper motion](0201-declaring-motion.md)
 - [One fast or vague row must not widen everybody's search](0202-listing-the-outliers.md)
 - [What a moving join costs](0203-what-a-moving-join-costs.md)
+- [Matching by sigma in a dense field](0340-sigma-in-a-dense-field.md)
 - [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
 - [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
 - [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
