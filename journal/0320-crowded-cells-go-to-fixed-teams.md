@@ -36,6 +36,18 @@ A night had 60 visits in 12 s, of 158,000 rows on average, all of that field. Th
 **The last row overstates the gain.** Other work shared the machine, and there was more of it during the first run. The scattered cluster's second night, with few repeats, had 532 calls, 789 syncs and 17.3 ms.
 The counts include the merges and greetings of those seconds.
 
+We then played both builds again, one after the other, while the machine was busy with other work. These are the first and second nights.
+
+| for a visit | scattered | teams |
+|---|--:|--:|
+| calls, in the second night | 547 | 216 |
+| syncs, in the second night | 814 | 285 |
+| calls repeated on another node | 22, 8.6 | 13, 1.2 |
+| a node's processor time, ms | 18.2, 18.9 | 17.0, 14.7 |
+
+**So the counts repeat, and the gain in time does not.** It was 7 and 22% here. Loopback and files in memory make calls and syncs cheaper than separate machines do, so only those can give the real gain.
+One more night with teams is left out. Another cluster's gateways had joined it by mistake, and eight of its visits failed.
+
 ## What it costs
 
 - One node of a team now matches all that team's rows of a visit, which is two or three times as many. The three take turns, so the load is the same. But a lone visit on an idle cluster may wait a few milliseconds longer for its join.
