@@ -45,7 +45,6 @@ mod spots;
 mod state;
 mod stretches;
 mod tail;
-mod teams;
 mod tonight;
 mod turns;
 mod unfiled;

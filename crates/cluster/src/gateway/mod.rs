@@ -335,12 +335,7 @@ impl Service for Gateway {
             return Ok(done);
         }
         // An answer that has been saved is still owed its version, even if its own has expired.
-        // A version's digest never changes, and the question pins its version again below.
-        let is_known =
-            |version, digest| self.roster.ledger.known().check_digest(version, digest).is_ok();
-        if let Some((origin, digest)) = run.origin.zip(run.digest)
-            && !is_known(origin.version, digest)
-        {
+        if let Some((origin, digest)) = run.origin.zip(run.digest) {
             let (state, version) = ticket.guard(self.pin(Some(origin.version))).await?;
             state.check_digest(version, digest)?;
         }
