@@ -16,10 +16,10 @@ CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
-COMPILE := cargo build $(CARGO_FLAGS) --lib --bins --examples
+COMPILE := cargo build $(CARGO_FLAGS) --lib --bin skyweave --examples
 
 .PHONY: build wheel test simulate audit lint fuzz references demo cluster-demo clean tools
-.PHONY: test-tools test-builds test-installs
+.PHONY: test-tools test-builds test-installs test-seeds test-rust-docs
 
 # Two targets may install the same thing, so only `test` says which can run side by side.
 ifeq ($(MAKELEVEL),0)
@@ -41,23 +41,34 @@ wheel: tools
 	. $(WHEEL_TOOLS)/bin/activate && maturin build --release --out dist \
 		$(if $(filter Linux,$(shell uname)),--zig --compatibility manylinux2014)
 
-# Fault tests have time limits, so the machine must not be full by accident. Each worker has one
-# cluster at a time. The audit's nights come afterwards, and have the cores and the disk to themselves.
+# Fault tests have time limits, so the machine must not be full by accident. Only the seeds run beside
+# the compiler, for their time is simulated. Each of pytest's workers has one cluster at a time.
+# The audit's nights come afterwards, and have the cores and the disk to themselves.
 # The known issues come last. They are expected to fail, and run side by side under a time limit.
 WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
+TEST_PROGRAMS := $(TARGET)/test-programs.json
 test: tools
 	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
-	$(MAKE) --no-print-directory build
-	cargo test $(CARGO_FLAGS) $(CHECKED)
-	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder -m 'not night and not known_issue'
-	$(PYTHON) -m pytest -m night tests
+	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-seeds test-rust-docs
+	$(PYTHON) scripts/rust_tests.py rest < $(TEST_PROGRAMS)
+	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder --durations=30 -m 'not night and not known_issue'
+	$(PYTHON) -m pytest --durations=5 -m night tests
 	$(PYTHON) -m pytest -m known_issue tests/known_issues
 
-# These and the lints are all that run side by side. They are quiet, so that a failure is the last
-# thing on the screen. Tests are built first, to fill the cores that DataFusion leaves idle.
+# What runs side by side is quiet, so that a failure is easy to find on the screen.
+# Tests are built first, to fill the cores that DataFusion leaves idle.
 test-builds: tools
-	cargo test $(CARGO_FLAGS) $(CHECKED) --no-run
-	$(COMPILE)
+	mkdir -p $(TARGET)
+	cargo test $(CARGO_FLAGS) $(CHECKED) --no-run --message-format json-render-diagnostics > $(TEST_PROGRAMS)
+
+# The seeds take the cores that the second build leaves idle.
+test-seeds:
+	nice $(PYTHON) scripts/rust_tests.py seeds < $(TEST_PROGRAMS)
+
+# `build` leaves the command without assertions in $(RELEASE), so the tests' own is put back.
+test-rust-docs: build
+	$(MAKE) --no-print-directory test-builds
+	cargo test $(CARGO_FLAGS) $(CHECKED) --doc
 
 test-installs: test-tools .venv/installed
 

@@ -43,5 +43,3 @@ Each was played once, with `--scale 0.5 --seed 211`, beside other work. "Old" is
 2. **A visit makes 50 groups on about 20 patches.** A gateway expects as many batches as it lately had at once, but a patch brings anything from 1 to 17. At the full rate that may be 320 entries a second,
    each read by 35 gateways from a ledger whose members have one core. We have not measured the ledger under that load.
 3. Where cells are small, each cell's node still fetches the group's own log segment to match it. The holders could answer that part of the match instead. That is not built.
-
-**Later.** The changes here to the gateway, the nodes and the ledger were [taken out again](0371-speed-work-taken-out-again.md).

@@ -57,5 +57,3 @@ One more night with teams is left out. Another cluster's gateways had joined it 
 ## What we guessed wrong
 
 [We had estimated](0244-choosing-an-order-s-first-node.md) that this would save a fifth, and had left it because siblings had gained so little. That was on 400 machines, whose nodes had no queues to shorten.
-
-**Later.** The changes here to the gateway, the nodes and the ledger were [taken out again](0371-speed-work-taken-out-again.md).

@@ -47,5 +47,3 @@ The last two medians show no gain, and are of only five calls. Their least times
 - A small query still pins twice, once to be prepared and once to run, and passes between threads about eight times. Waking threads is the largest item in its profile, and the join is under a twentieth.
   To beat SciPy it must be prepared, pinned and answered in one step on the caller's thread. We did not pin on that thread, because a locked ledger would then block a call past its timeout.
 - A visit sorts, stages, commits and matches one after another, and matching is about two fifths of the wait. It could be matched while it is staged, as on a cluster. That was not built.
-
-**Later.** The changes here to the gateway, the nodes and the ledger were [taken out again](0371-speed-work-taken-out-again.md).

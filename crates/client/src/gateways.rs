@@ -141,10 +141,12 @@ impl Gateways {
                     called
                 }
             };
-            let error = match urgency
-                .race(self.in_order_for(patch.filter(|_| overloads == 0)), attempt)
-                .await
-            {
+            // A patch's batches that were refused move on together, so that they still share groups.
+            let mut order = self.in_order_for(patch);
+            let refused = patch.map_or(0, |_| MOST_REFUSALS_IN_A_ROUND * overloads as usize);
+            let answering = order.iter().take_while(|of| !of.is_suspect(Patience::SHORT)).count();
+            order[..answering].rotate_left(refused % answering.max(1));
+            let error = match urgency.race(order, attempt).await {
                 Err(error) if error.may_pass() => error,
                 result => return result,
             };

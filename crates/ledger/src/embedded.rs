@@ -293,7 +293,8 @@ impl Log for EmbeddedLog {
             // Other threads may have committed, and so synced, while this waited for the connection.
             let synced = synced.load(Ordering::Relaxed);
             let sync = |head: Position| if head.0 > synced { sync_journal(&path) } else { Ok(()) };
-            let head = witnessed_head(connection, &path, witness.as_ref())?;
+            // One transaction locks the file once, where each statement would lock it again.
+            let head = witnessed_head(&*connection.transaction()?, &path, witness.as_ref())?;
             Ok(head.and_then(|(head, _)| sync(head.position).map(|()| head.position)))
         });
         let head = pinned.await??;

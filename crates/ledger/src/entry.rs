@@ -51,6 +51,9 @@ pub enum Entry {
     /// A [`Change::Drop`] as a log of format 9 has it, which must still do just what it did then.
     /// It took effect even if its name had passed to a newer catalog. Nothing proposes one any more.
     DropOfFormat9(String, Version),
+    /// An [`Entry::Place`] of format 9 or 10, which must still choose the nodes that it chose then.
+    /// It scattered crowded cells like any others. Nothing proposes one any more.
+    PlaceOfFormat10(Vec<(Cell, u64)>),
     /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
     Drain(String, usize),
     /// Makes several small batches visible, each by itself.

@@ -45,6 +45,7 @@ mod spots;
 mod state;
 mod stretches;
 mod tail;
+mod teams;
 mod tonight;
 mod turns;
 mod unfiled;

@@ -87,7 +87,7 @@ impl From<Entry> for today::Entry {
         match old {
             Entry::Found(cluster) => Self::Found(cluster),
             Entry::Join(members) => Self::Join(members),
-            Entry::Place(cells) => Self::Place(cells),
+            Entry::Place(cells) => Self::PlaceOfFormat10(cells),
             Entry::Commit(commit) => Self::Commit(commit.into()),
             Entry::Change(change, as_of) => Self::Change(change, as_of),
             Entry::Hold(epoch) => Self::Hold(epoch),

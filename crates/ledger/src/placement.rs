@@ -13,6 +13,7 @@ use skyweave_store::Epoch;
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::teams::Teams;
 use crate::{Fill, Members, NodeId, Nodes};
 
 /// Announcing this much at once is the sign of a bulk load.
@@ -87,7 +88,7 @@ impl Placement {
     }
 
     /// Gives each unplaced cell, the fullest first, the emptiest nodes of the emptiest pod that make
-    /// it safe.
+    /// it safe. The crowded cells of a load go to the emptiest team, if there are teams.
     ///
     /// Gives the nodes that have lost a cell.
     pub(crate) fn place(
@@ -96,6 +97,7 @@ impl Placement {
         now: Epoch,
         tiling: &mut Tiling,
         members: &Members,
+        teams_of: fn(&Members) -> Option<Teams>,
     ) -> BTreeSet<NodeId> {
         let is_load = announced.iter().map(|(_, bytes)| bytes).sum::<u64>() >= BYTES_OF_A_LOAD;
         if is_load {
@@ -126,8 +128,10 @@ impl Placement {
             }
         }
         unplaced.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        let teams = is_load.then(|| teams_of(members)).flatten();
         for (cell, bytes) in unplaced {
-            let mut nodes = Nodes::new();
+            let of_a_team = teams.as_ref().and_then(|teams| teams.nodes_for(cell, &fill));
+            let mut nodes = of_a_team.unwrap_or_default();
             members.make_safe(&mut nodes, fill.emptiest_pod(|_| true), |node| {
                 Some((fill.of(node), Self::affinity(cell, node)))
             });
@@ -161,7 +165,13 @@ mod tests {
         for racks in [&[4, 4, 4][..], &[5, 4, 3, 2, 1], &[6, 6], &[9], &[17, 14, 12, 9, 7, 3, 1]] {
             let (members, mut placement) = (Members::in_racks(racks), Placement::default());
             for of_loader in cells.chunks(1024) {
-                placement.place(of_loader.to_vec(), Epoch(0), &mut Tiling::default(), &members);
+                placement.place(
+                    of_loader.to_vec(),
+                    Epoch(0),
+                    &mut Tiling::default(),
+                    &members,
+                    Teams::of,
+                );
             }
             let mut load = vec![0; members.iter().len()];
             for &(cell, rows) in &cells {
@@ -175,11 +185,37 @@ mod tests {
     }
 
     #[test]
+    fn crowded_cells_share_few_sets_of_nodes_and_still_fill_all_evenly() {
+        let cells = || (0..3000).map(|index| Cell::new(8, index).unwrap());
+        for (racks, most_sets) in [(&[9; 10][..], 46), (&[4; 5], 12), (&[7; 3], 7)] {
+            let (members, mut placement) = (Members::in_racks(racks), Placement::default());
+            let announced = Vec::from_iter(cells().map(|cell| (cell, 9 << 20)));
+            for piece in announced.chunks(30) {
+                placement.place(
+                    piece.to_vec(),
+                    Epoch(0),
+                    &mut Tiling::default(),
+                    &members,
+                    Teams::of,
+                );
+            }
+            let sets = BTreeSet::from_iter(cells().map(|cell| placement.nodes(cell).unwrap()));
+            assert!(sets.len() <= most_sets, "{racks:?} has {} sets", sets.len());
+            assert!(
+                sets.iter().all(|set| members.is_safe(set) && members.pods().hold_together(set))
+            );
+            let bytes = &placement.bytes_on_node;
+            let (least, most) = (bytes.iter().min().unwrap(), bytes.iter().max().unwrap());
+            assert!(most - least <= most / 20, "{racks:?} holds {bytes:?}");
+        }
+    }
+
+    #[test]
     fn a_pod_that_lacks_a_rack_borrows_it() {
         let (members, mut placement) = (Members::in_racks(&[30, 30, 2]), Placement::default());
         let cells = || (0..192).map(|index| Cell::new(2, index).unwrap());
         let announced = cells().map(|cell| (cell, 1000)).collect();
-        placement.place(announced, Epoch(0), &mut Tiling::default(), &members);
+        placement.place(announced, Epoch(0), &mut Tiling::default(), &members, Teams::of);
         let nodes = || cells().map(|cell| placement.nodes(cell).unwrap());
         assert!(nodes().all(|nodes| nodes.len() == 3 && members.is_safe(nodes)));
         assert!(nodes().any(|nodes| !members.pods().hold_together(nodes)));
@@ -189,13 +225,14 @@ mod tests {
     fn the_children_of_a_placed_cell_stay_where_it_is() {
         let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
         let (cell, mut placement) = (Cell::new(2, 7).unwrap(), Placement::default());
-        placement.place(vec![(cell, 1000)], Epoch(0), &mut tiling, &members);
+        placement.place(vec![(cell, 1000)], Epoch(0), &mut tiling, &members, Teams::of);
         let nodes = placement.nodes(cell).cloned().unwrap();
         placement.place(
             cell.children().map(|child| (child, 9000)).collect(),
             Epoch(0),
             &mut tiling,
             &members,
+            Teams::of,
         );
         assert!(cell.children().all(|child| placement.nodes(child) == Some(&nodes)));
         assert_eq!(placement.nodes(Cell::new(2, 8).unwrap()), None);
@@ -205,7 +242,7 @@ mod tests {
     fn a_load_spreads_over_a_cell_of_which_another_saw_only_the_edge() {
         let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
         let (cell, mut placement) = (Cell::new(2, 7).unwrap(), Placement::default());
-        let mut place = |cells| placement.place(cells, Epoch(0), &mut tiling, &members);
+        let mut place = |cells| placement.place(cells, Epoch(0), &mut tiling, &members, Teams::of);
         place(vec![(cell, 1000)]);
         let vacated = place(cell.children().skip(1).map(|child| (child, 20 << 20)).collect());
         let grandchildren = cell.children().skip(1).flat_map(Cell::children);
@@ -219,8 +256,14 @@ mod tests {
     fn a_cell_that_another_loader_has_split_is_placed_in_its_parts() {
         let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
         let (face, mut placement) = (Cell::new(0, 0).unwrap(), Placement::default());
-        placement.place(vec![(Cell::new(3, 9).unwrap(), 1000)], Epoch(0), &mut tiling, &members);
-        placement.place(vec![(face, 1000)], Epoch(0), &mut tiling, &members);
+        placement.place(
+            vec![(Cell::new(3, 9).unwrap(), 1000)],
+            Epoch(0),
+            &mut tiling,
+            &members,
+            Teams::of,
+        );
+        placement.place(vec![(face, 1000)], Epoch(0), &mut tiling, &members, Teams::of);
         assert_eq!(placement.nodes(face), None);
         let parts = tiling.cells(|cell| face.contains(cell));
         assert_eq!(parts.filter(|&part| placement.nodes(part).is_some()).count(), 10);

@@ -12,6 +12,7 @@ use crate::calls::LatestCalls;
 use crate::groups::LatestVerdicts;
 use crate::objects::{Foundings, check_not_companion};
 use crate::proofs::Proofs;
+use crate::teams::Teams;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
     Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status,
@@ -169,13 +170,8 @@ impl State {
             }
             Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
-            Entry::Place(cells) => {
-                let Self { placement, calendar, tiling, members, .. } = self;
-                let vacated = placement.place(cells, calendar.now, tiling, members);
-                if !vacated.is_empty() {
-                    Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
-                }
-            }
+            Entry::Place(cells) => self.place(cells, Teams::of),
+            Entry::PlaceOfFormat10(cells) => self.place(cells, |_| None),
             Entry::Commit(commit) => return self.commit(commit, None, since, false),
             Entry::Group(group) => self.commit_group(group, since.unwrap_or(position))?,
             Entry::Associate(association) => {
@@ -218,6 +214,14 @@ impl State {
             }
         }
         Ok(self.version())
+    }
+
+    fn place(&mut self, cells: Vec<(Cell, u64)>, teams_of: fn(&Members) -> Option<Teams>) {
+        let Self { placement, calendar, tiling, members, .. } = self;
+        let vacated = placement.place(cells, calendar.now, tiling, members, teams_of);
+        if !vacated.is_empty() {
+            Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
+        }
     }
 
     /// Does `work` with the records of `lookup` at hand.

@@ -81,6 +81,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         }
         Entry::Found(_)
         | Entry::Place(_)
+        | Entry::PlaceOfFormat10(_)
         | Entry::Restore(..)
         | Entry::Waits(_)
         | Entry::DropOfFormat9(..)

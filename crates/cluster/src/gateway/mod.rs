@@ -335,7 +335,12 @@ impl Service for Gateway {
             return Ok(done);
         }
         // An answer that has been saved is still owed its version, even if its own has expired.
-        if let Some((origin, digest)) = run.origin.zip(run.digest) {
+        // A version's digest never changes, and the question pins its version again below.
+        let is_known =
+            |version, digest| self.roster.ledger.known().check_digest(version, digest).is_ok();
+        if let Some((origin, digest)) = run.origin.zip(run.digest)
+            && !is_known(origin.version, digest)
+        {
             let (state, version) = ticket.guard(self.pin(Some(origin.version))).await?;
             state.check_digest(version, digest)?;
         }

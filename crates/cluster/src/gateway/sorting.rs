@@ -21,6 +21,9 @@ use crate::workers::start;
 /// number of runs that each cell gathers from in the hundreds.
 const CHUNK_BYTES: std::ops::RangeInclusive<usize> = (256 << 10)..=(32 << 20);
 
+/// They grow slowly, because a chunk is sorted far sooner while it fits in the processor's cache.
+const BYTES_BEFORE_PER_CHUNK_BYTE: usize = 64;
+
 /// At its peak, sorting a chunk holds about this many copies of it. So does reading it back from the
 /// disk to copy its margins.
 const COPIES_WHILE_SORTING: usize = 3;
@@ -179,7 +182,8 @@ fn chunks(incoming: Incoming) -> BoxStream<'static, Result<(Chunk, usize)>> {
         u64,
         usize,
     )| async move {
-        let enough = (bytes_before / 8).clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
+        let enough = (bytes_before / BYTES_BEFORE_PER_CHUNK_BYTE)
+            .clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
         let mut chunk = Chunk { batches: Vec::new(), table, first_row, first_place };
         let (mut rows, mut bytes) = (0, 0);
         while bytes < enough

@@ -8,7 +8,6 @@ use arrow::buffer::ScalarBuffer;
 use arrow::compute::take_arrays;
 use arrow::datatypes::{UInt32Type, UInt64Type};
 use futures::future::try_join_all;
-use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::Area;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, NodeId};
@@ -16,7 +15,7 @@ use skyweave_protocol::{Addresses, LogRows, Priority, race};
 use skyweave_store::{Store, array_bytes, budget, nameless};
 
 use super::StorageNode;
-use super::fetch::{FETCHES_AT_ONCE, are_out_of_reach, holders_among};
+use super::fetch::{are_out_of_reach, holders_among};
 use crate::peers::PATIENCE;
 use crate::shelf::{Kept, expect_memory_for};
 
@@ -69,64 +68,58 @@ impl StorageNode {
             }
         }
 
-        let holders = |number: usize| holders_among(wanted[number].1, addresses);
-        let answering = |node| self.fetcher.peer(node, addresses)?.ok();
-        let answering = |node| answering(node).filter(|peer| !peer.is_suspect(PATIENCE));
-        let mut shares: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+        // Log segments that have the same holders share a call, also when a holder is slow.
+        let mut shares: BTreeMap<Vec<NodeId>, Vec<usize>> = BTreeMap::new();
         for &number in unread.keys() {
-            if let Some(node) = holders(number).into_iter().find(|&it| answering(it).is_some()) {
-                shares.entry(node).or_default().push(number);
-            }
+            shares.entry(holders_among(wanted[number].1, addresses)).or_default().push(number);
         }
-        let fetch_together = |(node, numbers): (NodeId, Vec<usize>)| async move {
-            let mut found = Vec::new();
-            let (Some(peer), mut rest) = (answering(node), &numbers[..]) else { return Ok(found) };
-            while !rest.is_empty() {
-                let read = tokio::select! {
-                    biased;
-                    read = peer.watch(peer.far.read_logs(asks(rest))) => read.unwrap_or_default(),
-                    () = peer.overdue(PATIENCE) => break,
-                };
-                let Some(given @ [_, ..]) = rest.split_off(..read.len()) else { break };
-                for (&number, columns) in given.iter().zip(read) {
-                    if let Some(columns) = columns {
-                        found.push((number, self.keep_fetched(columns).await?));
-                    }
-                }
-            }
-            Ok::<_, Error>(found)
+        let unread = &unread;
+        let fetch = |(holders, numbers): (Vec<NodeId>, Vec<usize>)| async move {
+            let found = self.fetch_logs(asks(&numbers), &holders, addresses).await;
+            let found = found.map_err(|error| error.within(&unread[&numbers[0]]))?;
+            Ok::<_, Error>(Vec::from_iter(numbers.into_iter().zip(found)))
         };
-        found.extend(
-            try_join_all(shares.into_iter().map(fetch_together)).await?.into_iter().flatten(),
-        );
-
-        unread.retain(|number, _| !found.contains_key(number));
-        let fetch_alone = |(number, unread): (usize, Error)| async move {
-            let found = self.fetch_log(&wanted[number].0, holders(number), addresses).await;
-            Ok::<_, Error>((number, found.map_err(|error| error.within(unread))?))
-        };
-        let rest = stream::iter(Vec::from_iter(unread.into_iter().map(fetch_alone)));
-        found.extend(rest.buffer_unordered(FETCHES_AT_ONCE).try_collect::<Vec<_>>().await?);
+        found.extend(try_join_all(shares.into_iter().map(fetch)).await?.into_iter().flatten());
         Ok(found.into_values().collect())
     }
 
-    /// Fetches from the first of `holders` that can answer.
-    async fn fetch_log(
+    /// Fetches the rows of log segments that all have these `holders`.
+    async fn fetch_logs(
         &self,
-        wanted: &LogRows,
-        holders: Vec<NodeId>,
+        wanted: Vec<LogRows>,
+        holders: &[NodeId],
         addresses: &Addresses,
-    ) -> Result<Found> {
-        let mut peers = self.fetcher.peers_of(holders, addresses)?;
+    ) -> Result<Vec<Found>> {
+        let mut found = Vec::new();
+        while let rest @ [_, ..] = &wanted[found.len()..] {
+            let read = self.ask_holders(rest, holders, addresses).await?;
+            // A holder may have lost one of them. That one is then the first of the next call.
+            for columns in Vec::from_iter(read.into_iter().take(rest.len()).map_while(|it| it)) {
+                found.push(self.keep_fetched(columns).await?);
+            }
+        }
+        Ok(found)
+    }
+
+    /// The reply of the first of `holders` that can read at least the first of `wanted`.
+    async fn ask_holders(
+        &self,
+        wanted: &[LogRows],
+        holders: &[NodeId],
+        addresses: &Addresses,
+    ) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        let mut peers = self.fetcher.peers_of(holders.to_vec(), addresses)?;
         if !peers.is_empty() && are_out_of_reach(&peers).await {
             return Err(Error::Unavailable("no node that holds it answers".into()));
         }
         peers.sort_by_key(|peer| peer.is_suspect(PATIENCE));
         let read = race(peers, PATIENCE, |peer| async move {
-            let read = peer.far.read_logs(vec![wanted.clone()]).await?.pop().flatten();
+            metrics::counter!("skyweave_log_fetches_total").increment(1);
+            let read = Some(peer.far.read_logs(wanted.to_vec()).await?);
+            let read = read.filter(|read| read.first().is_some_and(Option::is_some));
             read.ok_or_else(|| Error::Unavailable("its holders have no sound copy".into()))
         });
-        self.keep_fetched(read.await?).await
+        read.await
     }
 
     async fn keep_fetched(&self, columns: Vec<ArrayRef>) -> Result<Found> {

@@ -53,10 +53,42 @@ async fn own_pairs(site: &Site) -> u64 {
     count(site, Query::all_pairs(stars(), stars(), Radius::from_arcsec(5.0).unwrap())).await
 }
 
-fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
-    let text = recorder.handle().render();
-    let line = text.lines().find_map(|it| it.strip_prefix("skyweave_rows_fetched_total "));
+fn counted(recorder: &PrometheusRecorder, name: &str) -> usize {
+    let (text, name) = (recorder.handle().render(), format!("skyweave_{name}_total "));
+    let line = text.lines().find_map(|it| it.strip_prefix(&name));
     line.map_or(0, |count| count.parse().unwrap())
+}
+
+fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
+    counted(recorder, "rows_fetched")
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_one_for_each_node() {
+    const NODES: u8 = 26;
+    let site = Site::of(NODES, |settings| settings.tiling.shallowest_order = 10);
+    let recorder = PrometheusBuilder::new().build_recorder();
+    let _recording = metrics::set_default_local_recorder(&recorder);
+    // These lie across the middle of one cell of order 5.
+    let ra_deg = || (0..30).map(|row| 44.4 + 0.04 * f64::from(row));
+    for visit in 0..=40 {
+        site.ingest(&visit.to_string(), rows_at(ra_deg(), 1.2, 0)).await.unwrap();
+    }
+    assert_eq!(tail(&site).await, 40);
+    for ra_deg in ra_deg() {
+        let star = Position::new(ra_deg, 1.2).unwrap();
+        let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
+        let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
+        assert_eq!(count(&site, curve).await, 41);
+    }
+    let for_curves = counted(&recorder, "log_fetches");
+    assert!((1..=30).contains(&for_curves), "{for_curves}");
+
+    tokio::spawn(site.gateway().keep_watch());
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!((tail(&site).await, site.read("stars").await), (0, Ok(41 * 30)));
+    let for_the_flush = counted(&recorder, "log_fetches") - for_curves;
+    assert!((1..=NODES.into()).contains(&for_the_flush), "{for_the_flush}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,31 +1,19 @@
 //! Letting concurrent batches of one catalog share a search of its index.
 //!
-//! A search leaves at once if none is under way. Whoever comes meanwhile is part of the next.
+//! Every gateway asks the same three nodes, so searches must get fewer when those get slower.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, State, Version, not_looked_up};
 use skyweave_protocol::Priority;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
 
 use super::Keys;
-
-/// A slow node holds up the next search for no longer than this.
-const LONGEST_GAP: Duration = Duration::from_millis(25);
-
-/// After a search that had so many senders, the next waits a little, so that it serves more of them.
-const SENDERS_OF_A_CROWD: usize = 3;
-const GAP_IN_A_CROWD: Duration = Duration::from_millis(4);
+use crate::gateway::write::gathering::Gathering;
 
 /// Who waits for the next search, by the catalog's first version and whether they are urgent.
-/// There is an item for just as long as a task is serving it.
-pub(super) type Probes = Mutex<BTreeMap<(Version, bool), Vec<Probe>>>;
+pub(super) type Probes = Gathering<(Version, bool), Probe>;
 
 pub(super) struct Probe {
     state: State,
@@ -41,38 +29,14 @@ impl Keys {
         catalog: &Catalog,
         hashes: Vec<u64>,
     ) -> Result<Vec<Version>> {
-        let (priority, (answer, answered)) = (Priority::current(), oneshot::channel());
-        let queue = (catalog.created, priority == Priority::High);
+        let ((answer, answered), keys, owner) = (oneshot::channel(), self.clone(), catalog.created);
+        let (kind, bytes) = ((owner, Priority::current() == Priority::High), size_of_val(&*hashes));
         let probe = Probe { state: state.clone(), hashes, answer };
-        match self.probes.lock().entry(queue) {
-            Entry::Occupied(waiting) => waiting.into_mut().push(probe),
-            Entry::Vacant(idle) => {
-                idle.insert(vec![probe]);
-                priority.runtime().spawn(self.clone().serve(queue));
-            }
-        }
+        self.probes.join(kind, (probe, bytes), move |probes| keys.clone().search(owner, probes));
         let mut versions = answered.await.map_err(|_| not_looked_up(&catalog.name))??;
         // The search may have gone by another sender's later state.
         versions.retain(|version| *version <= catalog.filed.through());
         Ok(versions)
-    }
-
-    async fn serve(self: Arc<Self>, queue: (Version, bool)) {
-        while let Some(probes) = self.take_waiting(queue) {
-            let is_crowd = probes.len() >= SENDERS_OF_A_CROWD;
-            let search = tokio::spawn(self.clone().search(queue.0, probes));
-            if is_crowd {
-                sleep(GAP_IN_A_CROWD).await;
-            }
-            let _ = timeout(LONGEST_GAP, search).await;
-        }
-    }
-
-    fn take_waiting(&self, queue: (Version, bool)) -> Option<Vec<Probe>> {
-        let mut all = self.probes.lock();
-        let probes = all.remove(&queue).filter(|probes| !probes.is_empty())?;
-        all.insert(queue, Vec::new());
-        Some(probes)
     }
 
     /// Searches the files of the latest of the probes' states, which have all that the others' have.

@@ -6,10 +6,9 @@ use std::ops::RangeInclusive;
 use arrow::array::ArrayRef;
 use futures::future::try_join_all;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{
-    Catalog, FileKind, KeyFile, Members, NodeId, Placement, Record, State, Version,
-};
+use skyweave_ledger::{Catalog, FileKind, KeyFile, Members, NodeId, Record, State, Version};
 use skyweave_protocol::{Excerpt, race};
+use skyweave_store::fresh_id;
 
 use super::Keys;
 use crate::gateway::admin::backup::READS_AT_ONCE;
@@ -23,7 +22,7 @@ fn read_of(file: &KeyFile, mut ranges: Vec<RangeInclusive<u64>>, most_rows: usiz
         ranges.insert(0, Record::HEADING..=Record::HEADING);
     }
     let mut nodes = Vec::from_iter(file.segment.holders.iter().map(|holder| holder.node));
-    nodes.sort_by_key(|&node| Placement::affinity(file.segment.cell, node));
+    nodes.sort_unstable();
     (nodes, Excerpt { segment: file.segment.id, ranges, most_rows })
 }
 
@@ -172,6 +171,8 @@ impl Keys {
     ) -> Result<Vec<Vec<ArrayRef>>> {
         let peers = nodes.iter().map(|&node| self.roster.peer(members, node));
         let mut peers = peers.collect::<Result<Vec<_>>>()?;
+        // Every batch of a catalog needs its index, which is too much for one of the holders alone.
+        peers.rotate_left(fresh_id().as_u128() as usize % nodes.len().max(1));
         peers.sort_by_key(|peer| peer.is_suspect(PATIENCE));
         metrics::counter!("skyweave_key_reads_total").increment(1);
         let read =

@@ -30,6 +30,11 @@ const MOST_BYTES: usize = 4 << 20;
 /// An item waits this long for each other one that is expected.
 const WAIT_PER_ITEM: Duration = Duration::from_millis(1);
 
+/// A small machine takes a crowd in more slowly than that. So the wait is up to so many times as
+/// long, while no pause between two items is longer than this.
+const MOST_STRETCH: u32 = 3;
+const PAUSE_IN_A_CROWD: Duration = Duration::from_millis(8);
+
 /// No more items than this are waited for. A larger group would save little for each of them.
 const MOST_EXPECTED: usize = 32;
 
@@ -37,7 +42,7 @@ const MOST_EXPECTED: usize = 32;
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 /// The items that are waiting, by the kind that they can share a group with.
-pub(super) struct Gathering<Kind, Item>(Arc<Mutex<Kinds<Kind, Item>>>);
+pub(in crate::gateway) struct Gathering<Kind, Item>(Arc<Mutex<Kinds<Kind, Item>>>);
 
 struct Kinds<Kind, Item> {
     queues: BTreeMap<Kind, Queue<Item>>,
@@ -73,7 +78,7 @@ impl<Kind, Item> Default for Gathering<Kind, Item> {
 impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<Kind, Item> {
     /// Has `item`, which takes so many `bytes`, passed to `run` with others of its `kind`.
     /// That goes on even if the caller does not.
-    pub(super) fn join<Run: Future<Output = ()> + Send + 'static>(
+    pub(in crate::gateway) fn join<Run: Future<Output = ()> + Send + 'static>(
         &self,
         kind: Kind,
         (item, bytes): (Item, usize),
@@ -168,7 +173,9 @@ impl<Item> Queue<Item> {
     fn ready_at(&self) -> Option<Instant> {
         let &(_, _, came) = self.items.front()?;
         let others = if self.items.len() < self.crowd.items { self.crowd.items - 1 } else { 0 };
-        Some(came + WAIT_PER_ITEM * others as u32)
+        let (wait, &(_, _, last_came)) = (WAIT_PER_ITEM * others as u32, self.items.back()?);
+        let longest = (MOST_STRETCH * wait).min(WAIT_PER_ITEM * (MOST_EXPECTED as u32 - 1));
+        Some((last_came + PAUSE_IN_A_CROWD).clamp(came + wait, came + longest))
     }
 
     /// As many of the first items as make a full group, or all.
@@ -215,7 +222,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_item_leaves_at_once_and_those_behind_it_leave_together() {
-        assert_eq!(departures(10, &[0, 2, 4, 6, 2050]).await, [(0, 1), (10, 3), (2050, 1)]);
+        assert_eq!(departures(10, &[0, 2, 4, 6, 2050]).await, [(0, 1), (11, 3), (2050, 1)]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -227,6 +234,12 @@ mod tests {
     async fn a_crowd_is_awaited_until_it_has_come_again_and_only_briefly() {
         let times_ms = [&[0; 20][..], &[100; 5], &[105; 10], &[110; 5], &[200]].concat();
         assert_eq!(departures(2, &times_ms).await, [(0, 20), (110, 20), (219, 1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_is_taken_in_slowly_still_leaves_as_one() {
+        let times_ms = Vec::from_iter([0; 10].into_iter().chain((0..10).map(|at| 100 + 2 * at)));
+        assert_eq!(departures(1, &times_ms).await, [(0, 10), (118, 10)]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -30,6 +30,11 @@ use crate::gateway::sorting::Sorted;
 /// A larger batch is worth segments of its own, and its rows are then written only once.
 const MOST_BYTES: usize = 1 << 20;
 
+/// The log segments of a cell of this order, which is nearly two degrees wide, have the same holders.
+/// One call then reads them all, however many they are. With larger cells, most of a camera's visit
+/// would cross one node's link.
+const ORDER_OF_A_NEIGHBOURHOOD: u8 = 5;
+
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
 /// the bits of the radius with which they ask for objects.
 /// Last comes their user, if that one has more than their [share](super::shares).
@@ -190,13 +195,14 @@ impl Gateway {
 
 /// The log segment that has `rows`, before any disk has confirmed it.
 ///
-/// It is filed under one of its own rows, so that its holders are nodes that will need it. That row
-/// is drawn at random, so that the groups of one field are shared among that field's nodes.
+/// It is filed under the first point of the neighbourhood of one of its rows. That row is drawn at
+/// random, so that groups which span a whole field are shared among its neighbourhoods.
 pub(super) fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
     let keys = rows.column(layout.key()).as_primitive::<UInt64Type>().values();
     let drawn = keys[(fresh_id().as_u128() % keys.len() as u128) as usize];
     let logged = Footprint::of(keys.iter().copied()).for_log();
-    Segment { log: Some(logged.into()), ..Segment::saved(id, Cell::point(drawn), rows) }
+    let point = Cell::point(Cell::containing(drawn, ORDER_OF_A_NEIGHBOURHOOD).keys().start);
+    Segment { log: Some(logged.into()), ..Segment::saved(id, point, rows) }
 }
 
 pub(super) fn tell_all(members: Vec<Member>, error: &Error) {

@@ -14,7 +14,7 @@ mod districts;
 mod eras;
 mod flush;
 mod flushing;
-mod gathering;
+pub(super) mod gathering;
 mod group;
 mod group_matches;
 mod handover;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use futures::future::{try_join, try_join_all};
+use futures::future::{FusedFuture, FutureExt, try_join, try_join_all};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId};
 use skyweave_protocol::Work;
@@ -22,6 +22,9 @@ use crate::gateway::read::spreading::Charged;
 use crate::gateway::sharing::{Holding, Room};
 use crate::peers::PATIENCE;
 use crate::shelf::{Fetched, Shelf};
+
+/// The units of one request, by the numbers of their matchings.
+type Share = BTreeMap<usize, Vec<Unit>>;
 
 /// One of the matches that are answered together.
 pub(super) struct Matching {
@@ -129,14 +132,8 @@ impl Gateway {
             }
         }
         let Some(first) = matchings.first() else { return Ok((Vec::new(), None)) };
-        let mut shares: BTreeMap<NodeId, BTreeMap<usize, Vec<Unit>>> = BTreeMap::new();
-        for of_cell in of_cells.into_values() {
-            let all = of_cell.iter().flat_map(|(_, units)| units);
-            let node = self.node_for(all, &first.job.members, |node| shares.contains_key(&node))?;
-            let share = shares.entry(node).or_default();
-            of_cell.into_iter().for_each(|(at, units)| share.entry(at).or_default().extend(units));
-        }
-        let bytes_of = |share: &BTreeMap<usize, Vec<Unit>>| {
+        let shares = self.share_among_nodes(of_cells.into_values(), &first.job.members, None)?;
+        let bytes_of = |share: &Share| {
             let each = || share.iter().map(|(&at, units)| (&matchings[at].job.plan.task, units));
             let pieces: usize = each().map(|(task, units)| task.piece_bytes(units)).sum();
             let request: usize = each().map(|(task, of)| task.binding().request_bytes(of)).sum();
@@ -161,62 +158,96 @@ impl Gateway {
         Ok((lane.compute(answers).await?, Some(room)))
     }
 
-    /// A node that has the largest segment that `units` read, and if possible one that `is_asked` already.
-    fn node_for<'a>(
+    /// Gives the units of each of the `cells` to a node that has the largest segment that they read.
+    /// If possible, that is one which is asked already, and not the one to `avoid`.
+    fn share_among_nodes(
         &self,
-        units: impl Iterator<Item = &'a Unit>,
+        cells: impl Iterator<Item = Vec<(usize, Vec<Unit>)>>,
         members: &Members,
-        is_asked: impl Fn(NodeId) -> bool,
-    ) -> Result<NodeId> {
-        let slices = units.flat_map(|unit| unit.right.iter().chain([&unit.left]));
-        let slices = slices.filter(|slice| !slice.holders.is_empty());
-        let largest = slices.max_by_key(|slice| (slice.numbering.is_none(), slice.rows.len()));
-        let rank = |&node: &NodeId| {
-            let peer = self.roster.peer(members, node);
-            peer.map_or((true, true, 0), |of| {
-                (of.is_suspect(PATIENCE), !is_asked(node), of.calls())
-            })
-        };
-        let holders = largest.into_iter().flat_map(|slice| &slice.holders);
-        holders.map(|of| of.node).min_by_key(rank).ok_or_else(|| Error::internal("no holders"))
+        avoid: Option<NodeId>,
+    ) -> Result<BTreeMap<NodeId, Share>> {
+        let mut shares = BTreeMap::<NodeId, Share>::new();
+        for of_cell in cells {
+            let units = of_cell.iter().flat_map(|(_, units)| units);
+            let slices = units.flat_map(|unit| unit.right.iter().chain([&unit.left]));
+            let slices = slices.filter(|slice| !slice.holders.is_empty());
+            let largest = slices.max_by_key(|slice| (slice.numbering.is_none(), slice.rows.len()));
+            let rank = |&node: &NodeId| {
+                let (is_avoided, is_new) = (avoid == Some(node), !shares.contains_key(&node));
+                self.roster.peer(members, node).map_or((true, true, true, 0), |of| {
+                    (of.is_suspect(PATIENCE), is_avoided, is_new, of.calls())
+                })
+            };
+            let holders = largest.into_iter().flat_map(|slice| &slice.holders);
+            let node = holders.map(|of| of.node).min_by_key(rank);
+            let share =
+                shares.entry(node.ok_or_else(|| Error::internal("no holders"))?).or_default();
+            of_cell.into_iter().for_each(|(at, units)| share.entry(at).or_default().extend(units));
+        }
+        Ok(shares)
     }
 
     /// The pieces for the units of each matching, by its number.
-    /// If `node` fails, each cell goes to whichever other node can answer it.
+    ///
+    /// If `node` fails or is slow, its share goes to as few other holders as possible. A call for
+    /// each unit is the last resort, for that would multiply the load just when it is too much.
     async fn ask_node(
         &self,
         node: NodeId,
-        share: BTreeMap<usize, Vec<Unit>>,
+        share: Share,
         matchings: &[Matching],
     ) -> Result<Vec<(usize, Piece)>> {
-        let carried = |number: usize, units: &[Unit]| matchings[number].carried_by(units);
+        let ask_alone = |(number, units): (usize, Vec<Unit>)| async move {
+            let (job, carried) = (&matchings[number].job, matchings[number].carried_by(&units));
+            Ok::<_, Error>((number, self.send(job, units, None, carried).await?))
+        };
+        let ask_other = |(other, share): (NodeId, Share)| async move {
+            let alone = async { try_join_all(each_unit(&share).into_iter().map(ask_alone)).await };
+            self.ask_or_else(other, &share, matchings, alone).await
+        };
+        let ask_others = async {
+            let units = each_unit(&share).into_iter().map(|unit| vec![unit]);
+            let shares = self.share_among_nodes(units, &matchings[0].job.members, Some(node))?;
+            let pieces = try_join_all(shares.into_iter().map(ask_other)).await?;
+            Ok(Vec::from_iter(pieces.into_iter().flatten()))
+        };
+        self.ask_or_else(node, &share, matchings, ask_others).await
+    }
+
+    /// Asks `node` for a `share`, and awaits the `fallback` as well once that is overdue or has failed.
+    async fn ask_or_else(
+        &self,
+        node: NodeId,
+        share: &Share,
+        matchings: &[Matching],
+        fallback: impl Future<Output = Result<Vec<(usize, Piece)>>>,
+    ) -> Result<Vec<(usize, Piece)>> {
         let work = |(&number, units): (&usize, &Vec<Unit>)| {
-            let job = &matchings[number].job;
-            Ok(self.address(job, units.clone(), Some(node), carried(number, units))?.0)
+            let (job, carried) = (&matchings[number].job, matchings[number].carried_by(units));
+            Ok(self.address(job, units.clone(), Some(node), carried)?.0)
         };
         let works = share.iter().map(work).collect::<Result<Vec<Work>>>()?;
         let peer = self.roster.peer(&matchings[0].job.members, node)?;
-        Ok(match try_once(&peer, PATIENCE, peer.far.answer_all(works)).await {
-            Some(Ok(pieces)) if pieces.len() == share.len() => {
-                share.into_keys().zip(pieces).collect()
-            }
-            Some(answered) => {
-                return Err(answered.err().unwrap_or(Error::internal("pieces went astray")));
-            }
+        let mut call = peer.far.answer_all(works).fuse();
+        let pieces = match try_once(&peer, PATIENCE, &mut call).await {
+            Some(answered) => answered?,
             None => {
                 metrics::counter!("skyweave_failovers_total").increment(1);
-                let units = share
-                    .into_iter()
-                    .flat_map(|(at, all)| all.into_iter().map(move |of| (at, vec![of])));
-                let send = async |(number, units): (usize, Vec<Unit>)| {
-                    let carried = carried(number, &units);
-                    Ok::<_, Error>((
-                        number,
-                        self.send(&matchings[number].job, units, None, carried).await?,
-                    ))
-                };
-                try_join_all(Vec::from_iter(units.map(send))).await?
+                let is_under_way = !call.is_terminated();
+                tokio::select! {
+                    biased;
+                    Ok(pieces) = peer.watch(call), if is_under_way => pieces,
+                    pieces = fallback => return pieces,
+                }
             }
-        })
+        };
+        if pieces.len() != share.len() {
+            return Err(Error::internal("pieces went astray"));
+        }
+        Ok(share.keys().copied().zip(pieces).collect())
     }
+}
+
+fn each_unit(share: &Share) -> Vec<(usize, Vec<Unit>)> {
+    share.iter().flat_map(|(&at, all)| all.iter().map(move |of| (at, vec![of.clone()]))).collect()
 }
