@@ -547,7 +547,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)
 - [The rebuilt engine on 100 machines](0290-a-hundred-machines.md)
 - [The audit on thirty real machines, which was not finished](0370-the-audit-on-thirty-real-machines.md)
-- [Speed work that was taken out again](0371-speed-work-taken-out-again.md)
+- [Speed work that was taken out, for a fault that was not its own](0371-speed-work-taken-out-again.md)
 - [The loads on a quiet machine](0292-the-loads-on-a-quiet-machine.md)
 - [Why the camera stalls at a dense field](0310-why-the-camera-stalls.md)
 - [What earlier builds did on 10 to 400 machines](0293-figures-of-earlier-builds.md)

@@ -251,6 +251,11 @@ impl State {
             self.check_has_reached(*as_of)?;
         }
         self.check_attempt(catalog, key, *part, *as_of)?;
+        let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
+        // A save looks up no key, so its verdict must not depend on those of a catalog with its name.
+        if is_saved && self.catalogs.get(catalog).is_some_and(|other| !other.layout.is_saved()) {
+            self.catalogs.check_name(catalog, true)?;
+        }
         match self.catalogs.earlier(catalog, key, *part)? {
             // Fingerprints can be compared only if they were taken with the same columns.
             Some((_, fingerprint))
@@ -269,7 +274,6 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
-        let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         if !has_objects && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
             self.catalogs.check_association(catalog, false)?;
         }

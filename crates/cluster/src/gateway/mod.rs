@@ -18,7 +18,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Change, Entry, Ledger, Mark, Space, State, Version};
+use skyweave_ledger::{Change, Entry, Ledger, Mark, Space, State, Version, not_looked_up};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
     Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows,
@@ -176,6 +176,24 @@ impl Gateway {
         })
     }
 
+    async fn try_change(&self, change: &Change, as_of: Version) -> Result<Version> {
+        let state = self.latest().await?;
+        state.check_has_reached(as_of)?;
+        let (state, lookup) = self.keys.recall_change(state, change, as_of).await?;
+        self.check_change(state, change, as_of)?;
+        let entry = match (change, lookup) {
+            // The ledger counts the racks again, for another drain may be passing the same check.
+            (Change::Drain(name), _) => Entry::Drain(name.clone(), self.racks_needed()),
+            (_, Some(lookup)) => {
+                Entry::LookedUp(lookup, Entry::Change(change.clone(), as_of).into())
+            }
+            _ => Entry::Change(change.clone(), as_of),
+        };
+        let (version, _) = self.roster.propose(&entry).await?;
+        tracing::info!(?change, version = version.0, "changed");
+        Ok(version)
+    }
+
     fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
         let after = state.after(change, as_of)?;
         match change {
@@ -256,21 +274,13 @@ impl Service for Gateway {
     async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
         let Moment { version: as_of, era } = as_of;
         self.check_era(as_of, era).await?;
-        let state = self.latest().await?;
-        state.check_has_reached(as_of)?;
-        let (state, lookup) = self.keys.recall_change(state, &change, as_of).await?;
-        self.check_change(state, &change, as_of)?;
-        let entry = match (&change, lookup) {
-            // The ledger counts the racks again, for another drain may be passing the same check.
-            (Change::Drain(name), _) => Entry::Drain(name.clone(), self.racks_needed()),
-            (_, Some(lookup)) => {
-                Entry::LookedUp(lookup, Entry::Change(change.clone(), as_of).into())
+        loop {
+            match (&change, self.try_change(&change, as_of).await) {
+                // The steward has just filed some keys, which it does only now and then.
+                (Change::Retract { catalog, .. }, Err(why)) if why == not_looked_up(catalog) => {}
+                (_, changed) => return changed,
             }
-            _ => Entry::Change(change.clone(), as_of),
-        };
-        let (version, _) = self.roster.propose(&entry).await?;
-        tracing::info!(?change, version = version.0, "changed");
-        Ok(version)
+        }
     }
 
     async fn back_up(

@@ -184,6 +184,33 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_save_is_told_that_its_name_is_taken_though_the_keys_of_the_taker_are_filed() {
+    let site = site(1, 1);
+    site.ingest(&key(0), rows(0)).await.unwrap();
+    let save = site.save().await;
+    for number in 0..3 {
+        send(&site, Ingest::new("copy", key(number)), rows(number)).await.unwrap();
+    }
+    tokio::spawn(site.gateway().keep_watch());
+    sleep(Duration::from_secs(10)).await;
+    assert!(site.state().await.catalogs.get("copy").unwrap().filed.files().next().is_some());
+    let saved = save.try_for_each(async |_| Ok(())).await;
+    assert!(matches!(saved, Err(Error::Conflict(_))), "{saved:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retraction_that_a_filing_overtakes_still_succeeds() {
+    let site = site(1, 1);
+    for (number, key) in (0..).zip(["slow", "second", "third"]) {
+        site.ingest(key, rows(number)).await.unwrap();
+    }
+    tokio::spawn(site.gateway().keep_watch());
+    let retraction = Change::Retract { catalog: "stars".into(), key: "slow".into() };
+    assert_eq!(site.gateway().change(retraction, Version(3).into()).await, Ok(Version(4)));
+    assert_eq!(stars(&site).await.filed.through(), Version(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_key_file_never_passes_for_empty() {
     let site = aged(3, 4).await;
     let stars = stars(&site).await;

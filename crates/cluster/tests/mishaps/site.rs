@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalog, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Ledger, Log, NodeId,
+    Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Ledger, Log, NodeId,
     Position, Segment, State, Stretch, Target, WriteError,
 };
 use skyweave_protocol::{
@@ -70,6 +70,11 @@ impl Log for UnreliableLog {
             && both.group.commits[0].0.key == "slow"
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        if let Entry::Change(Change::Retract { key, .. }, _) = Entry::decode(Position(0), &entry)?
+            && key == "slow"
+        {
+            tokio::time::sleep(Duration::from_secs(10)).await;
         }
         let position = self.log.append(entry.clone()).await?;
         let publishes = matches!(
