@@ -1,5 +1,6 @@
 //! What a night cost the cluster, from two readings of its processes' counters.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -36,6 +37,12 @@ pub struct Costs {
     pub query_cpu_seconds: f64,
     /// The calls that were refused for an overload, most of which their clients made again.
     pub overloads: f64,
+    /// The processor time of the one that used most.
+    #[serde(default)]
+    pub most_cpu_seconds: f64,
+    /// How much every counter grew, by its name and its labels.
+    #[serde(default)]
+    pub counters: BTreeMap<String, f64>,
     /// The processor time of the ledger's members that lasted, if they ran on this machine.
     pub ledger_cpu_seconds: Option<f64>,
     /// The memory of the processes that were there at the end.
@@ -78,7 +85,23 @@ impl fmt::Display for Memory {
     }
 }
 
+/// The names of a process's counters, with their labels.
+fn counters_in(metrics: &Metrics) -> impl Iterator<Item = &str> {
+    let names = metrics.text.lines().filter_map(|line| Some(line.split_once(' ')?.0));
+    let is_counter =
+        |bare: &str| ["_total", "_sum", "_count"].iter().any(|end| bare.ends_with(end));
+    names.filter(move |name| name.split('{').next().is_some_and(is_counter))
+}
+
 impl Costs {
+    /// The calls that they were sent, by kind.
+    pub(crate) fn requests(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.counters.iter().filter_map(|(name, &count)| {
+            let kind = name.strip_prefix("skyweave_requests_total{kind=\"")?.strip_suffix("\"}")?;
+            Some((kind, count)).filter(|_| count > 0.0)
+        })
+    }
+
     pub(crate) fn between(before: &[Metrics], after: &[Metrics]) -> Self {
         let incarnation = |metrics: &Metrics| metrics.value("skyweave_incarnation");
         let before: Vec<_> = before.iter().filter(|metrics| !metrics.text.is_empty()).collect();
@@ -86,10 +109,12 @@ impl Costs {
             after.iter().find(|new| new.node == old.node && incarnation(new) == incarnation(old))
         };
         let lasted: Vec<_> = before.iter().filter_map(|old| Some((old, later(old)?))).collect();
-        let growth = |name| {
-            lasted.iter().fold(0.0, |sum, (old, new)| sum + new.value(name) - old.value(name))
-        };
+        let each = |name| lasted.iter().map(move |(old, new)| new.value(name) - old.value(name));
+        let growth = |name| each(name).fold(0.0, |sum, grown| sum + grown);
+        let names = BTreeSet::from_iter(after.iter().flat_map(counters_in));
         Self {
+            most_cpu_seconds: each("process_cpu_seconds_total").fold(0.0, f64::max),
+            counters: names.into_iter().map(|name| (name.to_owned(), growth(name))).collect(),
             processes: before.len(),
             processes_counted: lasted.len(),
             cpu_seconds: growth("process_cpu_seconds_total"),

@@ -277,6 +277,11 @@ fn count_call() {
     metrics::counter!("skyweave_calls_total").increment(1);
 }
 
+/// Counts a call again, once its note has said what it asks for.
+pub(crate) fn count_request(kind: &'static str) {
+    metrics::counter!("skyweave_requests_total", "kind" => kind).increment(1);
+}
+
 async fn read_mark(socket: &mut TcpStream) -> io::Result<Priority> {
     let mut first = [0];
     socket.peek(&mut first).await?;

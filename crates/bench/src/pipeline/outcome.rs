@@ -119,12 +119,16 @@ fn costs(plan: &Plan, played: &Played) -> Vec<String> {
         vec![format!("answered {:.0} batches a second; each cost:", answered / seconds)];
     let roles = ["nodes", "gateways"].into_iter().zip(&played.costs);
     lines.extend(roles.filter(|(_, costs)| costs.processes > 0).map(|(role, costs)| {
+        let kinds = costs.requests().map(|(kind, count)| format!("{kind} {:.2}", count / answered));
         format!(
-            "  {role}: {:.2} ms, {:.2} calls, {:.2} syncs, {:.1} kB on the network",
+            "  {role}: {:.2} ms, {:.2} calls, {:.2} syncs, {:.1} kB on the network\n    \
+             the busiest took {:.2} ms; calls by kind: {}",
             each_ms(costs.cpu_seconds),
             costs.calls / answered,
             costs.syncs / answered,
             costs.network_bytes / answered / 1e3,
+            each_ms(costs.most_cpu_seconds),
+            Vec::from_iter(kinds).join(", "),
         )
     }));
     lines.extend(played.ledger_cpu_seconds.map(|it| format!("  ledger: {:.2} ms", each_ms(it))));

@@ -55,6 +55,19 @@ enum Request {
 }
 
 impl Request {
+    /// What the metrics call it.
+    fn kind(&self) -> &'static str {
+        match self {
+            Self::Ping => "ping",
+            Self::Ingest(..) => "ingest",
+            Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => "direct",
+            Self::Receipt { .. } | Self::AreUnused(..) => "keys",
+            Self::Prepare(..) | Self::Run(..) => "query",
+            Self::Version => "version",
+            _ => "other",
+        }
+    }
+
     /// The connection that it belongs on.
     fn priority(&self) -> Priority {
         match self {

@@ -70,6 +70,7 @@ impl Handler for Port {
             return Err(Error::Denied("a gateway takes tokens, and not certificates".into()));
         };
         let request: Request = inbox.note().await?;
+        door::count_request(request.kind());
         if (self.priority, request.priority()) == (Priority::High, Priority::Low) {
             return Err(Error::Denied("this connection is for visits; use another".into()));
         }

@@ -57,3 +57,23 @@ enum Request {
     /// The reply is like that to `ReadAll`.
     ReadLogs(Vec<LogRows>),
 }
+
+impl Request {
+    /// What the metrics call it.
+    fn kind(&self) -> &'static str {
+        match self {
+            Self::Ping | Self::Warm => "ping",
+            Self::Greet(..) => "greet",
+            Self::Stage { .. } => "stage",
+            Self::Deliver(_) => "deliver",
+            Self::Discard(_) => "discard",
+            Self::Answer(_) => "answer",
+            Self::AnswerAll(..) => "answer_group",
+            Self::Read(_) | Self::ReadAll(_) => "read_segments",
+            Self::ReadLogs(_) => "read_logs",
+            Self::ReadExcerpts(_) => "read_keys",
+            Self::Recut(_) => "recut",
+            _ => "other",
+        }
+    }
+}

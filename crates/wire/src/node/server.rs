@@ -61,6 +61,7 @@ impl Handler for Port {
             Caller::Outsider(_) => None,
         };
         let ((request, batches), body) = inbox.parcel_and_body().await?;
+        door::count_request(Request::kind(&request));
         Ok(match request {
             Request::Ping => single(&self.0.ping().await?, &[]),
             Request::Warm => single(&(), &[]),
