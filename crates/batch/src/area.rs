@@ -27,13 +27,19 @@ impl Area {
         self.cell.contains(other.cell) && self.rim >= other.rim
     }
 
-    /// A function that gives the rows of sorted keys which may be in this area, in order. Whether it
-    /// gives a row depends only on that row's key, so every node chooses the same.
-    pub fn finder(self) -> impl Fn(&[Key]) -> Vec<u32> {
+    /// A few cells that hold all of it, in order.
+    pub fn cover(self) -> Vec<Cell> {
         let Self { cell, rim } = self;
         let mut around =
             rim.map_or_else(|| vec![cell], |rim| cell.surroundings(rim.angle()).collect());
         around.sort_unstable();
+        around
+    }
+
+    /// A function that gives the rows of sorted keys which may be in this area, in order. Whether it
+    /// gives a row depends only on that row's key, so every node chooses the same.
+    pub fn finder(self) -> impl Fn(&[Key]) -> Vec<u32> {
+        let (Self { cell, rim }, around) = (self, self.cover());
         let mut tiling = Tiling::default();
         rim.iter().for_each(|_| tiling.refine_to(cell));
         move |keys| {

@@ -7,6 +7,7 @@
 mod area;
 mod audit;
 mod beneath;
+mod circles;
 mod cut;
 mod declared;
 mod doubts;
@@ -39,6 +40,7 @@ mod widen;
 pub use area::Area;
 pub use audit::Audit;
 pub use beneath::convertible;
+pub use circles::Circles;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{Declared, DeclaredMotion, EPOCH_OF_FILE};
 pub use doubts::{NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position};

@@ -36,7 +36,7 @@ pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};
 pub use moment::{Era, Moment};
 pub use node::{
-    Addresses, Connect, Destination, Excerpt, Greeting, Hello, LogRows, Node, Relay, Stage, Wanted,
+    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Relay, SkyRows, Stage, Wanted,
     Work,
 };
 pub use objects::Objects;

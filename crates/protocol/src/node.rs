@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skyweave_batch::{Area, Recipe};
+use skyweave_batch::{Area, Circles, Recipe};
 use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Binding, PIECE_BYTES, Piece, Task, Unit};
@@ -99,10 +99,10 @@ pub trait Node: Ping {
     /// For each excerpt, all the columns of just those rows. If any cannot be read, the call fails.
     async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>>;
 
-    /// Some rows of each of the first few log segments, or of all if they are small. Each gives the
+    /// Some rows of each of the first few segments, or of all if they are small. Each gives the
     /// columns that are wanted, unless it has no such rows, and then the rows' numbers. It gives
     /// nothing if it is not sound on this node's disk.
-    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
+    async fn read_rows(&self, wanted: Vec<SkyRows>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
 
     /// For each segment, whether those columns are on this node's disk and sound right now.
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
@@ -149,9 +149,9 @@ pub struct Excerpt {
     pub most_rows: usize,
 }
 
-/// The rows that a log segment has in some areas of the sky.
+/// The rows that a segment has in some parts of the sky.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LogRows {
+pub struct SkyRows {
     /// The segment.
     pub segment: SegmentId,
     /// Which of its columns are wanted, in order.
@@ -160,6 +160,8 @@ pub struct LogRows {
     pub key: usize,
     /// The areas, unless all its rows are wanted.
     pub areas: Option<Vec<Area>>,
+    /// The rows in these are wanted too.
+    pub circles: Option<Circles>,
 }
 
 /// Who is greeting a node.

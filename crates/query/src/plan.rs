@@ -14,7 +14,7 @@ use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
 const ORDERS_TO_A_TINY_PART: u8 = 4;
 
 /// A wider match wants nearly all of any log segment that is near.
-const WIDEST_RIM: Angle = Angle::from_arcsec(600.0);
+pub(crate) const WIDEST_RIM: Angle = Angle::from_arcsec(600.0);
 
 /// A task, and the snapshot that it is to be answered from.
 #[derive(Clone)]

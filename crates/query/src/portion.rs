@@ -121,7 +121,7 @@ impl Plan {
             };
             swept = swept.saturating_add(answered.saturating_mul(SWEPT_PER_PAIR));
         }
-        // A node fetches only the rows that it needs of a log segment, but the whole of any other.
+        // A log segment spans many cells, so its size says little about what must be fetched of it.
         let rows_held = rows_held.into_iter().find(|held| !held.is_empty()).unwrap_or_default();
         let most = rows_held.iter().map(|(_, held)| *held).max();
         let nodes = rows_held.iter().filter(|(_, held)| Some(*held) == most).map(|(node, _)| *node);

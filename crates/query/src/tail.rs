@@ -1,17 +1,22 @@
-//! Which rows of its log segments a unit needs. A log segment spans many cells, and has every
-//! column of them, so a node that fetched it whole would use little of what it got.
+//! Which rows of other nodes' segments a unit needs. A log segment spans many cells, and so does a
+//! segment of a cell that has split. A node that fetched one whole would use little of what it got.
 
+use arrow::array::AsArray;
+use arrow::datatypes::UInt64Type;
 use skyweave_batch::Area;
-use skyweave_sky::{Cell, EVERY_KEY, Overlap};
+use skyweave_error::{Error, Result};
+use skyweave_sky::{Cell, EVERY_KEY, Key, Overlap, Radius, rows_in};
+use skyweave_store::Selection;
 
+use crate::plan::WIDEST_RIM;
 use crate::unit::cell_of;
-use crate::{Side, Slice, Task, Unit};
+use crate::{Segments, Side, Slice, Task, Unit};
 
 /// A cell of this order is under an arcminute wide.
 const FINEST_FOCUS: u8 = 12;
 const MOST_CELLS_IN_FOCUS: usize = 8;
 
-/// The rows of a log segment that one slice needs.
+/// The rows of a segment that one slice needs.
 pub struct Need<'a> {
     /// The side whose source it is from.
     pub side: Side,
@@ -40,21 +45,30 @@ impl Task {
         cells
     }
 
-    /// What `units` need of each log segment that they name.
-    pub fn needs_of_tail<'a>(&self, units: &'a [Unit]) -> Vec<Need<'a>> {
-        let is_log = |slice: &Slice| slice.numbering.is_some() && !slice.holders.is_empty();
+    /// What `units` need of each slice that `is_fetched`.
+    pub fn needs<'a>(
+        &self,
+        units: &'a [Unit],
+        is_fetched: impl Fn(&Slice) -> bool,
+    ) -> Vec<Need<'a>> {
         let home = |slice: &Slice| (slice.keys != EVERY_KEY).then(|| cell_of(&slice.keys));
         let mut needs = Vec::new();
         for of_cell in units.chunk_by(|a, b| a.left.keys == b.left.keys) {
-            let mut logs = of_cell.iter().map(|unit| &unit.left).filter(|it| is_log(it)).peekable();
-            let focus = logs.peek().and_then(|first| home(first)).map(|cell| self.focus(cell));
+            let mut left =
+                of_cell.iter().map(|unit| &unit.left).filter(|it| is_fetched(it)).peekable();
+            let focus = left.peek().and_then(|first| home(first)).map(|cell| self.focus(cell));
             let areas = focus.map(|cells| Vec::from_iter(cells.into_iter().map(Area::from)));
-            needs.extend(logs.map(|slice| Need { side: Side::Left, slice, areas: areas.clone() }));
+            needs.extend(left.map(|slice| Need { side: Side::Left, slice, areas: areas.clone() }));
         }
-        for alike in units.chunk_by(Unit::searches_like) {
+        for alike in units.chunk_by(|a, b| a.searches_like(b) && a.left.keys == b.left.keys) {
             for (side, slices) in [(Side::Right, &alike[0].right), (Side::Left, &alike[0].rivals)] {
-                needs.extend(slices.iter().filter(|slice| is_log(slice)).map(|slice| {
-                    let area = slice.near.as_deref().copied().or(home(slice).map(Area::from));
+                needs.extend(slices.iter().filter(|slice| is_fetched(slice)).map(|slice| {
+                    let area = if slice.numbering.is_some() || self.is_spread() {
+                        slice.near.as_deref().copied().or(home(slice).map(Area::from))
+                    } else {
+                        // Beyond the margin, all its neighbours want a segment, and share one copy.
+                        self.within_reach(alike[0].cell(), side).filter(|_| slice.keys == EVERY_KEY)
+                    };
                     // Rows that move or have errors may have partners anywhere.
                     let area = area.filter(|_| self.binding().limit().is_none());
                     Need { side, slice, areas: area.map(|area| vec![area]) }
@@ -62,6 +76,32 @@ impl Task {
             }
         }
         needs
+    }
+
+    /// The radius of a match in which only the rows within that radius can matter to a left row.
+    pub fn plain_radius(&self) -> Option<Radius> {
+        let binding = self.binding();
+        let is_plain = binding.limit().is_none()
+            && binding.query.uncertainty.prior.is_none()
+            && !binding.has_no_radius();
+        binding.query.join.as_ref().filter(|_| is_plain).map(|join| join.radius)
+    }
+
+    /// Where the right rows, or else the rivals, of the left rows in `cell` can be.
+    fn within_reach(&self, cell: Cell, side: Side) -> Option<Area> {
+        let radii = if side == Side::Right { 1.0 } else { 2.0 };
+        let rim = Radius::from_arcsec(radii * self.plain_radius()?.angle().arcsec()).ok()?;
+        (rim.angle() <= WIDEST_RIM).then_some(Area { cell, rim: Some(rim) })
+    }
+
+    /// The keys of a left slice's rows, before any filter. They are copied, and so have been checked.
+    pub fn left_keys(&self, slice: &Slice, segments: &dyn Segments) -> Result<Vec<Key>> {
+        let lacking = || Error::internal("a segment lacks its keys");
+        let column = self.key_column(Side::Left, slice).ok_or_else(lacking)?;
+        let rows = Selection::Rows(slice.rows.clone().collect());
+        let keys = segments.read_once(slice.segment, &[column], &rows)?;
+        let keys = keys[0].as_primitive_opt::<UInt64Type>().ok_or_else(lacking)?.values();
+        Ok(keys[rows_in(keys, slice.keys.clone())].to_vec())
     }
 
     /// Which column of a slice's segment has its keys.

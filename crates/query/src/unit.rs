@@ -79,7 +79,7 @@ impl Slice {
     }
 
     /// Whether it is worth working out which blocks to read.
-    pub(crate) fn has_blocks_to_choose(&self) -> bool {
+    pub fn has_blocks_to_choose(&self) -> bool {
         self.rows.end as usize > MOST_ROWS_READ_WHOLE
     }
 

@@ -213,6 +213,11 @@ impl Store {
         self.verify(segment, None).is_ok()
     }
 
+    /// False only if a segment is surely not here. This never waits for the disk.
+    pub fn may_have(&self, segment: SegmentId) -> bool {
+        self.packs.disk.is_shared() || self.packs.next_for(segment, &[]).is_some()
+    }
+
     fn verify(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
         self.find(segment, columns, |source| {
             source.each(|column, file| column.whole.verify(file)).map(drop)

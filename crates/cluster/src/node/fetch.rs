@@ -16,7 +16,8 @@ use skyweave_store::{Scratch, SegmentId, batch_bytes, budget, nameless};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use super::StorageNode;
+use super::strays::Strays;
+use super::{StorageNode, caches};
 use crate::Workers;
 use crate::peers::{NodePeer, PATIENCE, Peers, read_from};
 use crate::shelf::{Fetched, Kept, expect_memory_for};
@@ -60,7 +61,7 @@ impl Weighter<Columns, Arc<Kept>> for ByCost {
 
 impl Fetcher {
     pub(super) fn new(connect: Connect, spill: Scratch, workers: Workers) -> Self {
-        let fetched = Cache::with_weighter(4096, FETCHED_BYTES, ByCost);
+        let fetched = caches::undivided(FETCHED_BYTES, ByCost);
         let turns = Semaphore::new(FETCHES_OF_ALL_QUERIES);
         Self { peers: Peers::new(connect), spill, workers, turns, fetched }
     }
@@ -150,6 +151,27 @@ impl Fetcher {
         }
     }
 
+    /// Every row of some columns of each slice's segment.
+    pub(super) async fn fetch_columns(
+        &self,
+        work: &Work,
+        mut lacking: Vec<(&Slice, Vec<usize>)>,
+    ) -> Result<Fetched> {
+        // Counting the rows of a saved result reads no column.
+        lacking.retain(|(_, columns)| !columns.is_empty());
+        let (mut small, mut fetches) = (self.read_small(work, &lacking).await?, Vec::new());
+        for (slice, columns) in lacking {
+            let read = small.remove(&slice.segment);
+            fetches.push(async move {
+                let name = (slice.segment, columns.clone());
+                let fetch = self.keep(work, (slice, columns), read);
+                let kept = self.fetched.get_or_insert_async(&name, fetch).await?;
+                Ok((slice.segment, (name.1, kept)))
+            });
+        }
+        stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_collect().await
+    }
+
     /// The smallest of the `lacking` that are not kept yet, from one call to each of their holders.
     async fn read_small(
         &self,
@@ -231,11 +253,12 @@ pub(super) fn holders_among(holders: &Holders, addresses: &Addresses) -> Vec<Nod
 }
 
 impl StorageNode {
-    /// Fetches whichever of the work's segments this node's disk lacks or has damaged, but for
-    /// log segments.
-    pub(super) async fn fetch_lacking(&self, work: &Work) -> Result<Fetched> {
+    /// Fetches whichever of the work's segments this node's disk has damaged or has just lost, but for
+    /// log segments and the `strays`, which it was known to lack.
+    pub(super) async fn fetch_damaged(&self, work: &Work, strays: &Strays<'_>) -> Result<Fetched> {
         let mut seen = BTreeSet::new();
-        let slices = slices_of(&work.units).filter(|(_, slice)| slice.numbering.is_none());
+        let slices = slices_of(&work.units)
+            .filter(|(_, slice)| slice.numbering.is_none() && !strays.contains_key(&slice.segment));
         let stored = slices.filter(|(_, of)| !of.holders.is_empty() && seen.insert(of.segment));
         let stored: Vec<_> =
             stored.map(|(side, of)| (of, work.task.columns_of(side, of))).collect();
@@ -246,17 +269,7 @@ impl StorageNode {
         let held = self.holds(wanted.collect()).await?;
         let lacking = stored.into_iter().zip(held).filter(|(_, is_held)| !is_held);
         let lacking: Vec<_> = lacking.map(|(lacking, _)| lacking).collect();
-        let (mut small, mut fetches) = (self.fetcher.read_small(work, &lacking).await?, Vec::new());
-        for (slice, columns) in lacking {
-            let read = small.remove(&slice.segment);
-            fetches.push(async move {
-                let name = (slice.segment, columns.clone());
-                let fetch = self.fetcher.keep(work, (slice, columns), read);
-                let kept = self.fetcher.fetched.get_or_insert_async(&name, fetch).await?;
-                Ok((slice.segment, (name.1, kept)))
-            });
-        }
-        stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_collect().await
+        self.fetcher.fetch_columns(work, lacking).await
     }
 }
 

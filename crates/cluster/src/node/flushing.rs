@@ -5,13 +5,13 @@ use std::time::Duration;
 use arrow::array::ArrayRef;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Addresses, Errand, LogRows, Made};
+use skyweave_protocol::{Addresses, Errand, Made, SkyRows};
 use skyweave_store::NewSegment;
 use tokio::time::timeout;
 
 use super::StorageNode;
-use super::log_rows::{Found, rows_fetched};
 use super::merging::describe;
+use super::sky_rows::{Found, rows_fetched};
 use super::yielding::in_portions;
 
 /// Some flushes fetch their rows while another computes or writes.
@@ -55,10 +55,16 @@ impl StorageNode {
         let layout = &recipe.layout;
         let wanted = Vec::from_iter(recipe.old.iter().map(|log| {
             let (columns, areas) = ((0..=layout.version()).collect(), recipe.areas().collect());
-            let rows = LogRows { segment: log.id, columns, key: layout.key(), areas: Some(areas) };
+            let rows = SkyRows {
+                segment: log.id,
+                columns,
+                key: layout.key(),
+                areas: Some(areas),
+                circles: None,
+            };
             (rows, &log.holders)
         }));
-        let found = timeout(LONGEST_FETCH, self.find_log_rows(&wanted, addresses)).await;
+        let found = timeout(LONGEST_FETCH, self.find_rows(&wanted, addresses)).await;
         found.map_err(|_| Error::Unavailable("the rows of log segments did not come".into()))?
     }
 }

@@ -1,5 +1,6 @@
 //! A node: it stores segments and answers units from them.
 
+mod caches;
 mod chores;
 mod compiling;
 mod delivery;
@@ -8,12 +9,13 @@ mod fetch;
 mod flushing;
 mod greeting;
 mod incarnation;
-mod log_rows;
 mod merging;
 mod queue;
 mod relaying;
+mod sky_rows;
 mod stocktaking;
 mod strangers;
+mod strays;
 mod tail;
 mod traffic;
 mod warming;
@@ -31,8 +33,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, LogRows,
-    Made, Node, Ping, Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
+    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, Made, Node,
+    Ping, Priority, Seal, SegmentList, SkyRows, Stage, Stock, Sweep, User, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Task, Unit, units_in_a_turn};
 use skyweave_sky::Cell;
@@ -347,13 +349,13 @@ impl Node for StorageNode {
             self.visits.note();
         }
         self.traffic.count(&work.task, &work.units, &work.user);
-        // Log segments are mostly on other nodes. All else is nearly always here, so what is
-        // lacking of that is only worked out after a failure.
-        let tail = self.tail_for(&work).await?;
+        // Damage is rare and costs much to look for, so that is only done after a failure.
+        let strays = self.strays_of(&work);
+        let tail = self.tail_for(&work, strays.clone()).await?;
         let units = tail.narrowed(&work.units);
         let mut piece = match self.answer_from(&work, &units, tail.segments()).await {
             Err(Error::Unavailable(unread)) => {
-                let fetched = self.fetch_lacking(&work).await;
+                let fetched = self.fetch_damaged(&work, &strays).await;
                 let mut fetched = fetched.map_err(|error| error.within(unread))?;
                 fetched.extend(tail.segments());
                 self.answer_from(&work, &units, fetched.clone())
@@ -396,8 +398,8 @@ impl Node for StorageNode {
         self.workers.blocking(read).await
     }
 
-    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
-        Ok(self.read_own_logs(wanted).await?.into_iter().map(Result::ok).collect())
+    async fn read_rows(&self, wanted: Vec<SkyRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        Ok(self.read_own_rows(wanted).await?.into_iter().map(Result::ok).collect())
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

@@ -1,9 +1,9 @@
-//! Answering from excerpts of log segments, which have only the rows that a request needs.
+//! Answering from excerpts of log segments and [strays](super::strays), which have only the rows that a request needs.
 //!
 //! The units are changed to name rows of the excerpts, and so the join sees ordinary, small segments.
 //! Whatever is handed back is changed again, for another node has other excerpts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quick_cache::Weighter;
@@ -11,12 +11,13 @@ use quick_cache::sync::Cache;
 use skyweave_batch::Area;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Holders;
-use skyweave_protocol::{LogRows, Work};
+use skyweave_protocol::{SkyRows, Work};
 use skyweave_query::{Need, Slice, Unit};
 use skyweave_store::SegmentId;
 
-use super::StorageNode;
-use super::log_rows::{Found, rows_fetched};
+use super::sky_rows::{Found, rows_fetched};
+use super::strays::{Strays, searched_for_few};
+use super::{StorageNode, caches};
 use crate::shelf::Fetched;
 
 /// Each visit to a field is matched with the same log segments as the last, and a few more. This is
@@ -33,7 +34,7 @@ const MOST_AREAS_KEPT: usize = 32;
 /// The latest excerpts that matches have used, by their segments and columns.
 pub(super) struct KeptExcerpts(Cache<(SegmentId, Vec<usize>), Arc<Excerpt>, ByMemory>);
 
-/// The rows that a log segment has in some areas, or else all its rows.
+/// The rows that a segment has in some areas, or else all its rows.
 struct Excerpt {
     areas: Option<Vec<Area>>,
     found: Found,
@@ -51,7 +52,7 @@ impl Weighter<(SegmentId, Vec<usize>), Arc<Excerpt>> for ByMemory {
 
 impl Default for KeptExcerpts {
     fn default() -> Self {
-        Self(Cache::with_weighter(4096, KEPT_BYTES, ByMemory))
+        Self(caches::undivided(KEPT_BYTES, ByMemory))
     }
 }
 
@@ -76,20 +77,31 @@ fn widen(areas: &mut Option<Vec<Area>>, more: Option<&[Area]>) {
 #[derive(Default)]
 pub(super) struct Tail {
     excerpts: BTreeMap<SegmentId, (Vec<usize>, Arc<Excerpt>)>,
-    /// Whether any slice of a log segment begins after its first row.
+    /// Strays that are small, or of which any row may be needed.
+    whole: Fetched,
+    /// Whether any slice of an excerpt's segment begins after its first row.
     is_divided: bool,
 }
 
+/// Some rows of a segment, and where it is.
+type Want<'a> = (SkyRows, &'a Holders);
+
 impl StorageNode {
-    /// An excerpt of each log segment that `work` names.
-    pub(super) async fn tail_for(&self, work: &Work) -> Result<Tail> {
+    /// All that `work` needs of its log segments and of its `strays`.
+    pub(super) async fn tail_for(&self, work: &Work, mut strays: Strays<'_>) -> Result<Tail> {
         let (task, kept, mut tail) = (&work.task, &self.kept_excerpts.0, Tail::default());
-        let mut wanted: BTreeMap<SegmentId, (LogRows, &Holders)> = BTreeMap::new();
-        for Need { side, slice, areas } in task.needs_of_tail(&work.units) {
+        let is_excerpted = |slice: &Slice| match strays.get(&slice.segment) {
+            Some((side, first)) => {
+                first.has_blocks_to_choose() && !task.binding().layouts[*side as usize].is_saved()
+            }
+            None => slice.numbering.is_some() && !slice.holders.is_empty(),
+        };
+        let mut wanted: BTreeMap<SegmentId, Want<'_>> = BTreeMap::new();
+        for Need { side, slice, areas } in task.needs(&work.units, is_excerpted) {
             let key = task.key_column(side, slice);
             let key = key.ok_or_else(|| Error::internal("a segment lacks its keys"))?;
             let (segment, columns) = (slice.segment, Vec::new());
-            let nothing = LogRows { segment, columns, key, areas: Some(Vec::new()) };
+            let nothing = SkyRows { segment, columns, key, areas: Some(Vec::new()), circles: None };
             let (rows, _) = wanted.entry(segment).or_insert((nothing, &slice.holders));
             rows.columns.extend(task.columns_of(side, slice));
             rows.columns.sort();
@@ -97,50 +109,91 @@ impl StorageNode {
             widen(&mut rows.areas, areas.as_deref());
             tail.is_divided |= slice.rows.start > 0;
         }
-        let is_match = task.binding().query.join.is_some();
-        let is_to_keep = |rows: &LogRows| is_match && rows.columns.len() <= MOST_COLUMNS_KEPT;
-        let mut lacking = Vec::new();
+        let mut circled = if strays.is_empty() { BTreeSet::new() } else { searched_for_few(work) };
+        circled.retain(|segment| strays.contains_key(segment) && wanted.contains_key(segment));
+        let (mut lacking, mut near_left_rows) = (Vec::new(), Vec::new());
         for (segment, (mut rows, holders)) in wanted {
-            let known = is_to_keep(&rows).then(|| kept.get(&(segment, rows.columns.clone())));
+            let is_stray = strays.contains_key(&segment);
+            if is_stray && rows.areas.is_none() && !circled.contains(&segment) {
+                continue;
+            }
+            strays.remove(&segment);
+            if circled.contains(&segment) {
+                near_left_rows.push((rows, holders));
+                continue;
+            }
+            let known = is_to_keep(work, &rows).then(|| kept.get(&(segment, rows.columns.clone())));
             match known.flatten() {
                 Some(known) if known.covers(rows.areas.as_deref()) => {
                     tail.excerpts.insert(segment, (rows.columns, known));
                     continue;
                 }
-                Some(known) => {
+                Some(known) if !is_stray => {
                     widen(&mut rows.areas, known.areas.as_deref());
                     rows.areas.take_if(|areas| areas.len() > MOST_AREAS_KEPT);
                 }
-                None => {}
+                _ => {}
             }
             lacking.push((rows, holders));
         }
-        if lacking.is_empty() {
-            return Ok(tail);
-        }
-        let _turn = self.fetcher.turn(work).await?;
-        let found = self.find_log_rows(&lacking, &work.addresses).await?;
-        metrics::counter!("skyweave_rows_fetched_total").increment(rows_fetched(&found));
-        for ((rows, _), found) in lacking.into_iter().zip(found) {
-            let is_spilled = found.rows.as_ref().is_some_and(|kept| kept.rows.is_spilled());
-            let is_kept = is_to_keep(&rows) && !is_spilled;
-            let excerpt = Arc::new(Excerpt { areas: rows.areas, found });
-            if is_kept {
-                kept.insert((rows.segment, rows.columns.clone()), excerpt.clone());
+        self.add_excerpts(work, lacking, &mut tail).await?;
+        let whole = strays.into_values().map(|(side, slice)| (slice, task.columns_of(side, slice)));
+        let whole = Vec::from_iter(whole);
+        tail.whole.extend(self.fetcher.fetch_columns(work, whole).await?);
+        if !circled.is_empty() {
+            // These come last, for the left rows may themselves have been fetched.
+            let units = tail.narrowed(&work.units);
+            // Left rows that are damaged here are fetched later. Until then, only their cells are known.
+            let circles = self.circles_for(work, units, circled, tail.segments()).await;
+            let mut circles = circles.unwrap_or_default();
+            for (rows, _) in &mut near_left_rows {
+                if let Some(circles) = circles.remove(&rows.segment) {
+                    (rows.areas, rows.circles) = (Some(Vec::new()), Some(circles));
+                }
             }
-            tail.excerpts.insert(rows.segment, (rows.columns, excerpt));
+            self.add_excerpts(work, near_left_rows, &mut tail).await?;
         }
         Ok(tail)
     }
+
+    async fn add_excerpts(
+        &self,
+        work: &Work,
+        wanted: Vec<Want<'_>>,
+        tail: &mut Tail,
+    ) -> Result<()> {
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.fetcher.turn(work).await?;
+        let found = self.find_rows(&wanted, &work.addresses).await?;
+        metrics::counter!("skyweave_rows_fetched_total").increment(rows_fetched(&found));
+        for ((rows, _), found) in wanted.into_iter().zip(found) {
+            let is_spilled = found.rows.as_ref().is_some_and(|kept| kept.rows.is_spilled());
+            let is_kept = is_to_keep(work, &rows) && !is_spilled;
+            let excerpt = Arc::new(Excerpt { areas: rows.areas, found });
+            if is_kept {
+                self.kept_excerpts.0.insert((rows.segment, rows.columns.clone()), excerpt.clone());
+            }
+            tail.excerpts.insert(rows.segment, (rows.columns, excerpt));
+        }
+        Ok(())
+    }
+}
+
+/// Whether a later request is likely to want these `rows` too.
+fn is_to_keep(work: &Work, rows: &SkyRows) -> bool {
+    let is_match = work.task.binding().query.join.is_some();
+    is_match && rows.columns.len() <= MOST_COLUMNS_KEPT && rows.circles.is_none()
 }
 
 impl Tail {
-    /// The excerpts that have any rows, under the names of their segments.
+    /// The whole strays, and the excerpts that have any rows, under the names of their segments.
     pub(super) fn segments(&self) -> Fetched {
         let each = self.excerpts.iter().filter_map(|(segment, (columns, excerpt))| {
             Some((*segment, (columns.clone(), excerpt.found.rows.clone()?)))
         });
-        each.collect()
+        each.chain(self.whole.clone()).collect()
     }
 
     /// `units` as they are to be answered from [these segments](Self::segments).
@@ -163,7 +216,7 @@ impl Tail {
         })
     }
 
-    /// `units`, with each slice of a log segment as `change` makes it, or else left out.
+    /// `units`, with each slice of an excerpt's segment as `change` makes it, or else left out.
     fn renumbered(
         &self,
         units: &[Unit],

@@ -14,8 +14,8 @@ use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
 use skyweave_ledger::{Holder, NodeId, Position, Segment};
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, LogRows, Made, Node, Ping,
-    Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
+    SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_sky::Cell;
@@ -224,7 +224,7 @@ impl Node for Unheard {
         pending().await
     }
 
-    async fn read_logs(&self, _: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+    async fn read_rows(&self, _: Vec<SkyRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         pending().await
     }
 

@@ -16,5 +16,6 @@ mod overtaken;
 mod repeats;
 mod site;
 mod stalls;
+mod strays;
 mod tail;
 mod wide;

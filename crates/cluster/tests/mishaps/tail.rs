@@ -59,7 +59,7 @@ fn counted(recorder: &PrometheusRecorder, name: &str) -> usize {
     line.map_or(0, |count| count.parse().unwrap())
 }
 
-fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
+pub(crate) fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
     counted(recorder, "rows_fetched")
 }
 

@@ -10,8 +10,8 @@ use skyweave_cluster::StorageNode;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Record, Segment, Versions};
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, LogRows, Made, Node, Ping,
-    SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, SegmentList,
+    SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
@@ -198,9 +198,9 @@ impl Node for Link {
         self.call("read excerpts", excerpts, serve).await
     }
 
-    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+    async fn read_rows(&self, wanted: Vec<SkyRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         self.world.trace.count("excerpts of logs fetched", wanted.len());
-        self.call("read logs", wanted, |node, all| async move { node.read_logs(all).await }).await
+        self.call("read logs", wanted, |node, all| async move { node.read_rows(all).await }).await
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

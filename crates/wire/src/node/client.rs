@@ -13,8 +13,8 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, LogRows, Made, Node,
-    Ping, Priority, SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
+    Priority, SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_security::{Credentials, GatewaySecrets, PassRules, sender_tls};
@@ -229,8 +229,8 @@ impl Node for RemoteNode {
         self.ask(Request::ReadAll(segments), &[]).await.map(those_found)
     }
 
-    async fn read_logs(&self, wanted: Vec<LogRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
-        self.ask(Request::ReadLogs(wanted), &[]).await.map(those_found)
+    async fn read_rows(&self, wanted: Vec<SkyRows>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        self.ask(Request::ReadRows(wanted), &[]).await.map(those_found)
     }
 
     async fn read_excerpts(&self, excerpts: Vec<Excerpt>) -> Result<Vec<Vec<ArrayRef>>> {

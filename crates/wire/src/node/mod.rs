@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{
-    Delivery, Errand, Excerpt, Hello, LogRows, Relay, Sealed, SegmentList, Sweep, Wanted,
+    Delivery, Errand, Excerpt, Hello, Relay, Sealed, SegmentList, SkyRows, Sweep, Wanted,
 };
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
@@ -55,7 +55,7 @@ enum Request {
     /// The reply has a batch for each.
     ReadExcerpts(Vec<Excerpt>),
     /// The reply is like that to `ReadAll`.
-    ReadLogs(Vec<LogRows>),
+    ReadRows(Vec<SkyRows>),
 }
 
 impl Request {
@@ -70,7 +70,7 @@ impl Request {
             Self::Answer(_) => "answer",
             Self::AnswerAll(..) => "answer_group",
             Self::Read(_) | Self::ReadAll(_) => "read_segments",
-            Self::ReadLogs(_) => "read_logs",
+            Self::ReadRows(_) => "read_rows",
             Self::ReadExcerpts(_) => "read_keys",
             Self::Recut(_) => "recut",
             _ => "other",

@@ -76,7 +76,7 @@ impl Handler for Port {
             _ if role.is_none() => return Err(Error::Denied(GATEWAYS_ONLY.into())),
             Request::Read(wanted) => single(&(), &[nameless(self.0.read(wanted).await?)?]),
             Request::ReadAll(segments) => those_found(self.0.read_all(segments).await?)?,
-            Request::ReadLogs(wanted) => those_found(self.0.read_logs(wanted).await?)?,
+            Request::ReadRows(wanted) => those_found(self.0.read_rows(wanted).await?)?,
             Request::Stage { relay: None, .. } if role != Some(Role::Gateway) => {
                 return Err(Error::Denied(GATEWAYS_ONLY.into()));
             }
