@@ -9,6 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Int32Array, RecordBatch, UInt32Arra
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Int32Type, Int64Type, Schema};
 use skyweave_error::{Error, Result};
+use skyweave_sky::with_vectors;
 
 use crate::Delivered;
 
@@ -75,7 +76,7 @@ fn steps(ids: &[i64], wanted: &[i64]) -> Option<Vec<i32>> {
         let (behind, ahead) = (row.saturating_sub(NEAR_ROWS), ids.len().min(row + NEAR_ROWS));
         let found =
             [row..ahead, behind..row, ahead..ids.len(), 0..behind].into_iter().find_map(|rows| {
-                let place = ids[rows.clone()].iter().position(|other| other == id);
+                let place = position(&ids[rows.clone()], *id);
                 looks_left = looks_left.saturating_sub(place.unwrap_or(rows.len()));
                 Some(rows.start + place?)
             });
@@ -84,6 +85,27 @@ fn steps(ids: &[i64], wanted: &[i64]) -> Option<Vec<i32>> {
         row = found;
     }
     Some(steps)
+}
+
+/// Where `id` first is among `ids`. No branch depends on its place among the first few.
+fn position(ids: &[i64], id: i64) -> Option<usize> {
+    const AT_ONCE: usize = 16;
+    with_vectors(
+        #[inline(always)]
+        || {
+            let (chunks, rest) = ids.as_chunks::<AT_ONCE>();
+            for (number, chunk) in chunks.iter().enumerate() {
+                let mut equal = 0_u32;
+                for (bit, &other) in chunk.iter().enumerate() {
+                    equal |= u32::from(other == id) << bit;
+                }
+                if equal != 0 {
+                    return Some(number * AT_ONCE + equal.trailing_zeros() as usize);
+                }
+            }
+            Some(chunks.len() * AT_ONCE + rest.iter().position(|&other| other == id)?)
+        },
+    )
 }
 
 fn with_first_column(pairs: &RecordBatch, column: ArrayRef) -> Result<RecordBatch> {

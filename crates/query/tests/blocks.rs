@@ -19,7 +19,7 @@ use skyweave_query::{
 use skyweave_sky::{Angle, EVERY_KEY, Position, Radius, Region};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    BLOCK_ROWS, Epoch, IdSet, Outline, Packing, Reading, Roles, SegmentId, Selection, StagingId,
+    Epoch, IdSet, Outline, Packing, Reading, Roles, STRIP_ROWS, SegmentId, Selection, StagingId,
     Store, nameless,
 };
 
@@ -298,16 +298,16 @@ fn a_small_match_finds_the_same_in_its_near_blocks_at_poles_corners_and_edges() 
 }
 
 #[test]
-fn a_small_match_reads_a_block_of_keys_for_each_row_however_dense_the_field() {
+fn a_small_match_reads_a_strip_of_keys_for_each_row_however_dense_the_field() {
     for count in [100_000, 800_000] {
         let store = store();
         let right = stored(&store, Packing::Quick, &field((10.0, 10.0), 1.0, 0..count, 0), 1);
         let left = stored(&store, Packing::Quick, &field((10.0, 10.0), 1.0, 0..20, 7), 1);
         let query = matching(1.0, Find::All, Keep::Matched, &["right_name"]);
         // Of the other columns, only the rows that are near are read.
-        let blocks =
-            checked(&store, query, &unit(&left, Some(&right), false)).values_read / BLOCK_ROWS;
-        assert!((15..=30).contains(&blocks), "{blocks}");
+        let strips =
+            checked(&store, query, &unit(&left, Some(&right), false)).values_read / STRIP_ROWS;
+        assert!((20..=45).contains(&strips), "{strips}");
     }
 }
 

@@ -131,11 +131,12 @@ pub(crate) fn judge(file: &Mapping, parts: &[&[u8]], expected: u32) -> io::Resul
     expect_readable(file).and(expect(checksum.finalize(), expected))
 }
 
-fn expect(checksum: u32, expected: u32) -> io::Result<()> {
+#[inline]
+pub(crate) fn expect(checksum: u32, expected: u32) -> io::Result<()> {
     if checksum == expected { Ok(()) } else { Err(damaged("a column fails its checksum")) }
 }
 
-fn expect_readable(file: &Mapping) -> io::Result<()> {
+pub(crate) fn expect_readable(file: &Mapping) -> io::Result<()> {
     if file.has_failed() {
         return Err(damaged("it is cut short, or the disk could not read it"));
     }

@@ -13,7 +13,7 @@ use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
 use crate::packing::Treatment;
 use crate::stored::{Entry, Form, Index};
-use crate::strips::{STRIP_ROWS, plain_parts};
+use crate::strips::Strips;
 use crate::{BLOCK_ROWS, Outline, array_bytes};
 
 /// Each column's length is a multiple of this, so that numbers are aligned wherever it is copied to.
@@ -73,7 +73,7 @@ pub(crate) fn write_column(
         _ => write_stream(column, &mut out).map(|_| Form::Stream)?,
     };
     let mut index_bytes = Vec::new();
-    if index.checksums.len() > 1 {
+    if rows > BLOCK_ROWS && !matches!(form, Form::Stream) {
         let outline = number.and_then(|_| Outline::of(column));
         let has_table = match treatment {
             Treatment::Id if *column.data_type() == DataType::Utf8 => true,
@@ -83,7 +83,11 @@ pub(crate) fn write_column(
         if has_table {
             index.lookup = Some(Lookup::write(column, out.bytes, &mut out)?);
         }
-        index.bounds = outline.map(|outline| (outline.least, outline.greatest));
+        if let Some(Outline { least, greatest, strip_edges, .. }) = outline {
+            index.bounds = Some((least, greatest));
+            index.strip_edges =
+                strip_edges.map(|all| all.into_iter().map(u64::to_le_bytes).collect());
+        }
         index_bytes = postcard::to_stdvec(&index).map_err(io::Error::other)?;
     }
     let bytes = out.bytes + index_bytes.len();
@@ -107,12 +111,10 @@ fn write_plain(
     let bits = nulls.map(|nulls| bytes_of_bits(nulls.inner())).unwrap_or_default();
     out.write_all(&values)?;
     out.write_all(&bits)?;
-    for strip in (0..rows.div_ceil(STRIP_ROWS)).filter(|_| rows > BLOCK_ROWS) {
-        let [of_values, of_bits] = plain_parts(strip, rows, number, nulls.is_some());
-        let mut checksum = crc32fast::Hasher::new();
-        checksum.update(&values[of_values]);
-        checksum.update(&bits[of_bits]);
-        index.checksums.push(checksum.finalize());
+    if rows > BLOCK_ROWS {
+        index.seed = out.checksum.clone().finalize();
+        let strips = Strips { values: &values, bits: &bits, number, seed: index.seed };
+        out.write_all(strips.checksums().as_flattened())?;
     }
     Ok(nulls.is_some())
 }

@@ -20,6 +20,22 @@ const PAGE_BYTES: usize = 4096;
 /// Linux may read no more than this for one piece of advice.
 const ADVISED_BYTES: usize = 1 << 20;
 
+/// Has the processor begin to bring `bytes` into its cache. It never waits, even for the disk.
+#[inline]
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "the standard library has no safe way to prefetch yet")]
+pub(crate) fn prefetch(bytes: &[u8]) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    const LINE_BYTES: usize = 64;
+    // SAFETY: every x86-64 processor has this instruction, and it changes nothing.
+    let fetch = |byte: &u8| unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) };
+    bytes.as_chunks::<LINE_BYTES>().0.iter().for_each(|line| fetch(&line[0]));
+    bytes.last().into_iter().for_each(fetch);
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub(crate) fn prefetch(_: &[u8]) {}
+
 /// The whole of a finished file, aligned for Arrow. Later damage may or may not show in it.
 #[derive(Clone)]
 pub struct Mapping {
@@ -61,6 +77,25 @@ impl Mapping {
             let length = ADVISED_BYTES.min(end - start);
             let _ = file.mapping.advise_range(Advice::WillNeed, start, length);
         }
+    }
+
+    /// Whether the kernel has the page in the middle of these bytes, and so probably has them all.
+    /// Asking about every page would cost as much as reading a hundred strips.
+    #[expect(unsafe_code, reason = "no library that we use wraps `mincore`")]
+    pub(crate) fn seems_cached(&self, bytes: &Range<u64>) -> bool {
+        let Some(file) = &self.file else { return true };
+        let Some(middle) = file.mapping.get(bytes.start.midpoint(bytes.end) as usize) else {
+            return false;
+        };
+        let mut state = 0_u8;
+        // SAFETY: the page is mapped, and the kernel writes one byte for it.
+        let status = unsafe {
+            let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+            let page =
+                std::ptr::from_ref(middle).map_addr(|address| address - address % page_bytes);
+            libc::mincore(page as _, 1, (&raw mut state).cast())
+        };
+        status == 0 && state & 1 == 1
     }
 
     /// Reads a byte of each page.

@@ -2,12 +2,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::concat;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, UInt64Type};
 use skyweave_error::{Error, Result};
 
 use crate::kind::Number;
+use crate::strips::{STRIP_ROWS, part};
 
 /// Every block but a column's last has this many rows. This is part of the stored format, and
 /// journal/0140-blocks.md says why it is this number.
@@ -27,6 +28,8 @@ pub struct Outline {
     pub least: Vec<u64>,
     /// No value in a block is above this.
     pub greatest: Vec<u64>,
+    /// If the column looks like keys, the first value of each strip, and then the last of all.
+    pub strip_edges: Option<Vec<u64>>,
 }
 
 impl Outline {
@@ -41,7 +44,8 @@ impl Outline {
             if is_nan(least) || is_nan(greatest) { (0, u64::MAX) } else { (least, greatest) }
         };
         let (least, greatest) = (0..rows.div_ceil(BLOCK_ROWS)).map(bounds).unzip();
-        Some(Self { data_type: column.data_type().clone(), rows, least, greatest })
+        let strip_edges = strip_edges(column);
+        Some(Self { data_type: column.data_type().clone(), rows, least, greatest, strip_edges })
     }
 
     /// Whether it looks like ids in no order, of which the bounds of blocks say next to nothing. A
@@ -68,9 +72,17 @@ impl Outline {
     }
 }
 
+/// Keys are in order. Versions and places may be too, but those are close together.
+fn strip_edges(column: &dyn Array) -> Option<Vec<u64>> {
+    let keys = column.as_primitive_opt::<UInt64Type>().filter(|it| it.null_count() == 0)?.values();
+    let (first, last) = (keys.first()?, keys.last()?);
+    (last.saturating_sub(*first) > 4 * keys.len() as u64 && keys.is_sorted())
+        .then(|| keys.iter().step_by(STRIP_ROWS).chain([last]).copied().collect())
+}
+
 /// Which of a column's `rows` are in `block`.
 pub(crate) fn rows_of_block(block: usize, rows: usize) -> Range<usize> {
-    rows.min(block * BLOCK_ROWS)..rows.min((block + 1) * BLOCK_ROWS)
+    part(block, BLOCK_ROWS, rows)
 }
 
 /// The rows of some `blocks` of a column that is at hand, end to end and in memory of their own.

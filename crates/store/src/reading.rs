@@ -23,6 +23,9 @@ const LISTINGS_AT_A_MISS: usize = 2;
 /// For less than this, the system call would be a large part of a read that needs no disk.
 const LEAST_READ_AHEAD_BYTES: u64 = 64 << 10;
 
+/// A read that wants something in every stretch of this size gets all its column from the disk at once.
+const BYTES_PER_SCATTERED_READ: u64 = 32 << 10;
+
 /// Some columns of one copy of a segment.
 pub struct Reading {
     /// Plain numbers are views of a file that may be damaged at any moment. Other columns are copies.
@@ -93,6 +96,19 @@ impl Source {
         let large =
             self.columns().flatten().filter(|column| column.entry.bytes >= LEAST_READ_AHEAD_BYTES);
         large.for_each(|column| using(|| self.pack.file.read_ahead(&column.whole.bytes)));
+    }
+
+    /// The same for those of which `selection` touches much, unless they are in memory.
+    fn read_ahead_for(&self, selection: &Selection) {
+        let most_bytes = selection.numbers().0.len() as u64 * BYTES_PER_SCATTERED_READ;
+        let stored = self.pack.directory.segment(self.number).map_or(&[][..], |it| &it.columns);
+        for column in self.columns.iter().filter_map(|&column| stored.get(column)) {
+            if (LEAST_READ_AHEAD_BYTES..=most_bytes).contains(&column.entry.bytes)
+                && !self.pack.file.seems_cached(&column.whole.bytes)
+            {
+                using(|| self.pack.file.read_ahead(&column.whole.bytes));
+            }
+        }
     }
 
     fn in_place(self, packs: Arc<Packs>, columns: Vec<Column>) -> InPlace {
@@ -173,6 +189,7 @@ impl Store {
             return Err(Error::internal("rows were asked for out of order"));
         }
         self.find_blocks(segment, columns, |source| {
+            source.read_ahead_for(selection);
             source.each(|column, file| column.copy_some(file, selection))
         })
     }

@@ -8,6 +8,7 @@
 //! the checksum of the index, and is signed. So a block counts as sound only in its own place, in its
 //! own column, in its own pack. The directory also has a checksum of the whole column, for those who
 //! read all of it. A column of one block needs no other, and has no index.
+//! Plain numbers are checked in smaller parts than blocks (see `strips.rs`).
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,8 +27,8 @@ use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
 use crate::picking::Picks;
 use crate::selection::grouped;
-use crate::strips::Strips;
-use crate::{BLOCK_ROWS, IdSet, Mapping, Outline, Selection};
+use crate::strips::{Strips, part};
+use crate::{BLOCK_ROWS, IdSet, Mapping, Outline, STRIP_ROWS, Selection};
 
 /// What a pack's directory says of a column. It begins where the one before it ends.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,13 +54,17 @@ pub(crate) enum Form {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Index {
-    /// One for each block or, if the numbers are plain, for each strip.
+    /// One for each block, unless they are plain.
     pub(crate) checksums: Vec<u32>,
     /// Where each block ends, unless they are plain.
     pub(crate) ends: Vec<u64>,
     /// The least and the greatest ordinals, if the column holds numbers.
     pub(crate) bounds: Option<(Vec<u64>, Vec<u64>)>,
     pub(crate) lookup: Option<Lookup>,
+    /// What the checksums of plain numbers start from. It is the checksum of them all.
+    pub(crate) seed: u32,
+    /// See [`Outline::strip_edges`].
+    pub(crate) strip_edges: Option<Vec<[u8; 8]>>,
 }
 
 pub(crate) struct StoredColumn {
@@ -135,14 +140,12 @@ impl StoredColumn {
             let picked = selection.pick(&all).map_err(io::Error::other)?;
             return in_place.map_or(Ok(()), |whole| whole.verify(file)).map(|()| picked);
         };
-        let (last, count) = match selection {
-            Selection::Rows(picked) => (picked.last().map(|&row| row as usize), picked.len()),
-            Selection::Blocks(blocks) => (
-                blocks.last().map(|&block| block as usize * BLOCK_ROWS),
-                blocks.iter().map(|&block| rows_of_block(block as usize, *rows).len()).sum(),
-            ),
-        };
-        if let Some(row) = last.filter(|row| row >= rows && count + row > 0) {
+        let (numbers, step) = selection.numbers();
+        let last = numbers.last().map(|&number| number as usize * step);
+        let count = numbers.split_last().map_or(0, |(&last, others)| {
+            others.len() * step + part(last as usize, step, *rows).len()
+        });
+        if let Some(row) = last.filter(|row| row >= rows && (*row > 0 || step == 1)) {
             return Err(io::Error::other(format!("it has no row {row}")));
         }
         match self.entry.form {
@@ -159,11 +162,11 @@ impl StoredColumn {
             Form::Plain { has_nulls, .. } if self.entry.index.is_some() => {
                 let (data_type, number) = number_of(kind)?;
                 let source = file.part(&self.whole.bytes)?;
-                let (values, bits) = source.split_at(rows * number.width);
-                let (bits, checksums) =
-                    (has_nulls.then_some(bits), &self.opened(file)?.0.checksums);
-                let strips = Strips { file, values, bits, number, checksums };
-                let (values, nulls) = strips.copy(selection, count)?;
+                let (values, rest) = source.split_at(rows * number.width);
+                let (bits, rest) = rest.split_at(if has_nulls { rows.div_ceil(8) } else { 0 });
+                let checksums = &rest.as_chunks().0[..rows.div_ceil(STRIP_ROWS)];
+                let strips = Strips { values, bits, number, seed: self.opened(file)?.0.seed };
+                let (values, nulls) = strips.copy(file, checksums, selection, count)?;
                 array_of(data_type, count, vec![values], nulls)
             }
             _ if count == *rows => self.copy(file),
@@ -201,6 +204,8 @@ impl StoredColumn {
             Selection::Blocks(blocks) => {
                 blocks.iter().try_for_each(|&it| add(it as usize, None))?
             }
+            Selection::Strips(_) => grouped::<BLOCK_ROWS>(&selection.each_row(rows))
+                .try_for_each(|(block, rows)| add(block, Some(rows)))?,
             Selection::Rows(rows) => {
                 grouped::<BLOCK_ROWS>(rows).try_for_each(|(block, rows)| add(block, Some(rows)))?
             }
@@ -243,8 +248,16 @@ impl StoredColumn {
         file.read_ahead(&(end - bytes..end));
         let bytes = Column::new(end - bytes..end, checksum).copy_bytes(file)?;
         let mut index: Index = postcard::from_bytes(&bytes).map_err(|_| misshapen())?;
+        let strip_edges =
+            index.strip_edges.take().map(|all| all.into_iter().map(u64::from_le_bytes).collect());
         let outline = index.bounds.take().zip(kind.data_type()?).map(|(bounds, data_type)| {
-            Arc::new(Outline { data_type, rows: *rows, least: bounds.0, greatest: bounds.1 })
+            Arc::new(Outline {
+                data_type,
+                rows: *rows,
+                least: bounds.0,
+                greatest: bounds.1,
+                strip_edges,
+            })
         });
         Ok(self.opened.get_or_init(|| Box::new((index, outline))))
     }

@@ -119,8 +119,8 @@ mod tests {
             Vec::from_iter(chosen.iter().map(|crowd| crowd.keys / 10_000))
         };
         assert_eq!(chosen(u64::MAX), [1, 2, 3]);
-        assert_eq!(chosen(2 * 330_000), [1, 2]);
+        assert_eq!(chosen(2 * 340_000), [1, 2]);
         store.discard(stagings[1]);
-        assert_eq!(chosen(2 * 330_000), [2, 3]);
+        assert_eq!(chosen(2 * 340_000), [2, 3]);
     }
 }

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::buffer::BooleanBuffer;
 use skyweave_error::Result;
 use skyweave_sky::join::{blocks_around, blocks_near, blocks_near_outliers};
-use skyweave_sky::{Angle, Points, Region};
-use skyweave_store::{BLOCK_ROWS, Outline, Selection};
+use skyweave_sky::{Angle, Key, Points, Region};
+use skyweave_store::{BLOCK_ROWS, Outline, STRIP_ROWS, Selection};
 
 use crate::reach::Widening;
 use crate::sieve::Sifted;
@@ -91,6 +92,35 @@ impl Choice {
         let mut are_near = blocks_near_outliers(probing.keys, &widening.outliers, least, greatest);
         near.iter().for_each(|&block| are_near[block as usize] = true);
         Some(numbers_of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted)))
+    }
+
+    /// The parts of them whose keys may be within `radius` of `probing`, or be wanted for `outliers`.
+    pub(super) fn keys_near(
+        &self,
+        probing: Points<'_>,
+        radius: Angle,
+        outliers: &[(Key, Angle, Angle)],
+    ) -> Selection {
+        let near = |first: &[Key], last: &[Key], parts_per_block: usize| {
+            let mut are_near = blocks_near(probing, radius, first, last);
+            if !outliers.is_empty() {
+                let more = blocks_near_outliers(probing.keys, outliers, first, last);
+                are_near.iter_mut().zip(more).for_each(|(near, is)| *near |= is);
+            }
+            let blocks = are_near.chunks_mut(parts_per_block).zip(&self.are_wanted);
+            blocks.filter(|(_, is_wanted)| !**is_wanted).for_each(|(parts, _)| parts.fill(false));
+            let bits = BooleanBuffer::collect_bool(are_near.len(), |part| are_near[part]);
+            let mut numbers = bits.set_indices_u32();
+            (0..bits.count_set_bits()).map(|_| numbers.next().unwrap_or_default()).collect()
+        };
+        match &self.keys.strip_edges {
+            Some(edges) => Selection::Strips(near(
+                &edges[..edges.len() - 1],
+                &edges[1..],
+                BLOCK_ROWS / STRIP_ROWS,
+            )),
+            None => Selection::Blocks(near(&self.keys.least, &self.keys.greatest, 1)),
+        }
     }
 
     /// Whether reading so many blocks costs less than reading the whole, which copies no plain numbers.

@@ -129,12 +129,16 @@ impl Task {
             let groups: Vec<_> = groups(alike).map(|group| (group, OnceCell::new())).collect();
             let right = Searched::new(self, Side::Right, &alike[0].right, segments);
             let rivals = Searched::new(self, Side::Left, &alike[0].rivals, segments);
+            let left_rows = |units: &[Unit]| units.iter().map(|unit| unit.left.rows.len()).sum();
+            let mut rows_to_come: usize = left_rows(alike);
             for (group, gathered) in &groups {
                 if bytes >= piece_bytes || effort.is_spent() || !whole.rest.is_empty() {
                     whole.rest.extend_from_slice(group);
                     continue;
                 }
                 segments.check_wanted()?;
+                right.expect(left_rows(group), rows_to_come);
+                rows_to_come -= left_rows(group);
                 let answer = |unit, segments| {
                     self.answer_one(unit, [&right, &rivals], segments, piece_bytes, &effort)
                 };

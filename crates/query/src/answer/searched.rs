@@ -8,11 +8,10 @@ use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
 use skyweave_sky::join::{rows_near, with_rows_near_outliers};
 use skyweave_sky::{Angle, Points};
-use skyweave_store::Selection;
+use skyweave_store::{BLOCK_ROWS, Selection};
 
 use super::blocks::Choice;
-use super::run::{ROWS_PER_PICKED, Run, once, read, values};
-use crate::reach::Widening;
+use super::run::{ROWS_PER_PICKED, Run, once, values};
 use crate::{Segments, Side, Slice, Task};
 
 /// With fewer rows than this for each left row, picking out the near ones would cost more than it saves.
@@ -20,7 +19,7 @@ const LEAST_ROWS_PER_PROBE: usize = 8;
 
 /// The same if only ids and positions are read, which need no decoding. Each other column saves as much
 /// as [`LEAST_ROWS_PER_PROBE`] times all of those.
-const LEAST_PLAIN_ROWS_PER_PROBE: usize = 256;
+const LEAST_PLAIN_ROWS_PER_PROBE: usize = 48;
 
 /// Units pick their own rows until, between them, they have been through a slice's keys so many times.
 const MOST_PASSES: usize = 4;
@@ -32,6 +31,8 @@ pub(super) struct Searched<'a> {
     pub(super) slices: &'a [Slice],
     pub(super) segments: &'a dyn Segments,
     opened: Vec<Opened<'a>>,
+    /// How many units like the present one are still to search these slices, counting itself.
+    units_to_come: Cell<usize>,
 }
 
 #[derive(Default)]
@@ -52,7 +53,12 @@ impl<'a> Searched<'a> {
         segments: &'a dyn Segments,
     ) -> Self {
         let opened = slices.iter().map(|_| Opened::default()).collect();
-        Self { task, side, slices, segments, opened }
+        Self { task, side, slices, segments, opened, units_to_come: Cell::new(1) }
+    }
+
+    /// Notes that the next unit has so many left `rows`, out of `all` that are still to search here.
+    pub(super) fn expect(&self, rows: usize, all: usize) {
+        self.units_to_come.set((all / rows.max(1)).max(1));
     }
 
     /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`.
@@ -70,6 +76,9 @@ impl<'a> Searched<'a> {
         }
         let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
         let load = |part| Run::load(task, side, slice, segments, part).map(Rc::new);
+        if let Some(rows) = self.pick(number, probing, radius, choice)? {
+            return load(Some(rows));
+        }
         let near = choice.and_then(|choice| {
             let blocks = match slice.widening() {
                 Some(widening) => choice.in_reach(probing, widening),
@@ -79,21 +88,19 @@ impl<'a> Searched<'a> {
             blocks_asked_for.set(blocks_asked_for.get() + blocks.len());
             choice.are_few(blocks_asked_for.get()).then_some(Selection::Blocks(blocks))
         });
-        let blocks = near.clone().or_else(|| choice?.blocks());
-        let radius = slice.widening().map_or(radius, |widening| widening.usual);
-        match self.pick(number, probing, radius, blocks.as_ref())?.or(near) {
+        match near {
             Some(part) => load(Some(part)),
-            None => once(shared, || load(blocks)).cloned(),
+            None => once(shared, || load(choice.and_then(Choice::blocks))).cloned(),
         }
     }
 
-    /// The rows of a slice's `blocks` whose keys are near `probing`, unless they are too many.
+    /// The rows of a slice's chosen blocks whose keys are near `probing`, unless they are too many.
     fn pick(
         &self,
         number: usize,
         probing: Points<'_>,
         radius: Angle,
-        blocks: Option<&Selection>,
+        choice: Option<&Choice>,
     ) -> Result<Option<Selection>> {
         let (slice, keys_read) = (&self.slices[number], &self.opened[number].keys_read);
         let (rows, layout) = (slice.rows.len(), self.task.layout(self.side));
@@ -102,21 +109,30 @@ impl<'a> Searched<'a> {
             + self.task.filters(self.side).count()
             + usize::from(self.task.reads_identities());
         let least_rows = LEAST_PLAIN_ROWS_PER_PROBE / (1 + LEAST_ROWS_PER_PROBE * others);
-        let is_worth_it = !blocks.is_some_and(Selection::is_empty)
-            && radius <= Angle::WIDEST_WINDOW
+        let (radius, outliers) =
+            slice.widening().map_or((radius, &[][..]), |it| (it.usual, &it.outliers[..]));
+        let is_worth_it = radius <= Angle::WIDEST_WINDOW
             && keys_read.get() < MOST_PASSES * rows
-            && probing.keys.len() * least_rows.max(LEAST_ROWS_PER_PROBE) <= rows;
+            && probing.keys.len() * self.units_to_come.get() * least_rows.max(LEAST_ROWS_PER_PROBE)
+                <= rows;
         let Some(key) = slice.stored(layout.key(), layout).filter(|_| is_worth_it) else {
             return Ok(None);
         };
-        let keys = values::<UInt64Type>(&read(self.segments, slice, blocks, &[key])?[0])?;
+        let part = choice.map(|choice| choice.keys_near(probing, radius, outliers));
+        let part = part.as_ref();
+        if part.is_some_and(Selection::is_empty) {
+            return Ok(part.cloned());
+        }
+        let keys = match part {
+            Some(part) => self.segments.read_once(slice.segment, &[key], part),
+            None => self.segments.read(slice.segment, &[key]),
+        };
+        let keys = values::<UInt64Type>(&keys?[0])?;
         keys_read.set(keys_read.get() + keys.len());
-        let in_segment = |row: u32| blocks.map_or(row, |it| it.in_segment(row as usize) as u32);
-        let most = keys.len() / ROWS_PER_PICKED;
+        let in_segment = |row: u32| part.map_or(row, |it| it.in_segment(row as usize) as u32);
+        let most = part.map_or(keys.len(), |it| it.blocks_touched() * BLOCK_ROWS) / ROWS_PER_PICKED;
         let mut near = rows_near(probing, radius, &keys, most);
-        if let Some(Widening { outliers, .. }) =
-            slice.widening().filter(|it| !it.outliers.is_empty())
-        {
+        if !outliers.is_empty() {
             near = near.and_then(|rows| {
                 with_rows_near_outliers(rows, probing.keys, outliers, &keys, most)
             });

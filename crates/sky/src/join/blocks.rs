@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use super::sweep::Sweep;
 use crate::reach::Reach;
-use crate::window::Window;
+use crate::window::{Window, seek};
 use crate::{Angle, Cell, Key, Points};
 
 /// For each block, whether it may have a row within `radius` of a selected row of `probing`.
@@ -57,10 +57,11 @@ fn blocks_within_reach(
     first_keys: &[Key],
     last_keys: &[Key],
 ) -> Vec<bool> {
-    let mut are_near = vec![false; first_keys.len()];
+    let (mut are_near, mut block) = (vec![false; first_keys.len()], 0);
     for (key, reach) in circles {
         let _ = reach.windows(key, |window| {
-            mark(window, first_keys, last_keys, &mut are_near);
+            block = seek(last_keys, block, window.low);
+            mark(window, &first_keys[block..], &last_keys[block..], &mut are_near[block..]);
             ControlFlow::Continue(())
         });
     }
@@ -102,7 +103,8 @@ pub fn rows_near(
     keys: &[Key],
     most: usize,
 ) -> Option<Vec<u32>> {
-    let (reach, mut sweep, mut rows) = (Reach::new(radius), Sweep::new(keys), Vec::new());
+    let (reach, mut sweep) = (Reach::new(radius), Sweep::new(keys));
+    let mut rows = Vec::with_capacity(most.min(4 * probing.keys.len()));
     let (mut allowed, share) = (most / 4, most.div_ceil(probing.selected_rows().count().max(1)));
     for row in probing.selected_rows() {
         allowed = most.min(allowed + share);
@@ -141,12 +143,15 @@ pub fn with_rows_near_outliers(
 }
 
 fn mark(window: Window, first_keys: &[Key], last_keys: &[Key], are_near: &mut [bool]) {
-    let start = last_keys.partition_point(|&key| key < window.low);
-    let end = start + first_keys[start..].partition_point(|&key| key <= window.high);
+    let start = seek(last_keys, 0, window.low);
+    let end = start + seek(&first_keys[start..], 0, window.high + 1);
+    if (1..=2).contains(&(end - start)) {
+        return (are_near[start], are_near[end - 1]) = (true, true);
+    }
     if !are_near[start..end].contains(&false) {
         return;
     }
-    if end - start <= 2 || window.low == window.high {
+    if window.low == window.high {
         return are_near[start..end].fill(true);
     }
     // A window across the edge of a large cell has far more keys between its corners than inside it.

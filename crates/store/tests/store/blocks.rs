@@ -5,7 +5,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, TimeUnit};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    BLOCK_ROWS, IdSet, Outline, Packing, Roles, Selection, batch_bytes, nameless, pick_blocks,
+    BLOCK_ROWS, IdSet, Outline, Packing, Roles, STRIP_ROWS, Selection, batch_bytes, nameless,
+    pick_blocks,
 };
 
 use crate::*;
@@ -105,6 +106,11 @@ fn every_value_of_every_type_comes_back_whole_by_blocks_and_by_rows() {
                     let found = store.copy_some(id(0), &[at], &rows).unwrap();
                     assert_eq!(&found[0], &rows.pick(column).unwrap(), "{what}, one in {one_in}");
                 }
+                let strips = Selection::Strips(
+                    (0..count.div_ceil(STRIP_ROWS) as u32).filter(|it| it % 3 != 1).collect(),
+                );
+                let found = store.copy_some(id(0), &[at], &strips).unwrap();
+                assert_eq!(&found[0], &strips.pick(column).unwrap());
                 let past_the_end = Selection::Rows([count as u32].into());
                 assert!(store.copy_some(id(0), &[at], &past_the_end).is_err(), "{what}");
                 let outline = Outline::of(column).filter(|_| count > BLOCK_ROWS).map(Arc::new);
@@ -191,6 +197,24 @@ fn a_block_in_the_place_of_another_is_damage() {
     writable(&pack).write_all_at(first, first.len() as u64).unwrap();
     assert!(real.store.copy_blocks(id(0), &[0], &[0, 2]).is_ok());
     assert!(real.store.copy_blocks(id(0), &[0], &[1]).is_err());
+}
+
+#[test]
+fn a_strip_is_damage_in_another_place_or_column_even_with_its_checksum() {
+    const ROWS: usize = 2 * BLOCK_ROWS;
+    let column = |first| Arc::new(UInt64Array::from_iter_values((first..first + ROWS).map(noise)));
+    let (real, pack) = staged(Packing::Quick, &[column(0)]);
+    let (_kept, other) = staged(Packing::Quick, &[column(ROWS)]);
+    for (source, from, to) in [(&pack, 0, 1), (&other, 3, 3)] {
+        let bytes = fs::read(source).unwrap();
+        for (start, width) in [(0, 8 * STRIP_ROWS), (8 * ROWS, 4)] {
+            let moved = &bytes[start + from * width..][..width];
+            writable(&pack).write_all_at(moved, (start + to * width) as u64).unwrap();
+        }
+    }
+    let is_sound =
+        |strip| real.reopen().copy_some(id(0), &[0], &Selection::Strips([strip].into())).is_ok();
+    assert_eq!([0, 1, 2, 3, 4].map(is_sound), [true, false, true, false, true]);
 }
 
 #[test]
