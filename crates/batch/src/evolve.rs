@@ -181,7 +181,9 @@ pub(crate) fn joined_field(ours: Column<'_>, theirs: &Field, kind: DataType) -> 
 pub(crate) fn check_names(given: &Schema, layout: &Layout, may_differ: bool) -> Result<()> {
     let remedy = || {
         let names = layout.column_names();
-        format!("send the catalog's columns ({names}), let it evolve, or use a new catalog")
+        format!(
+            "send the catalog's columns ({names}), pass evolve=True (or --evolve) to let them differ, or use a new catalog"
+        )
     };
     let (stored, found) = (columns_by_name(&layout.schema), columns_by_name(given));
     let extra = given.fields().iter().find(|field| !stored.contains_key(field.name().as_str()));
