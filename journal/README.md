@@ -21,7 +21,6 @@ These are the [known issues](../docs/known-issues.md).
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [A batch's new objects can be read one version before the batch](bug-objects_come_a_version_early.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
@@ -555,6 +554,8 @@ These are the [known issues](../docs/known-issues.md).
 - [An independent check of objects, owners, motion and the nodes' flush](0295-the-check-of-objects-and-owners.md)
 - [Are the changed fault tests as strict as before?](0296-the-changes-to-fault-tests.md)
 - [The last check of every promise](0380-the-last-check.md)
+- [A batch's new objects could be read one version before the batch](bug-objects_come_a_version_early.md)
+- [One version for a batch and its objects](0420-one-version-for-a-batch-and-its-objects.md)
 - [A reading of the last changes, and of the tests that they altered](0381-the-last-changes-and-their-tests.md)
 - [Slowness multiplied a small batch's calls on ninety nodes](0300-small-batches-on-ninety-nodes.md)
 - [What had become slower than the release on one machine](0330-slower-than-the-release.md)

@@ -3,6 +3,7 @@
 import pickle
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
@@ -147,6 +148,56 @@ def test_a_version_has_only_the_objects_of_the_batches_up_to_it(sky, name):
         assert sorted(receipt.matches[objects]["right_id"].to_pylist()) == sorted(known)
         assert sky.search(name, at=receipt.version).count() == earlier + 1
         assert sky.receipt(name, receipt.key).version == receipt.version
+
+
+def history(sky, name, versions):
+    """How many objects and detections each version has."""
+    tables = f"{name}@objects", name
+    return [tuple(sky.search(table, at=at).count() for table in tables) for at in versions]
+
+
+@pytest.mark.parametrize("rows", [2, 20_000])
+def test_a_batch_and_its_objects_make_one_version(sky, name, rows):
+    def send(number, **options):
+        table = visit(number, (10 + number, 20), rows, 100)
+        return sky.submit(name, table, key=f"v{number}", associate=1, **options)
+
+    first = send(0).result().version
+    for table in (name, f"{name}@objects"):
+        with pytest.raises(skyweave.NotFound):
+            sky.search(table, at=first - 1).count()
+    together = [future.result().version for future in [send(number) for number in range(1, 6)]]
+    versions = [first, *sorted(together), sky.retract(name, "v1")]
+    versions.append(send(6, replaces="v2").result().version)
+    assert versions == list(range(first, first + 8))
+    expected = [(n, n) for n in range(1, 7)] + [(6, 5), (7, 5)]
+    assert history(sky, name, versions) == [(rows * a, rows * b) for a, b in expected]
+    followed = [event.version for event in islice(sky.follow(name, since=first - 1), 9)]
+    assert followed == [*versions, versions[-1]]
+
+
+def test_a_restore_has_each_batch_in_one_version_with_its_objects(tmp_path):
+    def run(*words):
+        subprocess.run([BINARY, *words], cwd=tmp_path, check=True)
+
+    with skyweave.open(tmp_path / "first") as sky:
+        for number in range(2):
+            sky.ingest("night", visit(number, (number, 0)), associate=1)
+    run("backup", "vault", "--store", "first")
+    run("restore", "vault", "--store", "second")
+    with skyweave.open(tmp_path / "second") as sky:
+        assert sky.ingest("night", visit(2), associate=1).version == 3
+        assert history(sky, "night", [1, 2, 3]) == [(40, 40), (80, 80), (120, 120)]
+
+
+def test_a_store_is_backed_up_again_once_it_has_forgotten_a_catalog_with_objects(tmp_path):
+    back_up = [BINARY, "backup", "vault", "--store", "sky"]
+    with skyweave.open(tmp_path / "sky") as sky:
+        sky.ingest("night", visit(0), associate=1)
+    subprocess.run(back_up, cwd=tmp_path, check=True)
+    with skyweave.open(tmp_path / "sky") as sky:
+        sky.expire(sky.drop("night"))
+    subprocess.run(back_up, cwd=tmp_path, check=True)
 
 
 def test_objects_outlive_retraction_but_not_their_catalog(sky, name):

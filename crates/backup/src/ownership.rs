@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, Contents, Fingerprint, Version};
+use skyweave_ledger::{Catalog, Contents, Fingerprint, Version, governing_name};
 use skyweave_protocol::{Cursor, Poll, Service, Start};
 
 use crate::manifest::Manifest;
@@ -163,7 +163,9 @@ fn compare(one: &Contents, other: &Contents) -> Likeness {
     let mut known: HashMap<_, Vec<_>> = HashMap::new();
     history(other).for_each(|(version, change)| known.entry(version).or_default().push(change));
     let likeness = |(version, change): (Version, Change)| {
-        let was_dropped = other.last_dropped.get(change.catalog()).is_some_and(|at| *at >= version);
+        // The objects of a catalog are dropped with it, under its name.
+        let last_dropped = other.last_dropped.get(governing_name(change.catalog()));
+        let was_dropped = last_dropped.is_some_and(|at| *at >= version);
         let has_filed = |of: &Catalog| {
             of.name == change.catalog() && (of.created..=of.filed.through()).contains(&version)
         };

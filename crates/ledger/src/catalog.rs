@@ -200,9 +200,9 @@ impl Catalog {
 
     /// The catalog as something that has segments.
     pub fn as_owner(&self) -> Owner<'_> {
-        let Self { name, created, layout, shapes, segments, .. } = self;
+        let Self { name, layout, shapes, segments, .. } = self;
         let name = self.dropped.is_none().then_some(name.as_str());
-        Owner { name, created: *created, layout, shapes, segments, catalog: Some(self) }
+        Owner { name, id: self.id(), layout, shapes, segments, catalog: Some(self) }
     }
 
     /// Its columns at `version`. Before it was created, these are its first.

@@ -9,8 +9,8 @@ use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
 use crate::{
-    Batch, Catalog, Contents, Fingerprint, Layout, Origin, Ownership, Part, Principal, Segment,
-    SegmentIndex, SegmentKey, Shape, Shapes, Version,
+    Batch, Catalog, Contents, Fingerprint, Layout, Origin, OwnerId, Ownership, Part, Principal,
+    Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -19,7 +19,7 @@ pub struct Catalogs {
     /// The latest version.
     pub version: Version,
     #[serde(deserialize_with = "read_catalogs")]
-    pub(crate) by_creation: OrdMap<Version, Catalog>,
+    pub(crate) by_creation: OrdMap<OwnerId, Catalog>,
     pub(crate) loads: OrdMap<(String, String), Load>,
     pub(crate) last_dropped: OrdMap<String, Version>,
     /// When an unfinished load of each catalog and key was last retracted.
@@ -55,9 +55,13 @@ impl Load {
         Self { created, layout, shapes, replaces, ownership, count, parts, segments }
     }
 
+    fn id(&self) -> OwnerId {
+        OwnerId::created_at(self.created)
+    }
+
     pub(crate) fn as_owner<'a>(&'a self, name: &'a str) -> Owner<'a> {
-        let Self { created, layout, shapes, segments, .. } = self;
-        Owner { name: Some(name), created: *created, layout, shapes, segments, catalog: None }
+        let Self { layout, shapes, segments, .. } = self;
+        Owner { name: Some(name), id: self.id(), layout, shapes, segments, catalog: None }
     }
 
     /// About how much memory the fingerprints of the parts that are in take. The nodes of their map
@@ -77,8 +81,8 @@ impl Load {
 pub struct Owner<'a> {
     /// The name that batches are sent to, unless it has been dropped.
     pub name: Option<&'a str>,
-    /// The version that created it, by which the steward's decisions name it.
-    pub created: Version,
+    /// What the steward's decisions call it.
+    pub id: OwnerId,
     /// Its latest columns.
     pub layout: &'a Arc<Layout>,
     /// The columns that its segments were written with.
@@ -131,12 +135,12 @@ impl Catalogs {
         self.owners().filter(|owner| owner.name.is_some()).map(|owner| owner.layout.margin)
     }
 
-    /// Every segment and key file that must be kept, with the version that created its catalog or its load.
-    pub fn segments(&self) -> impl Iterator<Item = (Version, &Segment)> {
+    /// Every segment and key file that must be kept, with its catalog or its load.
+    pub fn segments(&self) -> impl Iterator<Item = (OwnerId, &Segment)> {
         self.owners().flat_map(|owner| {
             let files = owner.catalog.into_iter().flat_map(|catalog| catalog.filed.files());
             let stored = owner.segments.iter().chain(files.map(|file| &file.segment));
-            stored.map(move |segment| (owner.created, segment))
+            stored.map(move |segment| (owner.id, segment))
         })
     }
 
@@ -263,29 +267,29 @@ impl Catalogs {
         Self { version: origin.version, by_creation, last_dropped, quotas, ..Self::default() }
     }
 
-    pub(crate) fn created_at(&self, version: Version) -> Option<&Catalog> {
-        self.by_creation.get(&version)
+    pub(crate) fn with_id(&self, id: OwnerId) -> Option<&Catalog> {
+        self.by_creation.get(&id)
     }
 
-    /// A segment of the catalog or the load that was created at `owner`, if it is still in use.
+    /// A segment of the catalog or the load `owner`, if it is still in use.
     /// Once a load is whole, its segments are those of a catalog that was created at another version.
-    pub(crate) fn find_segment(&self, owner: Version, key: SegmentKey) -> Option<&Segment> {
-        match self.created_at(owner) {
+    pub(crate) fn find_segment(&self, owner: OwnerId, key: SegmentKey) -> Option<&Segment> {
+        match self.with_id(owner) {
             Some(catalog) => catalog.find_stored(key),
             None => self.owners().find_map(|other| other.segments.get(key)),
         }
     }
 
-    /// A segment or a key file of just the catalog or the load that was created at `owner`.
-    pub(crate) fn stored_by(&self, owner: Version, key: SegmentKey) -> Option<&Segment> {
-        match self.created_at(owner) {
+    /// A segment or a key file of just the catalog or the load `owner`.
+    pub(crate) fn stored_by(&self, owner: OwnerId, key: SegmentKey) -> Option<&Segment> {
+        match self.with_id(owner) {
             Some(catalog) => catalog.find_stored(key),
-            None => self.loads.values().find(|load| load.created == owner)?.segments.get(key),
+            None => self.loads.values().find(|load| load.id() == owner)?.segments.get(key),
         }
     }
 
     /// Notes the new holders of one of those.
-    pub(crate) fn update_stored(&mut self, owner: Version, segment: Segment) {
+    pub(crate) fn update_stored(&mut self, owner: OwnerId, segment: Segment) {
         if let Some(catalog) = self.by_creation.get_mut(&owner) {
             catalog.update_stored(segment);
         } else if let Some(index) = self.segments_mut(owner) {
@@ -293,11 +297,11 @@ impl Catalogs {
         }
     }
 
-    pub(crate) fn segments_mut(&mut self, owner: Version) -> Option<&mut SegmentIndex> {
+    pub(crate) fn segments_mut(&mut self, owner: OwnerId) -> Option<&mut SegmentIndex> {
         if let Some(catalog) = self.by_creation.get_mut(&owner) {
             return Some(&mut catalog.segments);
         }
-        let name = self.loads.iter().find(|(_, load)| load.created == owner)?.0.clone();
+        let name = self.loads.iter().find(|(_, load)| load.id() == owner)?.0.clone();
         Some(&mut self.loads.get_mut(&name)?.segments)
     }
 
@@ -347,8 +351,8 @@ impl Catalogs {
         if let Some(dropped) = catalog.dropped {
             return Err(dropped_first(name, key, dropped));
         }
-        let (created, version) = (catalog.created, self.next_version());
-        self.by_creation[&created].retract(&record, version);
+        let (id, version) = (catalog.id(), self.next_version());
+        self.by_creation[&id].retract(&record, version);
         Ok((version, Vec::new()))
     }
 
@@ -385,11 +389,11 @@ impl Catalogs {
                 self.next_version()
             }
             Ok(Catalog { dropped: Some(earlier), .. }) => *earlier,
-            Ok(&Catalog { created, .. }) => {
-                let objects = self.companion(name, self.version).map(|objects| objects.created);
-                let version = self.next_version();
-                for created in [created].into_iter().chain(objects) {
-                    self.by_creation[&created].dropped = Some(version);
+            Ok(catalog) => {
+                let objects = self.companion(name, self.version).map(Catalog::id);
+                let (id, version) = (catalog.id(), self.next_version());
+                for id in [id].into_iter().chain(objects) {
+                    self.by_creation[&id].dropped = Some(version);
                 }
                 version
             }
@@ -439,14 +443,14 @@ impl Catalogs {
     }
 }
 
-fn read_catalogs<'de, D: Deserializer<'de>>(from: D) -> Result<OrdMap<Version, Catalog>, D::Error> {
-    let read = OrdMap::<Version, Catalog>::deserialize(from)?;
+fn read_catalogs<'de, D: Deserializer<'de>>(from: D) -> Result<OrdMap<OwnerId, Catalog>, D::Error> {
+    let read = OrdMap::<OwnerId, Catalog>::deserialize(from)?;
     Ok(by_creation(read.into_iter().map(|(_, catalog)| catalog)))
 }
 
 /// Catalogs that were read from a checkpoint or a back-up, ready for use.
-pub(crate) fn by_creation(read: impl IntoIterator<Item = Catalog>) -> OrdMap<Version, Catalog> {
-    read.into_iter().map(|catalog| (catalog.created, catalog.with_sums())).collect()
+pub(crate) fn by_creation(read: impl IntoIterator<Item = Catalog>) -> OrdMap<OwnerId, Catalog> {
+    read.into_iter().map(|catalog| (catalog.id(), catalog.with_sums())).collect()
 }
 
 fn dropped_first(name: &str, key: &str, dropped: Version) -> Error {

@@ -216,9 +216,9 @@ impl Catalogs {
         let replaced = replaced.collect::<Result<Vec<_>>>()?;
 
         // With the old copy gone, the batches of a group change the catalog's maps in place.
-        let created = catalog.created;
-        self.by_creation.insert(created, catalog);
-        let catalog = &mut self.by_creation[&created];
+        let id = catalog.id();
+        self.by_creation.insert(id, catalog);
+        let catalog = &mut self.by_creation[&id];
         replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
         catalog.add(&key, batch);
         for segment in segments {

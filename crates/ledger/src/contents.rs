@@ -109,7 +109,7 @@ impl State {
         // A copy of a store's folder has the store's name, and may reach the same version by other steps.
         let mut is_here = original().count() == restored.catalogs.len();
         for theirs in &restored.catalogs {
-            let ours = self.catalogs.created_at(theirs.created);
+            let ours = self.catalogs.with_id(theirs.id());
             is_here &= ours.map_or(Ok(false), |ours| ours.began_as(theirs, version))?;
         }
         if !is_here {

@@ -15,7 +15,7 @@ use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
     Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
-    MatchList, Member, NodeId, Nodes, Position, Segment, SegmentKey, Term, Turn, Version,
+    MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term, Turn, Version,
 };
 
 /// Something that is proposed.
@@ -237,8 +237,8 @@ pub enum Decision {
 /// A change to the disks that hold a segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Move {
-    /// When the segment's catalog or load was created.
-    pub owner: Version,
+    /// The segment's catalog or load.
+    pub owner: OwnerId,
     /// The segment.
     pub segment: SegmentKey,
     /// Disks that have just confirmed it, whether or not they had it before.
@@ -250,8 +250,8 @@ pub struct Move {
 /// Segments of one cell that were merged or divided among its children, or log segments that were flushed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replacement {
-    /// When their catalog was created.
-    pub owner: Version,
+    /// Their catalog or load.
+    pub owner: OwnerId,
     /// The segments that go, all of which must still be there.
     pub old: Vec<SegmentKey>,
     /// The segments that come, all of which must be safe.

@@ -91,6 +91,18 @@ impl Progress {
         Self { verdicts, void_rows: 0, a_batch: None, newest: Version::default() }
     }
 
+    /// Notes that the next batch has `version`. If it is the first, `name` gives its catalog and key.
+    pub(crate) fn note_committed(&mut self, version: Version, name: Option<(String, String)>) {
+        let Verdicts { each, numbering } = &mut self.verdicts;
+        if self.a_batch.is_none() {
+            (self.a_batch, numbering.first) = (name, version);
+        } else {
+            numbering.gaps.extend((self.newest.0 + 1..version.0).map(|_| each.len() as u64));
+        }
+        each.push(Ok(version));
+        self.newest = version;
+    }
+
     /// The verdict on the first batch that was not committed.
     pub(crate) fn first_void(&self) -> Option<Result<Version>> {
         self.verdicts.each.get(*self.verdicts.numbering.void.first()? as usize).cloned()
@@ -125,22 +137,17 @@ impl State {
         (commit, footprint): (Commit, Vec<Cell>),
         since: Position,
     ) {
-        let Verdicts { each, numbering } = &mut progress.verdicts;
-        let (number, before) = (each.len() as u64, self.version());
-        let rows = commit.fingerprint.rows as u32;
+        let (before, rows) = (self.version(), commit.fingerprint.rows as u32);
         let name = progress.a_batch.is_none().then(|| (commit.catalog.clone(), commit.key.clone()));
-        each.push(self.commit(commit, Some(footprint), Some(since), numbering.objects.is_some()));
-        if self.version() == before {
-            numbering.void.push(number);
-            progress.void_rows += rows;
-            return;
+        let Verdicts { each, numbering } = &mut progress.verdicts;
+        let verdict =
+            self.commit(commit, Some(footprint), Some(since), numbering.objects.is_some());
+        if self.version() > before {
+            return progress.note_committed(self.version(), name);
         }
-        if name.is_some() {
-            (progress.a_batch, numbering.first) = (name, self.version());
-        } else {
-            numbering.gaps.extend((progress.newest.0..before.0).map(|_| number));
-        }
-        progress.newest = self.version();
+        numbering.void.push(each.len() as u64);
+        each.push(verdict);
+        progress.void_rows += rows;
     }
 
     /// Adds `log` to its catalog if any of its batches was committed, and remembers their verdicts.
@@ -162,7 +169,7 @@ impl State {
     fn add_log(&mut self, name: &str, key: &str, log: Segment) {
         let Some(catalog) = self.catalogs.get(name) else { return };
         let shape = catalog.unfiled.get(key).and_then(|batch| batch.shapes.first().copied());
-        if let Some(segments) = self.catalogs.segments_mut(catalog.created) {
+        if let Some(segments) = self.catalogs.segments_mut(catalog.id()) {
             segments.insert(Segment { shape: shape.unwrap_or_default(), ..log });
         }
     }

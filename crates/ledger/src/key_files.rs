@@ -14,7 +14,9 @@ use skyweave_error::{Error, Result};
 use skyweave_store::Epoch;
 
 use crate::keys::Highest;
-use crate::{Catalog, Ids, Position, Segment, SegmentKey, State, Totals, Version, Versions};
+use crate::{
+    Catalog, Ids, OwnerId, Position, Segment, SegmentKey, State, Totals, Version, Versions,
+};
 
 /// So many files of one level are merged into one of the next, or into so many narrower ones.
 pub(crate) const FILES_PER_MERGE: usize = 4;
@@ -61,8 +63,8 @@ type Files = OrdMap<SegmentKey, Arc<KeyFile>>;
 /// records that the ledger still holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Filing {
-    /// When the catalog was created.
-    pub owner: Version,
+    /// The catalog.
+    pub owner: OwnerId,
     /// The files that go, all of which must still be there.
     pub old: Vec<SegmentKey>,
     /// The files that come, all of which must be safe.

@@ -15,8 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key_files::FILES_PER_MERGE;
 use crate::{
-    Batch, FileKind, Fingerprint, KeyFile, Layout, MatchList, Record, Segment, Shape, Totals,
-    Version, Versions,
+    Batch, FileKind, Fingerprint, KeyFile, Layout, MatchList, OwnerId, Record, Segment, Shape,
+    Totals, Version, Versions,
 };
 
 /// The ledger keeps the range of ids for so many stretches of each file of records.
@@ -85,8 +85,8 @@ impl KeyFile {
         Ok(numbers(columns, 0)?.iter().copied().zip(versions))
     }
 
-    /// The files for some `records`, in order, of the catalog that was created at `owner`.
-    pub fn of(owner: Version, records: &[Record], staging: StagingId) -> Result<Vec<NewFile>> {
+    /// The files for some `records`, in order, of the catalog `owner`.
+    pub fn of(owner: OwnerId, records: &[Record], staging: StagingId) -> Result<Vec<NewFile>> {
         let entries = |of: &Record| of.hashes().zip([of.batch.version; 2]);
         let mut entries = Vec::from_iter(records.iter().flat_map(entries));
         entries.sort_unstable();
@@ -97,7 +97,7 @@ impl KeyFile {
     /// The files to put in the place of the `old` ones, which are [due](crate::Filed::merges_due).
     /// An index of more than `most_hashes` is divided, so that no merge grows with the catalog.
     pub fn merge(
-        owner: Version,
+        owner: OwnerId,
         old: &[(Arc<Self>, RecordBatch)],
         most_hashes: usize,
         staging: StagingId,
@@ -164,13 +164,13 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
         Arc::new(BinaryArray::from_iter_values(rows)),
     ];
     let (kind, range) = (FileKind::Records, all.oldest.0..=all.newest.0);
-    let (segment, rows) = segment_of(kind, columns, all.oldest, id)?;
+    let (segment, rows) = segment_of(kind, columns, all.oldest.0, id)?;
     Ok((KeyFile { segment, kind, range, level, ids }, rows))
 }
 
 /// A catalog's whole index is under one point, so that one call to one node can look up any keys.
 fn index_file(
-    owner: Version,
+    owner: OwnerId,
     entries: &[(u64, Version)],
     range: RangeInclusive<u64>,
     level: u8,
@@ -180,7 +180,7 @@ fn index_file(
         Arc::new(UInt64Array::from_iter_values(entries.iter().map(|(hash, _)| *hash))),
         Arc::new(UInt64Array::from_iter_values(entries.iter().map(|(_, version)| version.0))),
     ];
-    let (segment, rows) = segment_of(FileKind::Index, columns, owner, id)?;
+    let (segment, rows) = segment_of(FileKind::Index, columns, owner.0, id)?;
     Ok((KeyFile { segment, kind: FileKind::Index, range, level, ids: Vec::new() }, rows))
 }
 
@@ -188,12 +188,12 @@ fn index_file(
 fn segment_of(
     kind: FileKind,
     columns: [ArrayRef; 2],
-    seed: Version,
+    seed: u64,
     id: SegmentId,
 ) -> Result<(Segment, RecordBatch)> {
     let schema = kind.layout().schema.clone();
     let rows = RecordBatch::try_new(schema, columns.into()).map_err(Error::internal)?;
-    let point = Cell::point(xxh3_64(&seed.0.to_le_bytes()) % EVERY_KEY.end);
+    let point = Cell::point(xxh3_64(&seed.to_le_bytes()) % EVERY_KEY.end);
     Ok((Segment::saved(id, point, &rows), rows))
 }
 

@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Catalog, Catalogs, Record, Totals, Version};
+use crate::{Batch, Catalog, Catalogs, OwnerId, Record, Totals, Version};
 
 /// What some keys of one catalog had been used for, at some version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
-    /// When the catalog was created.
-    pub owner: Version,
+    /// The catalog.
+    pub owner: OwnerId,
     /// That a key was unused counts only while the ledger holds every record after this version.
     pub through: Version,
     /// The keys, each with its record if it had one.
@@ -120,14 +120,14 @@ impl Catalogs {
         catalog.recalled.keys.extend(found.into_iter().filter(|(_, of)| of.is_some() || is_fresh));
     }
 
-    /// Takes in the `totals` that the catalog which was created at `owner` had at `version`.
-    pub fn recall_totals(&mut self, owner: Version, version: Version, totals: Totals) {
+    /// Takes in the `totals` that the catalog `owner` had at `version`.
+    pub fn recall_totals(&mut self, owner: OwnerId, version: Version, totals: Totals) {
         if let Some(catalog) = self.by_creation.get_mut(&owner) {
             catalog.recalled.totals.insert(version, totals);
         }
     }
 
-    pub(crate) fn forget_recalled(&mut self, owner: Version) {
+    pub(crate) fn forget_recalled(&mut self, owner: OwnerId) {
         if let Some(catalog) = self.by_creation.get_mut(&owner) {
             catalog.recalled = Recalled::default();
         }
@@ -150,7 +150,7 @@ impl Catalogs {
             Ok((key.into(), catalog.record(key)?.map(|record| record.for_entry(place == 0))))
         };
         let found = keys.iter().enumerate().map(find).collect::<Result<_>>()?;
-        Ok(Some(Lookup { owner: catalog.created, through: self.version, found }))
+        Ok(Some(Lookup { owner: catalog.id(), through: self.version, found }))
     }
 }
 

@@ -29,6 +29,7 @@ mod members;
 mod motion;
 mod objects;
 mod old_formats;
+mod owner_id;
 mod ownership;
 mod placement;
 mod pods;
@@ -81,11 +82,12 @@ pub use objects::{
     Association, OBJECT_ID, ObjectNumbers, companion_name, group_is_divided, objects_changed,
 };
 pub use old_formats::OldContents;
+pub use owner_id::OwnerId;
 pub use ownership::{EVERYONE, Grant, Ownership, Use, check_user_name, without_suggestions};
 pub use placement::Placement;
 pub use pods::Pods;
 pub use position::Position;
-pub use principal::{Author, Principal, Right, split_name};
+pub use principal::{Author, Principal, Right, governing_name, split_name};
 pub use proofs::Doubt;
 pub use quota::Space;
 pub use replicated::ReplicatedLog;

@@ -11,12 +11,12 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_sky::Radius;
+use skyweave_sky::{Cell, Radius};
 
 use crate::groups::Progress;
 use crate::{
-    Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, Position, Segment, Spots, State,
-    Target, Version,
+    Batch, Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, OwnerId, Position, Segment,
+    Spots, State, Version,
 };
 
 /// The column that has each row's object.
@@ -61,8 +61,7 @@ pub(crate) struct Foundings {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Founding {
-    /// When its companion catalog was created.
-    companion: Version,
+    companion: OwnerId,
     version: Version,
     spots: Spots,
 }
@@ -86,7 +85,7 @@ impl Foundings {
     fn may_be_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
         if self.latest.front().is_some_and(|oldest| oldest.version <= since) {
             let mut later = self.latest.iter().rev().take_while(|new| new.version > since);
-            return later.any(|new| new.companion == objects.created && spots.are_near(&new.spots));
+            return later.any(|new| new.companion == objects.id() && spots.are_near(&new.spots));
         }
         // Some may have been forgotten. The segments still tell roughly where they are.
         let around = spots.rough_surroundings();
@@ -148,6 +147,33 @@ impl Catalogs {
             _ => Ok(()),
         }
     }
+
+    /// Adds to the latest version the `count` objects which its batch has founded. That batch is of
+    /// the catalog `name`, and has this `hash` and `footprint`. Gives the key that the objects get.
+    fn add_objects(
+        &mut self,
+        name: &str,
+        count: u32,
+        hash: u64,
+        footprint: Vec<Cell>,
+    ) -> Result<String> {
+        let version = self.version;
+        let id = match self.companion(name, version) {
+            Some(objects) => objects.id(),
+            None => {
+                let layout = Layout::of_objects(self.at(name, version)?.layout.margin);
+                let objects = Catalog::new(&companion_name(name), version, layout.into());
+                self.by_creation.entry(objects.id()).or_insert(objects).id()
+            }
+        };
+        let objects = &mut self.by_creation[&id];
+        let earlier = objects.totals().rows as i64;
+        let ids = Ids::only(earlier + 1).spanning(Ids::only(earlier + i64::from(count)));
+        let fingerprint = Fingerprint { rows: count.into(), hash, ids };
+        let (key, (parts, shapes, matches)) = (format!("from-{}", earlier + 1), Default::default());
+        objects.add(&key, Batch { version, fingerprint, parts, shapes, matches, footprint });
+        Ok(key)
+    }
 }
 
 /// Refuses to retract from or drop a companion, which would give its ids to other objects.
@@ -177,7 +203,7 @@ impl State {
         (next.version() == self.version()).then_some(verdict)
     }
 
-    /// Gives the version of the last batch. Each batch's new objects take the version before its own.
+    /// Gives the version of the last batch. Each batch makes one, which has its new objects too.
     pub(crate) fn associate(
         &mut self,
         association: Association,
@@ -194,7 +220,7 @@ impl State {
             turn,
         } = association;
         let first = group.commits.first().ok_or_else(|| Error::internal("an empty group"))?;
-        let (name, is_alone) = (&first.0.catalog, group.commits.len() == 1);
+        let (name, is_alone) = (&first.0.catalog.clone(), group.commits.len() == 1);
         let alone = |refusal| if is_alone { refusal } else { group_is_divided() };
         for (commit, _) in &group.commits {
             self.check_has_reached(commit.as_of).map_err(alone)?;
@@ -212,57 +238,28 @@ impl State {
         self.check_safe(founded.iter().chain([&group.log]), since)?;
         let [mut of_objects, mut of_batches] =
             [0, column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
-        let (mut next, mut so_far, mut counts) =
-            (self.clone(), earlier, founded_counts.into_iter());
+        let (mut next, mut counts) = (self.clone(), founded_counts.into_iter());
         for (commit, footprint) in group.commits {
-            if let Some(count @ 1..) = counts.next() {
-                // An object lies where the row that founded it does.
-                let founding = (next.founding(&commit, so_far, count)?, footprint.clone());
-                next.commit_next(&mut of_objects, founding, since);
-                of_objects.first_void().transpose()?;
-                so_far += i64::from(count);
-            }
-            next.commit_next(&mut of_batches, (commit, footprint), since);
+            let hash = commit.fingerprint.hash;
+            next.commit_next(&mut of_batches, (commit, footprint.clone()), since);
             if let Some(verdict) = of_batches.first_void() {
                 return if is_alone { verdict } else { Err(group_is_divided()) };
             }
+            if let Some(count @ 1..) = counts.next() {
+                // An object lies where the row that founded it does.
+                let key = next.catalogs.add_objects(name, count, hash, footprint)?;
+                of_objects.note_committed(next.version(), Some((companion_name(name), key)));
+            }
         }
-        if let Some(founded) = founded {
+        let version = next.version();
+        let companion = next.catalogs.companion(name, version).map(Catalog::id);
+        if let Some((founded, companion)) = founded.zip(companion) {
             next.finish_group(of_objects, founded);
-            // Where there are no objects yet, the first batch founds some.
-            let companion = companion.map_or(Version(self.version().0 + 1), |of| of.created);
-            next.foundings.note(Founding { companion, version: next.version(), spots: founded_at });
+            next.foundings.note(Founding { companion, version, spots: founded_at });
         }
         next.finish_group(of_batches, group.log);
         *self = next;
         self.turns.end(turn);
-        Ok(self.version())
-    }
-
-    /// The companion's batch for the `count` objects that `commit` founds, after so many `earlier`.
-    fn founding(&self, commit: &Commit, earlier: i64, count: u32) -> Result<Commit> {
-        let layout = match self.catalogs.companion(&commit.catalog, self.version()) {
-            Some(objects) => objects.layout.clone(),
-            None => Layout::of_objects(self.catalogs.layout_of(commit)?.margin).into(),
-        };
-        let (first, last) = (earlier + 1, earlier + i64::from(count));
-        let ids = Ids::only(first).spanning(Ids::only(last));
-        let (part, segments, matches, fit, replaces) = Default::default();
-        Ok(Commit {
-            catalog: companion_name(&commit.catalog),
-            author: None,
-            call: None,
-            // These keys rise, so they are known to be new without a look at the key files.
-            key: format!("from-{first}"),
-            part,
-            as_of: self.version(),
-            target: Target::Like(layout),
-            fingerprint: Fingerprint { rows: count.into(), hash: commit.fingerprint.hash, ids },
-            epoch: commit.epoch,
-            segments,
-            matches,
-            fit,
-            replaces,
-        })
+        Ok(version)
     }
 }

@@ -21,7 +21,7 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::catalogs::by_creation;
 use crate::proofs::Proofs;
-use crate::{self as today, schema_bytes};
+use crate::{self as today, OwnerId, schema_bytes};
 use crate::{
     Beat, Calendar, Change, Doubt, Holders, Ids, Member, Members, Move, NodeId, Nodes, Origin,
     Part, Placement, Position, SegmentKey, Shape, Term, Tonight, Version, Versions,
@@ -168,7 +168,7 @@ impl From<Decision> for today::Decision {
 
 #[derive(Deserialize)]
 struct Replacement {
-    owner: Version,
+    owner: OwnerId,
     old: Vec<SegmentKey>,
     new: Vec<Segment>,
 }

@@ -261,7 +261,7 @@ impl Catalogs {
             return Err(invalid!("'{name}' is shared together with '{whole}'; name that instead"));
         }
         let catalog = self.at(name, as_of)?;
-        let (created, mut ownership) = (catalog.created, Ownership::clone(&catalog.ownership));
+        let (id, mut ownership) = (catalog.id(), Ownership::clone(&catalog.ownership));
         change(&mut ownership)?;
         if ownership.changed > as_of && ownership == *catalog.ownership {
             return Ok(ownership.changed);
@@ -270,7 +270,7 @@ impl Catalogs {
             return Err(Error::outdated(format!("'{name}' has changed meanwhile; ask again")));
         }
         ownership.changed = self.next_version();
-        self.by_creation[&created].ownership = Arc::new(ownership);
+        self.by_creation[&id].ownership = Arc::new(ownership);
         Ok(self.version)
     }
 }

@@ -25,7 +25,7 @@ pub(crate) fn space_of(name: &str) -> Option<&str> {
 }
 
 /// The catalog whose owner and grants count for `name`. A catalog's objects have none of their own.
-pub(crate) fn governing_name(name: &str) -> &str {
+pub fn governing_name(name: &str) -> &str {
     name.strip_suffix(COMPANION_SUFFIX).unwrap_or(name)
 }
 

@@ -14,7 +14,7 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use skyweave_store::{Epoch, SegmentId};
 
-use crate::{Holders, NodeId, Position, Segment, SegmentKey, State, Version};
+use crate::{Holders, NodeId, OwnerId, Position, Segment, SegmentKey, State};
 
 /// A node that may have lost what it confirmed earlier, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub(crate) struct Proofs {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Replaced {
     at: Epoch,
-    owner: Version,
+    owner: OwnerId,
     old: Vec<(SegmentId, Holders)>,
     new: Vec<SegmentKey>,
 }
@@ -54,7 +54,7 @@ impl Proofs {
     pub(crate) fn replace(
         &mut self,
         at: Epoch,
-        owner: Version,
+        owner: OwnerId,
         old: Vec<Segment>,
         new: &[Segment],
     ) {

@@ -60,8 +60,8 @@ impl Catalogs {
             self.space(user).check_room(catalog.as_owner().counted_bytes().0)?;
         }
 
-        let (created, version) = (catalog.created, self.next_version());
-        let catalog = &mut self.by_creation[&created];
+        let (id, version) = (catalog.id(), self.next_version());
+        let catalog = &mut self.by_creation[&id];
         if let Some(user) = new_owner {
             Arc::make_mut(&mut catalog.ownership).owner = Some(user.into());
         }

@@ -283,8 +283,7 @@ impl State {
         }
         self.check_safe(segments, since.unwrap_or(self.position))?;
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
-        let name = (part.is_none() && !is_saved && check_not_companion(catalog).is_ok())
-            .then(|| (catalog.clone(), key.clone()));
+        let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at, call) = (commit.fingerprint.rows, self.calendar.now, commit.call);
         let version = self.catalogs.commit(commit, footprint, since.is_some())?;
         self.calls.note(call, version, rows);

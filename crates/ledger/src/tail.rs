@@ -37,7 +37,8 @@ pub struct Numbering {
     pub first: Version,
     /// The numbers of the batches that were refused, or were stored already, in order.
     pub void: Vec<u64>,
-    /// For each version in their midst that another catalog took, the next batch's number, in order.
+    /// For each version in their midst that has no batch here, the next batch's number, in order.
+    /// A log segment of objects skips the versions that founded none.
     pub gaps: Vec<u64>,
     /// Set if the rows have objects.
     pub objects: Option<ObjectNumbers>,
@@ -90,7 +91,7 @@ impl State {
         Replacement { owner, old, new }: Replacement,
         since: Position,
     ) -> Result<()> {
-        let find = |&key| self.catalogs.created_at(owner)?.segments.get(key);
+        let find = |&key| self.catalogs.with_id(owner)?.segments.get(key);
         let Some(logs) = old.iter().map(find).collect::<Option<Vec<_>>>() else {
             return Err(Error::Conflict("these log segments have been flushed already".into()));
         };

@@ -8,9 +8,9 @@ use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Amendment, Association, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit,
-    Footprint, Group, Holder, Holders, Layout, Match, Member, Move, NodeId, Part, Position,
-    Replacement, Seen, Segment, Spots, State, Status, Target, Version, Versions, columns_changed,
-    group_is_divided, objects_changed,
+    Footprint, Group, Holder, Holders, Layout, Match, Member, Move, NodeId, OwnerId, Part,
+    Position, Replacement, Seen, Segment, Spots, State, Status, Target, Version, Versions,
+    columns_changed, group_is_divided, objects_changed,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -104,7 +104,7 @@ fn segment(nodes: &[u32]) -> Segment {
 
 fn moving(segment: &Segment, added: &[u32], removed: &[u32]) -> Vec<Move> {
     let (added, removed) = (holders(added), holders(removed));
-    vec![Move { owner: Version(1), segment: segment.key(), added, removed }]
+    vec![Move { owner: OwnerId(1), segment: segment.key(), added, removed }]
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn nothing_that_was_written_before_the_fence_can_enter_the_ledger() {
     assert!(cluster.apply(Entry::Commit(late)).is_err());
     assert!(cluster.decide(Decision::Move(Epoch(0), moving(&old, &[3], &[]))).is_err());
     let new = vec![segment(&[0, 1, 2])];
-    let replacement = Replacement { owner: Version(1), old: vec![old.key()], new };
+    let replacement = Replacement { owner: OwnerId(1), old: vec![old.key()], new };
     assert!(cluster.decide(Decision::Replace(Epoch(0), vec![replacement])).is_err());
     assert_eq!((cluster.0.kept().count(), cluster.keepers(old.id)), (3, vec![0, 1, 2]));
 }
@@ -170,7 +170,7 @@ fn neither_a_merge_nor_the_release_of_a_spare_copy_counts_on_a_doubted_node() {
     let checked = cluster.0.position;
     cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(1))])).unwrap();
     let merge =
-        Replacement { owner: Version(1), old: vec![old.key()], new: vec![segment(&[0, 1, 2])] };
+        Replacement { owner: OwnerId(1), old: vec![old.key()], new: vec![segment(&[0, 1, 2])] };
     for late in [
         Decision::Move(Epoch(0), moving(&old, &[0, 1, 2], &[3])),
         Decision::Replace(Epoch(0), vec![merge]),
@@ -203,7 +203,7 @@ fn what_was_merged_is_kept_until_the_segment_that_now_has_its_rows_is_seen() {
     let mut cluster = Cluster::new();
     let [first, second, third] = [cluster.commit("a"), segment(&[0, 1, 2]), segment(&[0, 1, 2])];
     for (old, new) in [(&first, &second), (&second, &third)] {
-        let merge = Replacement { owner: Version(1), old: vec![old.key()], new: vec![new.clone()] };
+        let merge = Replacement { owner: OwnerId(1), old: vec![old.key()], new: vec![new.clone()] };
         let entry = Entry::Decide(1, Decision::Replace(Epoch(0), vec![merge]));
         cluster.apply(entry.since(cluster.0.position)).unwrap();
     }
@@ -405,12 +405,12 @@ fn segments_are_replaced_once_and_only_by_safe_ones() {
     let old = vec![cluster.commit("a").key(), cluster.commit("b").key()];
     let [unsafe_one, first, second] = [&[0, 1][..], &[0, 1, 2], &[0, 1, 2]].map(segment);
     let replacing = [unsafe_one, first.clone(), second].map(|new| Replacement {
-        owner: Version(1),
+        owner: OwnerId(1),
         old: old.clone(),
         new: vec![new],
     });
     cluster.decide(Decision::Replace(Epoch(0), replacing.into())).unwrap();
-    assert_eq!(cluster.0.catalogs.segments().collect::<Vec<_>>(), [(Version(1), &first)]);
+    assert_eq!(cluster.0.catalogs.segments().collect::<Vec<_>>(), [(OwnerId(1), &first)]);
 }
 
 #[test]
@@ -534,7 +534,7 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
             _ => {
                 let Some(catalog) = cluster.0.catalogs.get(&name) else { continue };
                 let old = catalog.segments.iter().map(Segment::key).collect();
-                let merged = Replacement { owner: catalog.created, old, new: commit.segments };
+                let merged = Replacement { owner: catalog.id(), old, new: commit.segments };
                 Entry::Decide(1, Decision::Replace(commit.epoch, vec![merged]))
             }
         };
@@ -641,7 +641,7 @@ fn a_flush_takes_effect_once_and_only_with_just_the_committed_rows() {
     cluster.apply(Entry::Group(logged.clone())).unwrap();
     let mut flush = |home_rows| {
         let new = vec![Segment { home_rows, ..segment(&[0, 1, 2]) }];
-        let flushed = Replacement { owner: Version(1), old: vec![logged.log.key()], new };
+        let flushed = Replacement { owner: OwnerId(1), old: vec![logged.log.key()], new };
         cluster.apply(Entry::Flush(Epoch(0), flushed)).is_ok()
     };
     assert_eq!([3, 1, 2, 2].map(&mut flush), [false, false, true, false]);
@@ -677,10 +677,10 @@ fn an_association_is_void_only_if_an_object_was_founded_nearby_since_its_match()
     let [here, beside] = [0, 1].map(|face| Cell::new(0, face).unwrap().keys().end - 1);
     let [first, near, far] =
         [("a", here), ("b", beside), ("c", 0)].map(|(key, at)| association(&cluster, &[key], at));
-    assert_eq!(cluster.apply(first), Ok(Version(2)));
+    assert_eq!(cluster.apply(first), Ok(Version(1)));
     assert_eq!(cluster.apply(near), Err(objects_changed()));
-    assert_eq!(cluster.apply(far), Ok(Version(4)));
-    assert_eq!(cluster.apply(association(&cluster, &["b"], beside)), Ok(Version(6)));
+    assert_eq!(cluster.apply(far), Ok(Version(2)));
+    assert_eq!(cluster.apply(association(&cluster, &["b"], beside)), Ok(Version(3)));
 }
 
 #[test]
@@ -706,15 +706,15 @@ fn a_neighbour_arcminutes_away_voids_an_association_only_once_its_places_are_for
 }
 
 #[test]
-fn the_objects_of_each_batch_take_the_version_before_its_own() {
+fn the_objects_of_each_batch_take_its_own_version() {
     let mut cluster = Cluster::new();
     let Entry::Associate(mut both) = association(&cluster, &["a", "b", "c", "d"], 0) else {
         unreachable!()
     };
     both.founded_counts = vec![2, 0, 1, 1];
     let logs = [both.founded.as_ref().unwrap().id, both.group.log.id];
-    assert_eq!(cluster.apply(Entry::Associate(both)), Ok(Version(7)));
-    for (log, versions) in logs.into_iter().zip([vec![1, 4, 6], vec![2, 3, 5, 7]]) {
+    assert_eq!(cluster.apply(Entry::Associate(both)), Ok(Version(4)));
+    for (log, versions) in logs.into_iter().zip([vec![1, 3, 4], vec![1, 2, 3, 4]]) {
         let verdicts = cluster.0.verdicts_of(log).unwrap();
         for (number, version) in versions.into_iter().map(Version).enumerate() {
             assert_eq!(verdicts.each[number], Ok(version));
@@ -726,9 +726,9 @@ fn the_objects_of_each_batch_take_the_version_before_its_own() {
 #[test]
 fn an_association_founds_nothing_unless_all_its_batches_are_new() {
     let mut cluster = Cluster::new();
-    assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(2)));
-    assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(2)));
+    assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(1)));
+    assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(1)));
     assert_eq!(cluster.apply(association(&cluster, &["b", "a"], 0)), Err(group_is_divided()));
     assert!(cluster.apply(Entry::Commit(cluster.staged("without objects"))).is_err());
-    assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(2), 2));
+    assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 2));
 }

@@ -141,21 +141,15 @@ impl History {
         self.sendings.get_mut(&name).expect("a gateway commits only whole parcels")
     }
 
-    /// Adds the version with the objects that a batch has `founded`, just before its own.
-    fn add_objects(&mut self, founded: Parcel) {
-        self.state.catalogs.version.0 += 1;
-        let (version, mut catalogs) = (self.state.version(), self.latest());
-        let (name, key) = (founded.catalog.clone(), founded.key.clone());
-        let batch =
-            Batch { version, parcels: vec![founded.into()], saved: None, is_retracted: false };
-        catalogs.entry(name).or_default().insert(key, batch);
-        self.versions.push(catalogs);
-    }
-
-    /// Adds the version that `entry` has made.
-    fn add_version(&mut self, entry: &Entry) {
+    /// Adds the version that `entry` has made, with the objects that it has `founded`.
+    fn add_version(&mut self, entry: &Entry, founded: Option<Parcel>) {
         let (version, mut catalogs) = (self.state.version(), self.latest());
         let empty = Batch { version, parcels: Vec::new(), saved: None, is_retracted: false };
+        if let Some(objects) = founded {
+            let (name, key) = (objects.catalog.clone(), objects.key.clone());
+            let batch = Batch { parcels: vec![objects.into()], ..empty.clone() };
+            catalogs.entry(name).or_default().insert(key, batch);
+        }
         match entry {
             Entry::Commit(commit) if self.keepsake_of(commit).is_some() => {
                 let batch = Batch { saved: self.keepsake_of(commit), ..empty };
@@ -234,27 +228,31 @@ impl World {
             let founded = checkers::objects::on_commit(self, whole, after.version());
             let part = |group| Entry::Associate(Association { group, ..(**whole).clone() }.into());
             for (number, objects) in founded.into_iter().enumerate() {
-                if !objects.rows.is_empty() {
-                    self.history.lock().add_objects(objects);
-                }
-                self.take_commit(&whole.group, number, |first| applied(part(first)).1);
+                let objects = (!objects.rows.is_empty()).then_some(objects);
+                self.take_commit(&whole.group, number, objects, |first| applied(part(first)).1);
             }
         }
-        self.take_step(entry.bare().clone(), is_void, after);
+        self.take_step(entry.bare().clone(), is_void, after, None);
     }
 
     /// `apply` gives the state after a group of only the first few commits.
     fn take_commits(&self, group: &Group, apply: impl Fn(Group) -> State) {
-        (0..group.commits.len()).for_each(|number| self.take_commit(group, number, &apply));
+        (0..group.commits.len()).for_each(|number| self.take_commit(group, number, None, &apply));
     }
 
-    fn take_commit(&self, group: &Group, number: usize, apply: impl Fn(Group) -> State) {
+    fn take_commit(
+        &self,
+        group: &Group,
+        number: usize,
+        founded: Option<Parcel>,
+        apply: impl Fn(Group) -> State,
+    ) {
         let after = apply(Group { commits: group.commits[..=number].to_vec(), ..group.clone() });
         let is_void = after.verdicts_of(group.log.id).is_none_or(|of| of.each[number].is_err());
-        self.take_step(Entry::Commit(group.commits[number].0.clone()), is_void, after);
+        self.take_step(Entry::Commit(group.commits[number].0.clone()), is_void, after, founded);
     }
 
-    fn take_step(&self, entry: Entry, is_void: bool, after: State) {
+    fn take_step(&self, entry: Entry, is_void: bool, after: State, founded: Option<Parcel>) {
         let mut history = self.history.lock();
         let before = std::mem::replace(&mut history.state, after.clone());
         let step = Step { entry, is_void, before, after };
@@ -268,7 +266,7 @@ impl World {
             }
         }
         if step.after.version() > step.before.version() {
-            history.add_version(&step.entry);
+            history.add_version(&step.entry, founded);
         }
         drop(history);
         checkers::on_step(self, &step);

@@ -1,6 +1,6 @@
 //! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
 
-use skyweave_ledger::{Commit, Decision, Entry, Filing, Move, NodeId, Segment, State, Version};
+use skyweave_ledger::{Commit, Decision, Entry, Filing, Move, NodeId, Segment, State};
 
 use crate::history::Step;
 use crate::world::World;
@@ -142,6 +142,6 @@ fn is_own(state: &State, segment: &Segment, node: NodeId) -> bool {
 
 /// The segment that a move is about, if it is still there.
 pub(crate) fn moved_in<'a>(state: &'a State, moved: &Move) -> Option<&'a Segment> {
-    let is_meant = |(_, segment): &(Version, &Segment)| segment.id == moved.segment.1;
+    let is_meant = |(_, segment): &(_, &Segment)| segment.id == moved.segment.1;
     state.catalogs.segments().find(is_meant).map(|(_, segment)| segment)
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status, Version};
+use skyweave_ledger::{Decision, Doubt, Entry, NodeId, OwnerId, State, Status};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
@@ -295,7 +295,7 @@ impl Steward {
 
     /// Merges the small segments of an embedded store's `catalog`, if there are enough. Other calls and other
     /// processes may still be reading the old ones, so those stay until they are collected.
-    pub(crate) async fn merge_while_in_use(&self, catalog: Version) -> Result<()> {
+    pub(crate) async fn merge_while_in_use(&self, catalog: OwnerId) -> Result<()> {
         if plan::is_worth_merging(&self.roster.ledger.known(), catalog) {
             self.merge_all(self.roster.call_roll().await?, Urgency::InUse(catalog)).await?;
         }

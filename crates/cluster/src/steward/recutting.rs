@@ -182,8 +182,11 @@ mod tests {
         );
         let (shape, places, purged) = Default::default();
         let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
-        let rewrite =
-            Rewrite { owner: Version(1), recipe, nodes: [0, 1].map(NodeId).into_iter().collect() };
+        let rewrite = Rewrite {
+            owner: skyweave_ledger::OwnerId(1),
+            recipe,
+            nodes: [0, 1].map(NodeId).into_iter().collect(),
+        };
         assert!(replacement(&state, &rewrite, &[made(1), made(1)]).is_some());
         assert!(replacement(&state, &rewrite, &[made(1), made(2)]).is_none());
     }

@@ -38,7 +38,7 @@ pub(super) struct Repairs {
 
 /// A copy is compressed, unless it is of a log segment, which is about to be flushed.
 fn packing_of(state: &State, Mend { owner, segment, .. }: &Mend) -> Packing {
-    let owner = state.catalogs.owners().find(|it| it.created == *owner && segment.log.is_none());
+    let owner = state.catalogs.owners().find(|it| it.id == *owner && segment.log.is_none());
     owner.map_or(Packing::Quick, |owner| match owner.catalog {
         Some(catalog) => catalog.layout_stored(segment).compressed(),
         None => owner.shapes.get(segment.shape, owner.layout).compressed(),

@@ -8,8 +8,8 @@ use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalog, Change, Checkpoint, Commit, Entry, FileKind, Fit, Lookup, Match, Part, Position,
-    Target, Version, not_looked_up,
+    Catalog, Change, Checkpoint, Commit, Entry, FileKind, Fit, Lookup, Match, OwnerId, Part,
+    Position, Target, Version, not_looked_up,
 };
 use skyweave_protocol::{Heading, Ingest, Poll, Receipt, Rows, Run, Service, Start, Want};
 use skyweave_query::{Query, Source};
@@ -154,7 +154,7 @@ async fn every_call_gets_the_answer_that_it_would_if_nothing_were_filed_even_aft
 #[tokio::test(start_paused = true)]
 async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up() {
     let mut state = aged(1, 4).await.state().await;
-    let (owner, latest) = (Version(1), state.version());
+    let (owner, latest) = (OwnerId(1), state.version());
     let mut commit = |key: String, through: Option<u64>| {
         let found = vec![(key.as_str().into(), None)];
         let lookup = through.map(|through| Lookup { owner, through: Version(through), found });
@@ -164,7 +164,7 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
             call: None,
             catalog: "stars".into(),
             as_of: latest,
-            target: Target::Existing(owner, latest),
+            target: Target::Existing(Version(1), latest),
             epoch: state.calendar.now,
             fit: Some(Fit { judged_at: latest, lookup, ..Fit::default() }),
             key,

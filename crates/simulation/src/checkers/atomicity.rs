@@ -18,6 +18,11 @@ pub(crate) fn on_send(world: &World, parcel: &Arc<Parcel>) {
 }
 
 pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
+    if after.version().0 > before.version().0 + 1 {
+        let how =
+            format!("one change led from version {} to {}", before.version(), after.version());
+        world.trace.violate(Promise::Atomicity, how);
+    }
     let Entry::Commit(commit) = entry else { return };
     let (mut history, key) = (world.history.lock(), &commit.key);
     if after.version() == before.version() || history.keepsake_of(commit).is_some() {

@@ -24,7 +24,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         }
         Entry::File(_, filing) if !is_void => {
             let catalogs = world.history.lock().at(after.version());
-            for catalog in after.catalogs.iter().filter(|of| of.created == filing.owner) {
+            for catalog in after.catalogs.iter().filter(|of| of.id() == filing.owner) {
                 for (key, batch) in &catalogs[&catalog.name] {
                     let files = catalog.filed.of_kind(FileKind::Records);
                     let files = files.filter(|file| file.range.contains(&batch.version.0)).count();

@@ -61,6 +61,7 @@ pub(crate) fn on_step(world: &World, step: &Step) {
     crate::tally::on_step(world, step);
     keys::on_step(world, step);
     atomicity::on_step(world, step);
+    objects::on_step(world, step);
     saving::on_step(world, step);
     tails::on_step(world, step);
     durability::on_step(world, step);

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use arrow::ipc::reader::StreamReader;
-use skyweave_ledger::{Association, OBJECT_ID, Version, companion_name};
+use skyweave_ledger::{Association, Entry, OBJECT_ID, Version, companion_name};
 use skyweave_protocol::Receipt;
 use skyweave_reference::{Source, separation_arcsec};
 
 use super::Promise;
-use crate::history::Parcel;
+use crate::history::{Parcel, Step};
 use crate::stars::id;
 use crate::world::World;
 
@@ -44,7 +44,7 @@ fn replay(objects: &mut Vec<Source>, rows: &[Source], radius_arcsec: f64) -> Obj
 }
 
 /// Replays the batches of an `association`, whose `last` has that version. Gives the new objects
-/// of each, which take the version before its own if there are any.
+/// of each, which come in its own version.
 pub(crate) fn on_commit(world: &World, association: &Association, last: Version) -> Vec<Parcel> {
     let (mut history, commits) = (world.history.lock(), &association.group.commits);
     let (companion, mut version) = (companion_name(&commits[0].0.catalog), history.state.version());
@@ -55,7 +55,7 @@ pub(crate) fn on_commit(world: &World, association: &Association, last: Version)
         let radius = world.association_radius(&parcel).expect("it asked for objects");
         let settled = replay(&mut objects, &parcel.rows, radius.angle().arcsec());
         rows += settled.len();
-        version.0 += 1 + u64::from(objects.len() > before);
+        version.0 += 1;
         history.object_ids.insert(version, settled);
         let (key, new) = (format!("from-{}", before + 1), objects[before..].to_vec());
         each.push(Parcel::new(companion.clone(), key, None, new));
@@ -69,6 +69,20 @@ pub(crate) fn on_commit(world: &World, association: &Association, last: Version)
     world.trace.count("rows that joined an object", rows - founded);
     world.trace.count("associations of several", (commits.len() > 1).into());
     each
+}
+
+/// A batch's objects are in its own version, and are not in the one before.
+pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
+    let Entry::Commit(commit) = entry else { return };
+    let Some(objects) = after.catalogs.companion(&commit.catalog, after.version()) else { return };
+    for version in [before.version(), after.version()] {
+        let expected = world.history.lock().rows(&objects.name, version).len() as u64;
+        let shown = objects.totals_at(version).map(|totals| totals.rows);
+        if shown != Ok(expected) {
+            let how = format!("version {version} has {shown:?} objects, not {expected}");
+            world.trace.violate(Promise::Objects, how);
+        }
+    }
 }
 
 /// Checks the objects of rows of `catalog` at `version`, if they have any under names with `prefix`.

@@ -2,7 +2,7 @@
 //!
 //! Queries show this too, but only where one happens to be asked before the segments are merged.
 
-use skyweave_ledger::{Entry, Segment, State, Version};
+use skyweave_ledger::{Entry, OwnerId, Segment, State, Version};
 use skyweave_store::Epoch;
 
 use super::Promise;
@@ -15,7 +15,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
     match entry {
         Entry::Group(_) | Entry::Associate(_) => {
             let mut logs = logs_taken(entry, after).into_iter();
-            if logs.any(|(_, log)| !is_as_sent(world, log)) {
+            if logs.any(|(_, log)| !is_as_sent(world, after, log)) {
                 violate("a log segment has other rows or versions than were committed");
             }
         }
@@ -45,17 +45,15 @@ pub(crate) fn logs_taken<'a>(entry: &Entry, state: &'a State) -> Vec<(Epoch, &'a
     logs.map(|(_, log)| (group.commits[0].0.epoch, log)).collect()
 }
 
-fn tail(state: &State, owner: Version) -> impl Iterator<Item = &Segment> {
-    state.catalogs.kept().filter(move |of| of.created == owner).flat_map(|of| of.segments.tail())
+fn tail(state: &State, owner: OwnerId) -> impl Iterator<Item = &Segment> {
+    state.catalogs.kept().filter(move |of| of.id() == owner).flat_map(|of| of.segments.tail())
 }
 
 /// Whether `log` has as many rows as were sent in its versions, and gives each batch its own version.
-fn is_as_sent(world: &World, log: &Segment) -> bool {
+fn is_as_sent(world: &World, state: &State, log: &Segment) -> bool {
     let catalogs = world.history.lock().at(log.versions.newest);
-    // The versions of a catalog's batches may alternate with those of its objects.
-    let own =
-        catalogs.values().filter(|of| of.values().any(|of| of.version == log.versions.newest));
-    let batches = own.flat_map(|batches| batches.values());
+    let own = state.catalogs.iter().filter(|of| of.segments.get(log.key()).is_some());
+    let batches = own.filter_map(|of| catalogs.get(&of.name)).flat_map(|batches| batches.values());
     let batches = Vec::from_iter(batches.filter(|of| log.versions.contains(of.version)));
     let numbering = &log.log.as_ref().expect("it is a log segment").numbering;
     let numbers = 0..(batches.len() + numbering.void.len()) as u64;

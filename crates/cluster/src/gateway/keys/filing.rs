@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Catalog, Entry, Filing, KeyFile, Load, NewFile, Position, Record, State, Version,
+    Catalog, Entry, Filing, KeyFile, Load, NewFile, OwnerId, Position, Record, State, Version,
 };
 use skyweave_store::StagingId;
 use tokio::time::sleep;
@@ -96,7 +96,7 @@ impl Gateway {
         metrics::gauge!("skyweave_unfiled_record_bytes").set(bytes as f64);
         let is_pressing = bytes >= self.settings.limits.most_record_bytes() / PRESSING_PART;
         let kept = if is_pressing { 1 } else { self.settings.upkeep.unfiled_batches.max(1) };
-        let due = state.catalogs.kept().map(|of| (of.created, records_due(of, kept, settled)));
+        let due = state.catalogs.kept().map(|of| (of.id(), records_due(of, kept, settled)));
         for (owner, records) in Vec::from_iter(due.filter(|(_, records)| !records.is_empty())) {
             let filed = records.len();
             let make = move |staging| KeyFile::of(owner, &records, staging);
@@ -118,7 +118,7 @@ impl Gateway {
     async fn merge_key_files(&self) {
         let (state, mut due) = (self.roster.ledger.known(), Vec::new());
         for catalog in state.catalogs.iter() {
-            due.extend(catalog.filed.merges_due().into_iter().map(|old| (catalog.created, old)));
+            due.extend(catalog.filed.merges_due().into_iter().map(|old| (catalog.id(), old)));
         }
         for (owner, old) in due {
             if let Err(error) = self.merge_these(&state, owner, &old).await {
@@ -127,7 +127,7 @@ impl Gateway {
         }
     }
 
-    async fn merge_these(&self, state: &State, owner: Version, old: &[Arc<KeyFile>]) -> Result<()> {
+    async fn merge_these(&self, state: &State, owner: OwnerId, old: &[Arc<KeyFile>]) -> Result<()> {
         let (_lease, mut read) = (self.roster.lease(state), Vec::new());
         for file in old {
             let rows = self.read_whole(&state.members, file.kind.layout(), &file.segment).await?;
@@ -141,7 +141,7 @@ impl Gateway {
     /// Stores the files that `make` gives, and has the ledger take them in the place of the `old`.
     async fn store_key_files(
         &self,
-        owner: Version,
+        owner: OwnerId,
         old: &[Arc<KeyFile>],
         make: impl FnOnce(StagingId) -> Result<Vec<NewFile>> + Send + 'static,
     ) -> Result<()> {

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalog, Change, Event, Fingerprint, Lookup, Position, Record, State, Totals, Version,
+    Catalog, Change, Event, Fingerprint, Lookup, OwnerId, Position, Record, State, Totals, Version,
 };
 
 use self::probing::Probes;
@@ -32,9 +32,9 @@ pub(super) struct Keys {
     roster: Arc<Roster>,
     probes: Probes,
     /// Keys by their catalogs' first versions, and a version at which each was still unused.
-    unused: Mutex<Latest<(Version, Arc<str>), Version>>,
+    unused: Mutex<Latest<(OwnerId, Arc<str>), Version>>,
     /// The totals of catalogs, by their first versions, at some old versions.
-    totals: Mutex<Latest<(Version, Version), Totals>>,
+    totals: Mutex<Latest<(OwnerId, Version), Totals>>,
     /// Where the ledger of an embedded store must be before it files again. This is held meanwhile.
     next_filing: tokio::sync::Mutex<Position>,
 }
@@ -82,7 +82,7 @@ impl Keys {
         keys: &[&str],
     ) -> Result<State> {
         let Some(catalog) = meant(&state, catalog) else { return Ok(state) };
-        let (owner, through) = (catalog.created, state.version());
+        let (owner, through) = (catalog.id(), state.version());
         let unknown = keys.iter().filter(|key| catalog.batch(key).is_err());
         let mut found = BTreeMap::from_iter(unknown.map(|&key| (Arc::<str>::from(key), None)));
         if found.is_empty() {
@@ -174,8 +174,8 @@ impl Keys {
         state: &State,
         catalog: &Catalog,
         version: Version,
-    ) -> Result<(Version, Totals)> {
-        let owner = catalog.created;
+    ) -> Result<(OwnerId, Totals)> {
+        let owner = catalog.id();
         if let Some(totals) = self.totals.lock().get(&(owner, version)) {
             return Ok((owner, totals));
         }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, State, Version, not_looked_up};
+use skyweave_ledger::{Catalog, OwnerId, State, Version, not_looked_up};
 use skyweave_protocol::Priority;
 use tokio::sync::oneshot;
 
@@ -13,7 +13,7 @@ use super::Keys;
 use crate::gateway::write::gathering::Gathering;
 
 /// Who waits for the next search, by the catalog's first version and whether they are urgent.
-pub(super) type Probes = Gathering<(Version, bool), Probe>;
+pub(super) type Probes = Gathering<(OwnerId, bool), Probe>;
 
 pub(super) struct Probe {
     state: State,
@@ -29,7 +29,7 @@ impl Keys {
         catalog: &Catalog,
         hashes: Vec<u64>,
     ) -> Result<Vec<Version>> {
-        let ((answer, answered), keys, owner) = (oneshot::channel(), self.clone(), catalog.created);
+        let ((answer, answered), keys, owner) = (oneshot::channel(), self.clone(), catalog.id());
         let (kind, bytes) = ((owner, Priority::current() == Priority::High), size_of_val(&*hashes));
         let probe = Probe { state: state.clone(), hashes, answer };
         self.probes.join(kind, (probe, bytes), move |probes| keys.clone().search(owner, probes));
@@ -40,10 +40,10 @@ impl Keys {
     }
 
     /// Searches the files of the latest of the probes' states, which have all that the others' have.
-    async fn search(self: Arc<Self>, owner: Version, probes: Vec<Probe>) {
+    async fn search(self: Arc<Self>, owner: OwnerId, probes: Vec<Probe>) {
         let latest = probes.iter().map(|probe| &probe.state).max_by_key(|state| state.position);
         let Some(state) = latest else { return };
-        let Some(catalog) = state.catalogs.kept().find(|of| of.created == owner) else { return };
+        let Some(catalog) = state.catalogs.kept().find(|of| of.id() == owner) else { return };
         let _lease = self.roster.lease(state);
         let hashes = probes.iter().flat_map(|probe| &probe.hashes).copied().collect();
         let found = self.search_index(&state.members, catalog, hashes).await;

@@ -43,25 +43,15 @@ struct Terms {
 struct Committed {
     log: SegmentId,
     rows: RecordBatch,
-    /// Those of its batches.
-    versions: Vec<Version>,
+    /// The version of its first batch. The others follow it.
+    first: Version,
+    /// Whether any but the first batch founded objects.
+    has_later_objects: bool,
     state: State,
 }
 
 fn keys_in<'a>(log: &'a RecordBatch, layout: &Layout) -> &'a [Key] {
     log.column(layout.key()).as_primitive::<UInt64Type>().values()
-}
-
-/// The versions of a group's batches, given that of the `last`. The objects that a batch founds
-/// take the version before its own.
-fn versions_ending_with(last: Version, founded_counts: &[u32]) -> Vec<Version> {
-    let steps = founded_counts.iter().map(|&count| 1 + u64::from(count > 0));
-    let mut version = last.0.wrapping_sub(steps.clone().sum());
-    let next = |step| {
-        version = version.wrapping_add(step);
-        Version(version)
-    };
-    steps.map(next).collect()
 }
 
 fn too_large() -> Error {
@@ -237,27 +227,29 @@ impl Gateway {
         let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
         let group = Group { log, commits: members.iter().map(commit).collect() };
         let (matched_at, spots, turn) = (state.version(), turn.spots.clone(), turn.id);
+        let has_later_objects = founded_counts.iter().skip(1).any(|&count| count > 0);
         let entry = Association {
             group,
             column,
             founded,
-            founded_counts: founded_counts.clone(),
+            founded_counts,
             founded_at,
             matched_at,
             spots,
             turn,
         };
-        let (version, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
+        let (last, state) = self.publish(&staging, Entry::Associate(entry.into())).await?;
         for log in &staged {
             self.writing.flushing.note_own(log.id);
         }
-        let versions = versions_ending_with(version, &founded_counts);
-        Ok(Committed { log: ids[0], rows, versions, state })
+        let first = Version(last.0.wrapping_sub(members.len() as u64 - 1));
+        Ok(Committed { log: ids[0], rows, first, has_later_objects, state })
     }
 
     /// Tells the batches of a group that they are stored, and matches them.
     async fn announce(self: &Arc<Self>, terms: &Terms, members: Vec<Member>, group: Committed) {
-        let (Committed { log, rows, versions, state }, count) = (group, members.len());
+        let (Committed { log, rows, first, has_later_objects, state }, count) =
+            (group, members.len());
         metrics::counter!("skyweave_groups_total").increment(1);
         metrics::counter!("skyweave_grouped_batches_total").increment(count as u64);
         // These are short cuts. Without them, each batch's objects and pairs are read from the nodes.
@@ -270,7 +262,9 @@ impl Gateway {
             let (rows, numbering) = (nameless(columns).ok()?, verdicts.numbering.clone());
             // A batch that was cut for no catalog in particular may have its columns in another order.
             let is_in_order = matches!(members[0].commit.target, Target::Existing(..));
-            Some((tables, is_in_order.then(|| GroupMatches::new(catalog, rows, numbering))))
+            let mut matches = GroupMatches::new(catalog, rows, numbering);
+            matches.has_later_objects = has_later_objects;
+            Some((tables, is_in_order.then_some(matches)))
         });
         let (tables, mut matches) = at_hand.unwrap_or_default();
         let mut tables = tables.into_iter();
@@ -278,7 +272,7 @@ impl Gateway {
             let stored = Stored {
                 shared: matches.as_mut().map(|all| all.add(number, &commit)).unwrap_or_default(),
                 objects: tables.next(),
-                ..Stored::new(state.clone(), versions[number as usize], commit.fingerprint.rows)
+                ..Stored::new(state.clone(), Version(first.0 + number), commit.fingerprint.rows)
             };
             stopwatch.lap("commit");
             let _ = verdict.send((Ok(stored), stopwatch));

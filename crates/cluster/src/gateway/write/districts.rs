@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skyweave_ledger::{Catalog, Segment, State, Version};
+use skyweave_ledger::{Catalog, OwnerId, Segment, State};
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
@@ -35,8 +35,8 @@ const SHORTEST_TURN: Duration = Duration::from_secs(10);
 /// A log segment that cannot be read is left out for this long, so that it holds up no others.
 const PUT_OFF_FOR: Duration = Duration::from_secs(15);
 
-/// A catalog, by the version that created it, and a part of the sky.
-pub(super) type District = (Version, Cell);
+/// A catalog and a part of the sky.
+pub(super) type District = (OwnerId, Cell);
 
 /// Log segments of one catalog that are to be flushed together.
 pub(super) struct Flush {
@@ -116,7 +116,7 @@ impl Waiting {
             let is_long = tail.len() >= ENOUGH_IN_ALL;
             for logs in tail.chunk_by_mut(|a, b| cell_of(a) == cell_of(b)) {
                 logs.sort_by_key(|log| log.versions.oldest);
-                let (district, log) = ((catalog.created, cell_of(logs[0])), logs[0].id);
+                let (district, log) = ((catalog.id(), cell_of(logs[0])), logs[0].id);
                 let new = Front { log, since: now, is_taken_over: false };
                 let mut front = *earlier.get(&district).unwrap_or(&new);
                 if front.log != log {

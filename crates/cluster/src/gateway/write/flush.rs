@@ -99,7 +99,7 @@ impl Gateway {
             self.put_off_unreadable(&flush.logs, &state).await;
         }
         let old = Vec::from_iter(flush.logs.iter().map(Segment::key));
-        let flushed = Replacement { owner: flush.catalog.created, old, new: made? };
+        let flushed = Replacement { owner: flush.catalog.id(), old, new: made? };
         self.publish(&staging, Entry::Flush(staging.lease.epoch, flushed)).await?;
         metrics::counter!("skyweave_logs_flushed_total").increment(flush.logs.len() as u64);
         Ok(())

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use skyweave_error::Error;
-use skyweave_ledger::{Catalog, Position, Version};
+use skyweave_ledger::{Catalog, OwnerId, Position};
 use skyweave_protocol::{Ingest, Priority};
 use skyweave_store::SegmentId;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -32,9 +32,8 @@ const ENOUGH_SEGMENTS_IF_EMBEDDED: usize = 16;
 #[derive(Default)]
 pub(super) struct Flushing {
     pub(super) waiting: Mutex<Waiting>,
-    /// Where the ledger of an embedded store stood when each catalog, by the version that created
-    /// it, was last tidied. This is held meanwhile.
-    last_tidied: tokio::sync::Mutex<BTreeMap<Version, Position>>,
+    /// Where the ledger of an embedded store stood when each catalog was last tidied. This is held meanwhile.
+    last_tidied: tokio::sync::Mutex<BTreeMap<OwnerId, Position>>,
 }
 
 impl Flushing {
@@ -90,7 +89,7 @@ impl Gateway {
         let Ok(mut last_tidied) = last_tidied.try_lock() else { return };
         let state = self.roster.ledger.known();
         let Some(catalog) = state.catalogs.get(&ingest.catalog) else { return };
-        let last = last_tidied.entry(catalog.created).or_default();
+        let last = last_tidied.entry(catalog.id()).or_default();
         if state.position.0 < last.0 + ENTRIES_BETWEEN_TIDYINGS {
             return;
         }
@@ -98,7 +97,7 @@ impl Gateway {
         *last = state.position;
         waiting.lock().own.clear();
         self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
-        if let Err(error) = self.steward().merge_while_in_use(catalog.created).await {
+        if let Err(error) = self.steward().merge_while_in_use(catalog.id()).await {
             tracing::warn!(%error, "cannot merge");
         }
         if let Some(collector) = self.collector.get()

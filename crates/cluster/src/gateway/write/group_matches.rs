@@ -51,12 +51,15 @@ pub(super) struct GroupMatches {
     numbering: Numbering,
     /// A retraction in the midst of the group gives its batches different rows of their own catalog.
     has_retraction: bool,
+    /// Whether any but the first batch founded objects.
+    pub(super) has_later_objects: bool,
     wanted: Vec<(Match, Askers)>,
 }
 
 impl GroupMatches {
     pub(super) fn new(catalog: &str, log: RecordBatch, numbering: Numbering) -> Self {
-        Self { catalog: catalog.into(), log, numbering, has_retraction: false, wanted: Vec::new() }
+        let (has_retraction, has_later_objects, wanted) = Default::default();
+        Self { catalog: catalog.into(), log, numbering, has_retraction, has_later_objects, wanted }
     }
 
     /// Asks for the matches of the batch with this `number`, unless it was stored before.
@@ -141,7 +144,7 @@ impl Gateway {
             of.catalog != group.catalog || of.uncertainty.counted_order().is_none()
         });
         // If objects were founded in the midst of the group, its batches see different ones.
-        if !group.numbering.gaps.is_empty() {
+        if group.has_later_objects {
             let objects = companion_name(&group.catalog);
             all.retain(|(of, _)| of.catalog != objects);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skyweave_batch::{Recipe, fixed_bytes};
-use skyweave_ledger::{Layout, NodeId, Nodes, Owner, Segment, Shape, State, Version};
+use skyweave_ledger::{Layout, NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::StagingId;
 
@@ -51,7 +51,7 @@ pub(in crate::steward) struct Rewrites {
 
 /// A recipe, and the nodes that are each to follow it.
 pub(in crate::steward) struct Rewrite {
-    pub(in crate::steward) owner: Version,
+    pub(in crate::steward) owner: OwnerId,
     pub(in crate::steward) recipe: Recipe,
     pub(in crate::steward) nodes: Nodes,
 }
@@ -65,8 +65,8 @@ pub(in crate::steward) struct Scope {
     pub(in crate::steward) divides: bool,
     /// The most rewrites for any node.
     pub(in crate::steward) per_node: usize,
-    /// If this is set, only the smaller segments of the catalog that was created then are merged.
-    pub(in crate::steward) only: Option<Version>,
+    /// If this is set, only the smaller segments of that catalog are merged.
+    pub(in crate::steward) only: Option<OwnerId>,
 }
 
 /// Why the steward is merging.
@@ -79,8 +79,8 @@ pub(in crate::steward) enum Urgency {
     BesideRepair,
     /// Nobody else is using the store, so no cell is about to get more rows.
     Tidying,
-    /// An embedded store is taking batches for the catalog that was created at this version.
-    InUse(Version),
+    /// An embedded store is taking batches for this catalog.
+    InUse(OwnerId),
 }
 
 impl Urgency {
@@ -179,7 +179,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         if let Some(catalog) = owner.catalog {
             recipe.purged = catalog.retracted_by(state.calendar.horizon, recipe.versions());
         }
-        rewrites.push(Rewrite { owner: owner.created, recipe, nodes });
+        rewrites.push(Rewrite { owner: owner.id, recipe, nodes });
         if rewrites.len() == MOST_REWRITES {
             break;
         }
@@ -227,11 +227,11 @@ pub(in crate::steward) fn is_untidy(state: &State) -> bool {
 }
 
 /// Whether a catalog that is taking batches has enough to merge to hold one of them up.
-pub(in crate::steward) fn is_worth_merging(state: &State, catalog: Version) -> bool {
+pub(in crate::steward) fn is_worth_merging(state: &State, catalog: OwnerId) -> bool {
     mergeable_segments(state, Some(catalog)) >= UNTIDY_SEGMENTS_IN_USE
 }
 
-fn mergeable_segments(state: &State, only: Option<Version>) -> usize {
+fn mergeable_segments(state: &State, only: Option<OwnerId>) -> usize {
     let merged = by_cell(state, only, |_| true).map(|of_cell| of_cell.mergeable().len());
     merged.filter(|&count| count >= FEWEST_MERGED).sum()
 }
@@ -247,12 +247,12 @@ struct OfCell<'a> {
 /// The segments that `will_do`, by catalog or load and by cell. See [`Scope::only`].
 fn by_cell<'a>(
     state: &'a State,
-    only: Option<Version>,
+    only: Option<OwnerId>,
     will_do: impl Fn(&Segment) -> bool + Copy + 'a,
 ) -> impl Iterator<Item = OfCell<'a>> {
     let will_do =
         move |of: &Segment| (only.is_none() || of.bytes <= LARGEST_MERGED_IN_USE) && will_do(of);
-    let is_meant = move |owner: &Owner<'_>| only.is_none_or(|created| owner.created == created);
+    let is_meant = move |owner: &Owner<'_>| only.is_none_or(|id| owner.id == id);
     cut_by_the_tiling(state).filter(is_meant).flat_map(move |owner| {
         let overhead_bytes = owner.layout.overhead_bytes();
         let mut all = owner.segments.cut().filter(move |segment| will_do(segment)).peekable();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skyweave_ledger::{Holder, Holders, NodeId, Nodes, Placement, Segment, Status, Version};
+use skyweave_ledger::{Holder, Holders, NodeId, Nodes, OwnerId, Placement, Segment, Status};
 use skyweave_sky::Cell;
 
 use super::Scene;
@@ -22,7 +22,7 @@ const MOST_MENDS: usize = 65_536;
 
 /// What one segment needs.
 pub(in crate::steward) struct Mend {
-    pub(in crate::steward) owner: Version,
+    pub(in crate::steward) owner: OwnerId,
     /// The segment, with only the holders that it can be fetched from, in the order to try them.
     pub(in crate::steward) segment: Segment,
     /// What it takes on the way, besides its values.
@@ -53,7 +53,7 @@ pub(in crate::steward) fn repair<'a>(scene: &'a Scene) -> Vec<Mend> {
         proper.len() != segment.holders.len() || !proper.iter().all(is_held)
     });
     let members = &scene.state.members;
-    let ranked = |(owner, segment): (Version, &'a Segment)| {
+    let ranked = |(owner, segment): (OwnerId, &'a Segment)| {
         let sources = scene.census.sources(members, segment);
         ((members.is_safe(&sources), sources.len() as u8, segment.id), owner, segment)
     };
@@ -61,7 +61,7 @@ pub(in crate::steward) fn repair<'a>(scene: &'a Scene) -> Vec<Mend> {
     amiss.sort_unstable_by_key(|(rank, ..)| *rank);
     let owners = scene.state.catalogs.owners().filter(|_| !amiss.is_empty());
     let overheads: BTreeMap<_, _> =
-        owners.map(|owner| (owner.created, owner.layout.overhead_bytes() as u64)).collect();
+        owners.map(|owner| (owner.id, owner.layout.overhead_bytes() as u64)).collect();
     let mends =
         amiss.into_iter().filter_map(|(_, owner, of)| mend(scene, owner, of, overheads[&owner]));
     let mut mends: Vec<_> = mends.take(MOST_MENDS).collect();
@@ -114,7 +114,7 @@ fn spread(scene: &Scene, mends: &mut [Mend]) {
     }
 }
 
-fn mend(scene: &Scene, owner: Version, segment: &Segment, overhead_bytes: u64) -> Option<Mend> {
+fn mend(scene: &Scene, owner: OwnerId, segment: &Segment, overhead_bytes: u64) -> Option<Mend> {
     let members = &scene.state.members;
     let mut sources = scene.census.sources(members, segment);
     let patience = scene.upkeep.repair_after / if sources.len() > 1 { 1 } else { HASTE };
