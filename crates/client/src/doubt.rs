@@ -11,6 +11,10 @@ use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Receipt, Rows};
+use tokio::time::{Duration, Instant, sleep};
+
+const WAIT_FOR_VERDICTS: Duration = Duration::from_secs(5);
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Attempt {
@@ -93,6 +97,18 @@ impl Doubt {
             Err(_) => *attempt = Attempt::Dead,
         }
         result
+    }
+
+    /// Holds back a refusal of bad input while another attempt is in doubt. That one is usually at
+    /// a slow gateway, and will be refused too. To drop it would leave the outcome unknown.
+    pub(crate) async fn await_verdicts<T>(&self, sent: Result<Result<T>>) -> Result<Result<T>> {
+        if let Err(Error::InvalidInput(_)) | Ok(Err(Error::InvalidInput(_))) = sent {
+            let deadline = Instant::now() + WAIT_FOR_VERDICTS;
+            while self.attempts.lock().contains(&Attempt::InDoubt) && Instant::now() < deadline {
+                sleep(TIME_BETWEEN_LOOKS).await;
+            }
+        }
+        sent
     }
 
     /// Notes that no attempt can have taken effect, or will. What they still answer is ignored.
@@ -208,6 +224,23 @@ mod tests {
                 late
             });
             assert!(matches!(attempt.now_or_never(), Some(Err(Error::Unavailable(_)))));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_waits_for_a_slow_gateways_verdict_but_not_for_ever() {
+        let bad = || Error::InvalidInput("a declination of 91".into());
+        for (slow_seconds, is_known) in [(2, true), (60, false)] {
+            let doubt = Doubt::default();
+            let attempt = async |seconds| {
+                let refusal = sleep(Duration::from_secs(seconds)).map(|()| Err(bad()));
+                doubt.await_verdicts::<()>(doubt.attempt_change(refusal).await).await
+            };
+            let sent = tokio::select! {
+                sent = attempt(slow_seconds) => sent,
+                sent = attempt(1) => sent,
+            };
+            assert_eq!(doubt.conclude(sent.unwrap_err(), "a") == bad(), is_known);
         }
     }
 }

@@ -208,7 +208,9 @@ impl Session {
             persistence.in_all = persistence.in_all.saturating_sub(queued.elapsed());
         }
         let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
-        let attempt = |gateway| sending.attempt(gateway).inspect(note);
+        let attempt = |gateway| {
+            sending.attempt(gateway).inspect(note).then(|sent| doubt.await_verdicts(sent))
+        };
         let sent = self.gateways.call_for(patch, urgency, persistence, attempt).await.flatten();
         // Versions go back only if an older back-up was restored. What was heard before is then void.
         if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
