@@ -31,7 +31,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Tests that fork or probe ports take turns, since a new child briefly holds its parent's sockets.
 #[cfg(test)]
-static TURN: std::sync::Mutex<()> = std::sync::Mutex::new(());
+pub(crate) static TURN: std::sync::Mutex<()> = std::sync::Mutex::new(());
 
 /// The cluster in one folder, running or not.
 pub struct LocalCluster {
