@@ -557,6 +557,8 @@ These are the [known issues](../docs/known-issues.md).
 - [A batch's new objects could be read one version before the batch](bug-objects_come_a_version_early.md)
 - [One version for a batch and its objects](0420-one-version-for-a-batch-and-its-objects.md)
 - [A reading of the last changes, and of the tests that they altered](0381-the-last-changes-and-their-tests.md)
+- [One walk for all visitors, and a shorter `make test`](0350-one-walk-for-all-visitors.md)
+- [Tests that failed on a busy machine](0351-tests-that-failed-on-a-busy-machine.md)
 - [Slowness multiplied a small batch's calls on ninety nodes](0300-small-batches-on-ninety-nodes.md)
 - [What had become slower than the release on one machine](0330-slower-than-the-release.md)
 - [Searching for 32 rows in step made the join slower](0331-searching-in-step.md)
