@@ -170,7 +170,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         ("answer", node.answer(empty_work("optical", forged.1.layout.clone())).await.err()),
         ("read", node.read((staging.segment(0), None)).await.err()),
         ("read all", node.read_all(Vec::new()).await.err()),
-        ("read logs", node.read_logs(Vec::new()).await.err()),
+        ("read rows", node.read_rows(Vec::new()).await.err()),
         ("holds", node.holds(Vec::new()).await.err()),
         ("confirm", node.confirm(disk, epoch, Vec::new()).await.err()),
         ("take stock", node.take_stock(SegmentList::default()).await.err()),
