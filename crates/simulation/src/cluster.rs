@@ -9,6 +9,7 @@ use skyweave_cluster::{Gateway, Settings, StorageNode, Workers};
 use skyweave_ledger::Ledger;
 use skyweave_store::{Scratch, Store};
 
+use crate::Bug;
 use crate::checkers::Promise;
 use crate::disks::has_lost_power;
 use crate::holdups::Waylaid;
@@ -65,7 +66,8 @@ impl Cluster {
             Host::Gateway(number) => {
                 let log = Waylaid { world: world.clone(), log: ledger::log(world, host) };
                 let ledger = Ledger::new(Arc::new(log));
-                let settings = Settings { name, ..world.setup.settings.clone() };
+                let mut settings = Settings { name, ..world.setup.settings.clone() };
+                settings.accepts_weaker_promise |= world.bug == Some(Bug::AssumesWeakerPromise);
                 let gateway = Gateway::new(ledger, connect, scratch, Workers::inline(), settings);
                 world.gateways.lock().insert(number, gateway.clone());
                 gateway.keep_watch().boxed()

@@ -49,7 +49,7 @@ use tracing_subscriber::fmt::time::FormatTime;
 pub use crate::checkers::Promise;
 use crate::dice::Dice;
 pub use crate::peak::{Blow, Night};
-pub use crate::setup::{FIRST_LARGE_SEED, SEEDS_WITH_OBJECTS};
+pub use crate::setup::{FIRST_LARGE_SEED, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS};
 pub use crate::trace::Outcome;
 use crate::trace::Trace;
 
@@ -98,6 +98,10 @@ pub enum Bug {
     KeepsReplaced,
     /// New columns are taken although others were added since they were worked out.
     TrustsOldColumns,
+    /// A node does not say how far it has seen the ledger go.
+    ForgetsHighestPosition,
+    /// Gateways take batches with too few racks, though nobody has accepted the weaker promise.
+    AssumesWeakerPromise,
 }
 
 impl Bug {

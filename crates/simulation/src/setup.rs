@@ -19,6 +19,9 @@ pub const FIRST_LARGE_SEED: u64 = 1_000_000;
 /// With these seeds, two of the catalogs have objects.
 pub const SEEDS_WITH_OBJECTS: Range<u64> = 500_000..FIRST_LARGE_SEED;
 
+/// With these seeds, a cluster has fewer than five racks, and nobody has accepted that.
+pub const SEEDS_SHORT_OF_RACKS: Range<u64> = 499_000..SEEDS_WITH_OBJECTS.start;
+
 /// A machine. Each runs one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Host {
@@ -57,6 +60,8 @@ pub(crate) enum Scenario {
     Ruin,
     /// The whole ledger goes back to an earlier copy, and the cluster must stop.
     Rollback,
+    /// None, but there are too few racks for the promise, and the cluster must take no batch.
+    ShortOfRacks,
 }
 
 #[derive(Debug)]
@@ -123,6 +128,12 @@ impl Setup {
         let (nodes, gateways) = (founders + latecomers, dice.within(2..4));
         let working_ms = dice.within(40_000..70_000);
         Self { scenario, racks, nodes, gateways, settings, working_ms, is_punctual: false }
+    }
+
+    /// The same cluster in at most four racks, with nobody to accept the weaker promise.
+    pub(crate) fn short_of_racks(mut self) -> Self {
+        self.settings.accepts_weaker_promise = false;
+        Self { scenario: Scenario::ShortOfRacks, racks: self.racks.min(4), ..self }
     }
 
     /// Five racks, each with two nodes, a gateway and a member, and the usual settings.

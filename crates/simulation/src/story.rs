@@ -49,6 +49,7 @@ impl Story {
             Scenario::Calm => story.work(working_ms, &[]),
             Scenario::Blips => story.work_through_blips(working_ms),
             Scenario::Rollback => return story.roll_back(working_ms),
+            Scenario::ShortOfRacks => return story.work(working_ms, &[]),
             Scenario::Storm | Scenario::Ruin => {
                 let kind = world.dice.one_in(6).then(|| {
                     world.dice.pick(&[Kind::Commit, Kind::Merge, Kind::Group, Kind::Flush])

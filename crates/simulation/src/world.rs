@@ -15,7 +15,10 @@ use crate::holdups::Holdup;
 use crate::ledger::Machine;
 use crate::network::Network;
 use crate::requests::Requests;
-use crate::setup::{FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_WITH_OBJECTS, Setup};
+use crate::setup::{
+    FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS, Scenario,
+    Setup,
+};
 use crate::trace::Trace;
 use crate::{Bug, Night};
 
@@ -59,7 +62,12 @@ pub(crate) enum Ambush {
 impl World {
     pub(crate) fn new(seed: u64, bug: Option<Bug>, trace: Arc<Trace>) -> Arc<Self> {
         let dice = Dice::new(seed);
-        let setup = Setup::draw(&dice, seed >= FIRST_LARGE_SEED);
+        let mut setup = Setup::draw(&dice, seed >= FIRST_LARGE_SEED);
+        if bug == Some(Bug::ForgetsHighestPosition) {
+            setup.scenario = Scenario::Rollback;
+        } else if bug == Some(Bug::AssumesWeakerPromise) || SEEDS_SHORT_OF_RACKS.contains(&seed) {
+            setup = setup.short_of_racks();
+        }
         let of_objects = [Bug::TrustsOldObjects, Bug::ShowsObjectNumbers];
         let of_revisions = [Bug::KeepsReplaced, Bug::TrustsOldColumns];
         Arc::new(Self {

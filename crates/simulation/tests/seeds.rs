@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::process::Command;
 
 use skyweave_simulation::{
-    Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_WITH_OBJECTS, reach, run, run_all,
-    run_peak,
+    Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
+    reach, run, run_all, run_peak,
 };
 
 #[global_allocator]
@@ -200,6 +200,22 @@ fn a_seed_replays_exactly_in_this_process_and_in_another() {
         assert!(!hashes.contains(&outcome.hash));
         hashes.push(outcome.hash);
     }
+}
+
+#[test]
+fn a_cluster_that_is_short_of_racks_takes_no_batch() {
+    let first = SEEDS_SHORT_OF_RACKS.start;
+    assert_keep_promises_and_reach(first..first + 10, &[("ingests", 10)]);
+}
+
+#[test]
+fn a_gateway_that_assumes_the_weaker_promise_is_caught() {
+    assert_mostly_breaks(Bug::AssumesWeakerPromise, Promise::Racks);
+}
+
+#[test]
+fn a_node_that_forgets_how_far_the_ledger_went_is_caught() {
+    assert_mostly_breaks(Bug::ForgetsHighestPosition, Promise::Rollback);
 }
 
 #[test]

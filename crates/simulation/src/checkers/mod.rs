@@ -15,6 +15,7 @@ pub(crate) mod healing;
 pub(crate) mod keys;
 pub(crate) mod objects;
 pub(crate) mod patience;
+pub(crate) mod racks;
 pub(crate) mod rollback;
 pub(crate) mod saving;
 pub(crate) mod tails;
@@ -53,6 +54,8 @@ pub enum Promise {
     Patience,
     /// A ledger that has lost entries stops commits, reads and collection.
     Rollback,
+    /// With fewer than five racks, a cluster starts only if the weaker promise is accepted.
+    Racks,
     /// Nothing panics, and there is no internal error.
     Composure,
 }
@@ -66,4 +69,5 @@ pub(crate) fn on_step(world: &World, step: &Step) {
     tails::on_step(world, step);
     durability::on_step(world, step);
     patience::on_step(world, step);
+    racks::on_step(world, step);
 }

@@ -117,7 +117,12 @@ impl Ping for Link {
 #[async_trait]
 impl Node for Link {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
-        self.call("greet", hello, |node, hello| async move { node.greet(hello).await }).await
+        let mut greeting =
+            self.call("greet", hello, |node, hello| async move { node.greet(hello).await }).await?;
+        if self.world.bug == Some(Bug::ForgetsHighestPosition) {
+            greeting.highest_position = Position(0);
+        }
+        Ok(greeting)
     }
 
     async fn deliver(&self, delivery: Delivery) -> Result<Delivered> {
