@@ -46,6 +46,22 @@ async fn one_commit_of_4_kib_at_a_time() {
     println!("{each:?} of processor time a commit; p50 {:?}, p99 {:?}", waits[1000], waits[1980]);
 }
 
+/// At a night's rate the members sleep between commits, and their heartbeats count for more.
+#[tokio::test]
+async fn no_commits_and_then_28_a_second() {
+    let members = Members::founded().await;
+    let before = processor_time(&members);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let idle = processor_time(&members) - before;
+    let mut turns = tokio::time::interval(Duration::from_secs(1) / 28);
+    for _ in 0..280 {
+        turns.tick().await;
+        members.log.append(vec![7; 4096]).await.unwrap();
+    }
+    let each = (processor_time(&members) - before - idle) / 280;
+    println!("{:?} of processor time in an idle second; {each:?} a commit, with that", idle / 10);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn small_entries_from_four_gateways() {
     let members = Members::founded().await;
@@ -68,6 +84,8 @@ async fn small_entries_from_four_gateways() {
 async fn writes_after_the_leader_is_killed_or_paused() {
     let mut members = Members::founded().await;
     let writers = Writers::start(&members);
+    // A gap shows only if a write came before it.
+    writers.longest_stall_since(0).await;
     for is_killed in [true, false].repeat(5) {
         let (leader, first) = (members.leader().await, writers.count().saturating_sub(1));
         if is_killed {
