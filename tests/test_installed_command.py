@@ -113,3 +113,10 @@ def test_it_runs_a_cluster_whose_pids_are_the_real_processes(script, tmp_path):
             assert sky.ingest("stars", crowds(1)).rows == sky.search("stars").count() > 0
         processes = cluster.processes()
     assert not any(map(is_alive, processes))
+
+
+def test_pip_installs_what_the_readme_converts_its_results_to():
+    project = (ROOT / "pyproject.toml").read_text()
+    required = re.findall(r'"(\w+)', re.search(r"^dependencies = (.*)", project, re.MULTILINE)[1])
+    used = re.findall(r"\.to_(pandas|astropy|polars)\(", (ROOT / "README.md").read_text())
+    assert used and set(used) <= set(required)
