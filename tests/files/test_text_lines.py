@@ -192,6 +192,19 @@ def test_a_table_of_text_under_what_may_be_its_header_is_refused(read, text):
     assert len(read("a.csv", text[1:])) == 2
 
 
+@pytest.mark.parametrize(
+    "head", ["#star,V\nvega,sat", "# star name,V\nvega,sat", "# star name, V\nvega,<0.1"]
+)
+def test_a_word_or_a_limit_among_numbers_does_not_make_the_first_row_a_header(read, head):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* may be a row"):
+        read("a.csv", f"{head}\nsirius,-1.4\ndeneb,1.2\n")
+
+
+@pytest.mark.parametrize("comment", ["# Bright stars, from Ann", "#,mag"])
+def test_a_sentence_or_units_may_stand_above_a_header_of_as_many_fields(read, comment):
+    assert read("a.csv", f"{comment}\nstar,V\nvega,0\n").to_pydict() == {"star": ["vega"], "V": [0]}
+
+
 @pytest.mark.parametrize("text", ["name\nvega\n", "source_id\nx\n", "v\n1.5\n", "star\n----\nx\n"])
 def test_a_comment_may_stand_above_a_line_that_is_plainly_the_header(read, text):
     assert read("a.csv", f"# targets\n{text}").shape == (1, 1)

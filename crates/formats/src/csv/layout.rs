@@ -10,8 +10,10 @@ use skyweave_error::{Error, Result, invalid};
 
 use super::commented::{Commented, fields_in};
 use super::records::{Flaw, Records, is_rule};
-use super::subheading::{Line, Subheading, holds_numbers, is_number, lines_after, unit_in};
-use super::values::{is_label, is_placeholder};
+use super::subheading::{
+    Line, Subheading, holds_numbers, is_number, is_usual, is_word, lines_after, unit_in,
+};
+use super::values::is_label;
 use crate::ecsv;
 use crate::input::InputFile;
 use crate::positions::names_a_position;
@@ -225,27 +227,34 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
 
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
 /// `# name,ra,dec`. That takes a comment of as many fields, and nothing to show that the line is a
-/// header: neither usual names, nor a word above a column of numbers.
+/// header: neither usual names, nor a word above a column of numbers. A row may have such a word
+/// too, as `sat` among magnitudes, so that does not outweigh a comment which is a list of names.
 fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u8) -> bool {
     let has_number = first.iter().any(|field| is_number(field));
+    let has_usual_name = first.iter().any(|field| {
+        ["id", "name"].iter().any(|usual| usual.eq_ignore_ascii_case(field))
+            || (field.contains('_') && is_label(field))
+    });
+    let has_word_above_numbers =
+        zip(0.., first).any(|(position, field)| is_word(field) && holds_numbers(below, position));
     let may_be_header = |comment: &str| {
         let comment = comment.trim_start_matches(['#', ' ']).trim_end_matches(' ');
         let words: Vec<_> = comment.split(char::from(delimiter)).map(str::trim).collect();
         let repeats_a_name = zip(&words, first).any(|(word, name)| word.eq_ignore_ascii_case(name));
+        let is_prose = delimiter == b' '
+            || (comment.contains(&format!("{} ", char::from(delimiter)))
+                && words.iter().any(|word| word.contains(' ')));
+        let lists_names = words.len() > 1
+            && !is_prose
+            && words.iter().any(|word| !word.is_empty() && !is_usual(word));
+        let is_header =
+            repeats_a_name || has_usual_name || (has_word_above_numbers && !lists_names);
         comment.contains(char::is_alphabetic)
+            && !is_hint(comment.as_bytes())
             && words.len() == first.len()
-            && (has_number || !repeats_a_name)
+            && (has_number || !is_header)
     };
-    let is_a_name = |(position, field): (usize, &Cow<str>)| {
-        let is_word = !field.is_empty() && !is_placeholder(field);
-        let is_usual = ["id", "name"].iter().any(|usual| usual.eq_ignore_ascii_case(field));
-        is_usual
-            || (field.contains('_') && is_label(field))
-            || (is_word && holds_numbers(below, position))
-    };
-    comments.lines().any(may_be_header)
-        && !names_a_position(first)
-        && (has_number || !first.iter().enumerate().any(is_a_name))
+    comments.lines().any(may_be_header) && !names_a_position(first)
 }
 
 fn ecsv_header(comments: &str, file: &InputFile) -> Result<Option<ecsv::Header>> {

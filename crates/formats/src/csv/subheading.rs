@@ -160,7 +160,7 @@ fn may_be_title(names: &[Cow<str>]) -> bool {
 }
 
 /// Whether `field` is neither missing, nor a number, nor one with a mark, such as the limit `<20.5`.
-fn is_word(field: &str) -> bool {
+pub(super) fn is_word(field: &str) -> bool {
     let is_mark = |character: char| !character.is_alphanumeric();
     !field.is_empty() && !is_placeholder(field) && !is_number(field.trim_matches(is_mark))
 }
