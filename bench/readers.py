@@ -1,4 +1,4 @@
-"""Times the readers of files in processor time, beside astropy or fastavro."""
+"""Times the readers of files, beside astropy or fastavro."""
 
 import argparse
 import tempfile
@@ -71,15 +71,17 @@ def _read_avro(path: Path) -> list[Any]:
 
 
 def _report(name: str, path: Path, rows: int, *readers: Callable[[Path], int]) -> None:
-    """Runs the readers in turn, three times, and prints the range of each one's seconds."""
+    """Runs the readers in turn, three times, and prints the ranges of waits and processor times."""
+    waits: list[list[float]] = [[] for _ in readers]
     seconds: list[list[float]] = [[] for _ in readers]
     for _ in range(3):
-        for taken, reader in zip(seconds, readers, strict=True):
-            start = time.process_time()
+        for waited, taken, reader in zip(waits, seconds, readers, strict=True):
+            began, start = time.perf_counter(), time.process_time()
             if reader(path) != rows:
                 raise SystemExit(f"a reader of {name} lost rows")
             taken.append(time.process_time() - start)
-    ranges = " | ".join(f"{min(taken):.2f} to {max(taken):.2f} s" for taken in seconds)
+            waited.append(time.perf_counter() - began)
+    ranges = " | ".join(f"{min(taken):.2f} to {max(taken):.2f} s" for taken in waits + seconds)
     print(f"| {name} | {rows:,} | {path.stat().st_size / 1e6:.0f} MB | {ranges} |", flush=True)
 
 
@@ -89,7 +91,8 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=1_000_000)
     parts = max(10, parser.parse_args().rows // PART_ROWS)
     warnings.simplefilter("ignore")
-    print("| file | rows | size | Skyweave | astropy or fastavro |\n|---|--:|--:|--:|--:|")
+    print("| file | rows | size | our wait | theirs | our processor time | theirs |")
+    print("|---|--:|--:|--:|--:|--:|--:|")
     with tempfile.TemporaryDirectory() as folder, skyweave.open(Path(folder, "sky")) as sky:
         some = _stars(PART_ROWS)
         counts = ", ".join(f"count({name})" for name in some.colnames)

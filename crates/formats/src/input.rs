@@ -152,6 +152,11 @@ impl InputFile {
             .get_or_init(|| first == SIGN || (is_too_short && is_gzipped(&self.path))))
     }
 
+    /// Whether its contents can be read from any offset at next to no cost.
+    pub(crate) fn is_seekable(&self) -> Result<bool> {
+        Ok(matches!(self.place, Place::Disk { .. }) && !self.is_gzipped()?)
+    }
+
     /// The first `bytes` of the contents, or all of them if they are fewer.
     pub(crate) fn head(&self, bytes: usize) -> Result<Vec<u8>> {
         let mut head = Vec::new();

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::slice::ChunksExact;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::Field;
@@ -117,27 +118,27 @@ impl Column {
     }
 
     /// Adds its values in `rows` to `values`.
-    pub(super) fn add<'row>(
+    pub(super) fn add(
         &self,
         values: &mut Packed,
-        mut rows: impl ExactSizeIterator<Item = &'row [u8]>,
+        rows: ChunksExact<'_, u8>,
         heap: Option<&Heap>,
         file: &InputFile,
     ) -> Result<()> {
         let mut array = Vec::new();
         let fixed_bits = if self.shape.varies { 0 } else { self.shape.lengths.iter().product() };
         if !self.shape.varies
-            && !self.shape.is_string()
             && self.letter != 'X'
             && !matches!(self.scaling, Scaling::Linear { .. })
         {
-            // Nearly every column of numbers has one of these widths, and leaves no row for the loop.
+            // Nearly every column of numbers has one of these widths.
             match self.bytes {
-                2 => side_by_side::<2>(&mut rows, self.start, &mut values.bytes),
-                4 => side_by_side::<4>(&mut rows, self.start, &mut values.bytes),
-                8 => side_by_side::<8>(&mut rows, self.start, &mut values.bytes),
-                _ => {}
+                2 => side_by_side::<2>(rows, self.start, &mut values.bytes),
+                4 => side_by_side::<4>(rows, self.start, &mut values.bytes),
+                8 => side_by_side::<8>(rows, self.start, &mut values.bytes),
+                width => rows.for_each(|row| values.bytes.extend(&row[self.start..][..width])),
             }
+            return Ok(());
         }
         for row in rows {
             let (mut bytes, mut bits) = (&row[self.start..][..self.bytes], fixed_bits);
@@ -203,11 +204,7 @@ impl Column {
 }
 
 /// Adds the `WIDTH` bytes at `start` of each of the `rows` to `bytes`.
-fn side_by_side<'row, const WIDTH: usize>(
-    rows: impl ExactSizeIterator<Item = &'row [u8]>,
-    start: usize,
-    bytes: &mut Vec<u8>,
-) {
+fn side_by_side<const WIDTH: usize>(rows: ChunksExact<'_, u8>, start: usize, bytes: &mut Vec<u8>) {
     let end = bytes.len();
     bytes.resize(end + rows.len() * WIDTH, 0);
     for (value, row) in bytes[end..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(rows) {

@@ -31,8 +31,15 @@ const DOUBTFUL_NULL: &str = "has a TNULL that astropy and the FITS standard take
 
 /// Every column is taken from so much of a table before the next rows are touched. Those rows then
 /// stay in the processor's cache, and are fetched from memory only once.
-const CACHED_BYTES: usize = 24 << 10;
+const CACHED_BYTES: usize = 128 << 10;
 const LEAST_CACHED_ROWS: usize = 64;
+
+/// The stored rows of one job.
+enum Stored {
+    Read(Vec<u8>),
+    /// They start at this offset. The job reads them itself, straight into its processor's cache.
+    At(u64),
+}
 
 pub(crate) struct Part {
     file: InputFile,
@@ -90,19 +97,25 @@ impl SequentialFile for Part {
         let mut contents = self.file.contents_from(start)?;
         let (selection, mut rows_left) = (Arc::new(selection), self.rows);
         let mut sum = DataSum::default();
+        let is_read_by_jobs = self.declared_sum.is_none() && self.file.is_seekable()?;
         let mut next = move || {
             if rows_left == 0 {
                 return self.check_rest(&mut contents, &mut sum).map(|()| None);
             }
             let rows = rows_left.min(rows_at_once as u64) as usize;
+            let stored = if is_read_by_jobs {
+                Stored::At(start + (self.rows - rows_left) * self.row_bytes as u64)
+            } else {
+                let mut bytes = vec![0; rows * self.row_bytes];
+                contents.read_exact(&mut bytes).map_err(|cause| self.file.unreadable(&cause))?;
+                if self.declared_sum.is_some() {
+                    sum.add(&bytes);
+                }
+                Stored::Read(bytes)
+            };
             rows_left -= rows as u64;
-            let mut bytes = vec![0; rows * self.row_bytes];
-            contents.read_exact(&mut bytes).map_err(|cause| self.file.unreadable(&cause))?;
-            if self.declared_sum.is_some() {
-                sum.add(&bytes);
-            }
             let (part, selection, heap) = (self.clone(), selection.clone(), heap.clone());
-            let decode = move || part.decode(&bytes, &selection, heap.as_deref());
+            let decode = move || part.decode(&stored, rows, &selection, heap.as_deref());
             Ok(Some(Job::once(2 * rows * bytes_per_row, decode)))
         };
         let mut has_failed = false;
@@ -179,34 +192,58 @@ impl Part {
         })
     }
 
+    /// Hands so many `stored` rows to `take`, at most `step` at a time.
+    fn in_steps(
+        &self,
+        stored: &Stored,
+        rows: usize,
+        step: usize,
+        mut take: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut contents = match stored {
+            Stored::Read(bytes) => return bytes.chunks(step * self.row_bytes).try_for_each(take),
+            Stored::At(offset) => self.file.contents_from(*offset)?,
+        };
+        let mut bytes = vec![0; step.min(rows) * self.row_bytes];
+        for first in (0..rows).step_by(step) {
+            bytes.truncate((rows - first) * self.row_bytes);
+            contents.read_exact(&mut bytes).map_err(|cause| self.file.unreadable(&cause))?;
+            take(&bytes)?;
+        }
+        Ok(())
+    }
+
     fn decode(
         &self,
-        bytes: &[u8],
+        stored: &Stored,
+        rows: usize,
         selection: &Selection,
         heap: Option<&Heap>,
     ) -> Result<RecordBatch> {
-        let rows = bytes.chunks(self.row_bytes);
-        let columns = if self.columns.is_empty() {
-            let texts = Vec::from_iter(rows.clone().map(decode));
-            let lines = Vec::from_iter(texts.iter().map(|text| &**text));
-            let decode = |&column: &usize| self.ascii_columns[column].decode(&lines, &self.file);
-            selection.columns.iter().map(decode).collect::<Result<_>>()?
+        let mut columns = Vec::new();
+        if self.columns.is_empty() {
+            self.in_steps(stored, rows, rows, |all| {
+                let texts = Vec::from_iter(all.chunks(self.row_bytes).map(decode));
+                let lines = Vec::from_iter(texts.iter().map(|text| &**text));
+                for &column in &selection.columns {
+                    columns.push(self.ascii_columns[column].decode(&lines, &self.file)?);
+                }
+                Ok(())
+            })?;
         } else {
             let chosen = selection.columns.iter().map(|&column| &self.columns[column]);
-            let mut chosen =
-                Vec::from_iter(chosen.map(|column| (column, column.begin(rows.len()))));
+            let mut chosen = Vec::from_iter(chosen.map(|column| (column, column.begin(rows))));
             let step = (CACHED_BYTES / self.row_bytes).max(LEAST_CACHED_ROWS);
-            for some in bytes.chunks(step * self.row_bytes) {
-                for (column, values) in &mut chosen {
-                    column.add(values, some.chunks_exact(self.row_bytes), heap, &self.file)?;
-                }
+            self.in_steps(stored, rows, step, |some| {
+                chosen.iter_mut().try_for_each(|(column, values)| {
+                    column.add(values, some.chunks_exact(self.row_bytes), heap, &self.file)
+                })
+            })?;
+            for (column, values) in chosen {
+                columns.push(column.finish(values)?);
             }
-            chosen
-                .into_iter()
-                .map(|(column, values)| column.finish(values))
-                .collect::<Result<_>>()?
-        };
-        assemble(&selection.schema, columns, rows.len())
+        }
+        assemble(&selection.schema, columns, rows)
     }
 
     fn heap(&self) -> Result<Heap> {

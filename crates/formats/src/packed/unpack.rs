@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, BooleanArray, FixedSizeListArray, ListArray, PrimitiveArray, StringArray, make_array,
 };
-use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
@@ -16,20 +16,23 @@ use crate::text::decode;
 
 impl Packed {
     /// An array of [`Shape::data_type`].
-    pub(crate) fn unpack(self, shape: &Shape) -> Result<ArrayRef> {
-        self.nest(self.elements(shape), shape).map_err(Error::internal)
+    pub(crate) fn unpack(mut self, shape: &Shape) -> Result<ArrayRef> {
+        let elements = self.take_elements(shape);
+        self.nest(elements, shape).map_err(Error::internal)
     }
 
-    fn elements(&self, shape: &Shape) -> ArrayRef {
+    fn take_elements(&mut self, shape: &Shape) -> ArrayRef {
         let is_free = |value: i128| Some(value) != shape.null;
         macro_rules! numbers {
             ($arrow:ty, $native:ty, $is_valid:expr) => {{
-                let chunks = self.bytes.as_chunks().0.iter();
-                let values: Vec<_> = chunks.map(|bytes| <$native>::from_be_bytes(*bytes)).collect();
+                for bytes in self.bytes.as_chunks_mut().0 {
+                    *bytes = <$native>::from_be_bytes(*bytes).to_ne_bytes();
+                }
+                let values = as_numbers::<$native>(std::mem::take(&mut self.bytes));
                 // With no early exit, the loop is vectorised.
                 let has_nulls = values.iter().map($is_valid).fold(false, |any, is| any | !is);
                 let nulls = has_nulls.then(|| values.iter().map($is_valid).collect());
-                Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls))
+                Arc::new(PrimitiveArray::<$arrow>::new(values, nulls))
             }};
             ($arrow:ty, $native:ty) => {
                 numbers!($arrow, $native, |&value| is_free(value.into()))
@@ -53,7 +56,9 @@ impl Packed {
                 numbers!(Float64Type, f64, |x| !x.is_nan() & (Some(x.to_bits()) != null))
             }
             DataType::Boolean => Arc::new(BooleanArray::from_iter(self.bytes.iter().map(logical))),
-            _ if shape.is_string() => strings((0..self.ends.len()).map(|row| self.row(row)), shape),
+            _ if shape.is_string() && (shape.lengths.is_empty() || !self.ends.is_empty()) => {
+                strings((0..self.ends.len()).map(|row| self.row(row)), shape)
+            }
             _ => strings(self.bytes.chunks(shape.lengths[0] * shape.element.bytes()), shape),
         }
     }
@@ -65,7 +70,8 @@ impl Packed {
         }
         if shape.varies && !shape.is_string() {
             let item_bytes = shape.fixed_bytes();
-            let lengths = (0..self.ends.len()).map(|row| self.row(row).len() / item_bytes);
+            let starts = std::iter::once(&0).chain(&self.ends);
+            let lengths = starts.zip(&self.ends).map(|(start, end)| (end - start) / item_bytes);
             let (item, offsets) =
                 (item(array.data_type().clone()), OffsetBuffer::from_lengths(lengths));
             array = Arc::new(ListArray::try_new(item, offsets, array, None)?);
@@ -76,6 +82,15 @@ impl Packed {
         }
         Ok(array)
     }
+}
+
+/// The numbers in `bytes`, which are copied only if the allocator has not aligned them.
+fn as_numbers<Number: ArrowNativeType>(mut bytes: Vec<u8>) -> ScalarBuffer<Number> {
+    bytes.shrink_to_fit();
+    let count = bytes.len() / size_of::<Number>();
+    let is_aligned = bytes.as_ptr().cast::<Number>().is_aligned();
+    let buffer = if is_aligned { Buffer::from_vec(bytes) } else { Buffer::from(&bytes[..]) };
+    ScalarBuffer::new(buffer, 0, count)
 }
 
 fn logical(byte: &u8) -> Option<bool> {
