@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::patch::Patch;
 use crate::scouting::Urgency;
+use crate::window::Turn;
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
@@ -112,13 +113,15 @@ impl Gateways {
         persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
-        self.call_for(None, patience.into(), persistence, call).await
+        self.call_for(None, None, patience.into(), persistence, call).await
     }
 
-    /// The same, beginning with the gateway of a `patch`.
+    /// The same, beginning with the gateway of a `patch`. A call that has a `turn` may lose it when it
+    /// is refused, and then waits for another.
     pub(crate) async fn call_for<T, Call: Future<Output = Result<T>>>(
         &self,
         patch: Option<Patch>,
+        turn: Option<&Turn<'_>>,
         urgency: Urgency<'_>,
         persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
@@ -164,9 +167,13 @@ impl Gateways {
                 }
                 _ => (began, persistence.in_all),
             };
-            match persistence.saturating_sub(since.elapsed()) {
-                Duration::ZERO => return Err(error),
-                left => sleep(pause.min(left)).await,
+            let left = || persistence.saturating_sub(since.elapsed());
+            if left().is_zero() {
+                return Err(error);
+            }
+            sleep(pause.min(left())).await;
+            if let Some(turn) = turn.filter(|_| error.is_overload()) {
+                timeout(left(), turn.renew()).await.map_err(|_| error)?;
             }
         }
     }
@@ -230,7 +237,10 @@ mod tests {
             std::future::ready(if is_refused { Err(Error::overloaded("busy")) } else { Ok(()) })
         };
         let (patch, persistence) = (Patch(Cell::point(key << 48)), Persistence::of(Duration::MAX));
-        gateways.call_for(Some(patch), Patience::BRIEF.into(), persistence, attempt).await.unwrap();
+        gateways
+            .call_for(Some(patch), None, Patience::BRIEF.into(), persistence, attempt)
+            .await
+            .unwrap();
         tried.into_inner()
     }
 

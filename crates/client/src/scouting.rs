@@ -8,6 +8,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,9 +23,17 @@ const SOONEST_LATE: Duration = Duration::from_millis(200);
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
+/// The usual wait is the mean of the first few, and then each new one counts for this part.
+const WAITS_REMEMBERED: u32 = 4;
+
+/// A call in a crowd allows for a usual wait of up to this much before it minds a gateway's silence.
+const LONGEST_ALLOWANCE: Duration = Duration::from_secs(2);
+
 /// What a connection knows about one kind of call.
 pub(crate) struct Scouting {
     usual: Mutex<Duration>,
+    /// How many waits that stands for.
+    waits: AtomicU32,
     scouts: Semaphore,
 }
 
@@ -36,23 +45,38 @@ pub(crate) struct Urgency<'a> {
     scouting: Option<&'a Scouting>,
     /// How many times as long as the smallest of its kind the call may take.
     size: u32,
+    /// For this long, a gateway's silence does not count.
+    allowance: Duration,
 }
 
 impl From<Patience> for Urgency<'_> {
     fn from(patience: Patience) -> Self {
-        Self { patience, scouting: None, size: 1 }
+        Self { patience, scouting: None, size: 1, allowance: Duration::ZERO }
     }
 }
 
 impl Scouting {
-    /// For calls that are `late_at_first` after so long. About fifteen calls teach it their pace.
+    /// For calls that are `late_at_first` after so long, until one has been answered.
     pub(crate) fn new(late_at_first: Duration) -> Self {
-        Self { usual: (late_at_first / TIMES_THE_USUAL).into(), scouts: Semaphore::new(1) }
+        Self {
+            usual: (late_at_first / TIMES_THE_USUAL).into(),
+            waits: 0.into(),
+            scouts: Semaphore::new(1),
+        }
     }
 
     /// For a call of this kind that is `size` times as much work as the smallest.
     pub(crate) fn of(&self, patience: Patience, size: u32) -> Urgency<'_> {
-        Urgency { patience, scouting: Some(self), size }
+        Urgency { patience, scouting: Some(self), size, allowance: Duration::ZERO }
+    }
+
+    /// For one of a camera's small batches. Hundreds of senders each judge the gateways alone. So the
+    /// longer their batches take, the later they ping, and the longer they wait for the answer.
+    pub(crate) fn in_a_crowd(&self) -> Urgency<'_> {
+        let usual = if self.waits.load(Relaxed) > 0 { *self.usual.lock() } else { Duration::ZERO };
+        let allowance = usual.saturating_sub(SOONEST_LATE).min(LONGEST_ALLOWANCE);
+        let silence = Patience::IN_A_CROWD.silence.max(allowance);
+        Urgency { allowance, ..self.of(Patience { silence, ..Patience::IN_A_CROWD }, 1) }
     }
 }
 
@@ -91,9 +115,15 @@ impl Urgency<'_> {
         let overdue = |peer: Arc<Peer<Far>>| {
             let late = late(place_of(&peer));
             async move {
+                let silent = async {
+                    if !self.allowance.is_zero() {
+                        sleep(self.allowance).await;
+                    }
+                    peer.overdue(self.patience).await;
+                };
                 tokio::select! {
                     biased;
-                    () = peer.overdue(self.patience) => {}
+                    () = silent => {}
                     () = late => {}
                 }
             }
@@ -120,9 +150,11 @@ impl Urgency<'_> {
         }
         if let Some(scouting) = self.scouting {
             let usual = &mut *scouting.usual.lock();
+            let waits = (scouting.waits.load(Relaxed) + 1).min(WAITS_REMEMBERED);
+            scouting.waits.store(waits, Relaxed);
             *usual = match permit.lock().is_some() && !has_found_fault {
                 true => began.elapsed() / self.size,
-                false => (3 * *usual + took / self.size) / 4,
+                false => ((waits - 1) * *usual + took / self.size) / waits,
             };
         }
         Ok(answer)
@@ -131,7 +163,7 @@ impl Urgency<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU64;
 
     use futures::future::join_all;
     use skyweave_store::DiskCondition;
@@ -143,11 +175,13 @@ mod tests {
     struct Answering {
         takes_ms: AtomicU64,
         calls: AtomicU64,
+        pings: AtomicU64,
     }
 
     #[async_trait::async_trait]
     impl Ping for Answering {
         async fn ping(&self) -> Result<DiskCondition> {
+            self.pings.fetch_add(1, Relaxed);
             Ok(DiskCondition::Sound)
         }
     }
@@ -191,6 +225,32 @@ mod tests {
         let (waits_ms, calls) = sender.send([5000, 20, 20]).await;
         assert!(waits_ms.iter().all(|&ms| ms < 300) && calls[0] < 25, "{calls:?}, {waits_ms:?}");
         assert!(sender.send([20; 3]).await.1[0] > 200);
+    }
+
+    /// How long each of a new connection's small batches takes in turn, and how many pings it sends.
+    async fn in_a_crowd(takes_ms: &[[u64; 2]]) -> (Vec<u128>, u64) {
+        let (scouting, mut waits_ms) = (Scouting::new(Duration::from_secs(10)), Vec::new());
+        let peers = ["0", "1"].map(|name| Peer::new(name, Arc::new(Answering::default())));
+        for takes_ms in takes_ms {
+            let call = async |peer: Arc<Peer<Answering>>| {
+                sleep(Duration::from_millis(takes_ms[usize::from(peer.address() == "1")])).await;
+                Ok(())
+            };
+            let began = Instant::now();
+            scouting.in_a_crowd().race(peers.to_vec(), call).await.unwrap();
+            waits_ms.push(began.elapsed().as_millis());
+        }
+        (waits_ms, peers[0].far.pings.load(Relaxed))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_that_take_as_long_as_usual_bring_no_pings() {
+        assert_eq!(in_a_crowd(&[[900; 2]; 20]).await.1, in_a_crowd(&[[900; 2]]).await.1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_connection_learns_the_usual_wait_from_its_first_batch() {
+        assert_eq!(in_a_crowd(&[[100; 2], [60_000, 100]]).await.0, [100, 500]);
     }
 
     #[tokio::test(start_paused = true)]

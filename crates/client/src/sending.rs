@@ -86,7 +86,9 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         }
         // Attempts that may both land share a version, so that no drop can come between.
         let Err(error) = sent else { return Ok(sent) };
-        as_of.lock().take_if(|_| doubt.is_clear());
+        // To ask a busy gateway for a later one would be one call more for each refusal.
+        let is_still_good = error.is_overload() && self.ingest.part.is_none();
+        as_of.lock().take_if(|_| doubt.is_clear() && !is_still_good);
         // The answer to a slower attempt may yet bring a receipt, or clear the way for a later version.
         let is_last = Arc::strong_count(&under_way) == 2;
         if !error.is_overtaken() || *as_of.lock() != Some(known) {

@@ -129,7 +129,7 @@ impl Session {
         ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
     ) -> Result<T> {
         let urgency = self.questions.of(Patience::BRIEF, 1);
-        self.gateways.call_for(None, urgency, persistence_of_a_query(time_left), ask).await
+        self.gateways.call_for(None, None, urgency, persistence_of_a_query(time_left), ask).await
     }
 
     /// Makes one step of a change or a save. If the caller gave a timeout, no fault ends this
@@ -176,22 +176,21 @@ impl Session {
     ) -> Result<Receipt> {
         let ingest = &Ingest { call: Some(fresh_id().as_u128() as u64), ..ingest.clone() };
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
-        let as_of = self.heard.lock().filter(|_| ingest.part.is_none());
-        let began = Instant::now();
+        let heard = || self.heard.lock().filter(|_| ingest.part.is_none());
+        let (as_of, began) = (heard(), Instant::now());
         let staged = match self.courier.as_ref().zip(row_count) {
             Some((courier, count)) => courier.stage(&self.gateways, ingest, &rows, count).await,
             None => None,
         };
         let urgency = match row_count {
             _ if staged.is_some() => self.handovers.of(Patience::SHORT, 1),
-            _ if patch.is_some() => self.relays.of(Patience::IN_A_CROWD, 1),
+            _ if patch.is_some() => self.relays.in_a_crowd(),
             Some(rows @ ..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => {
                 self.relays.of(Patience::BRIEF, 1 + (rows / ROWS_THAT_DOUBLE_A_RELAY) as u32)
             }
             Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF.into(),
             _ => Patience::LONG.into(),
         };
-        let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
         let is_load =
             ingest.part.is_some() || row_count.is_none_or(|rows| rows > MOST_ROWS_OF_A_VISIT);
         let mut persistence = match time_left {
@@ -207,11 +206,17 @@ impl Session {
             turn = Some(self.wait_for_turn(ingest, doubt, persistence.in_all).await?);
             persistence.in_all = persistence.in_all.saturating_sub(queued.elapsed());
         }
+        let as_of = as_of.or_else(heard);
+        let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
         let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
         let attempt = |gateway| {
             sending.attempt(gateway).inspect(note).then(|sent| doubt.await_verdicts(sent))
         };
-        let sent = self.gateways.call_for(patch, urgency, persistence, attempt).await.flatten();
+        let sent = self
+            .gateways
+            .call_for(patch, turn.as_ref(), urgency, persistence, attempt)
+            .await
+            .flatten();
         // Versions go back only if an older back-up was restored. What was heard before is then void.
         if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
             *self.heard.lock() = sending.as_of();
@@ -230,8 +235,7 @@ impl Session {
         doubt: &Doubt,
         time: Duration,
     ) -> Result<Turn<'a>> {
-        let (mut turn, at_most) =
-            (self.windows.queue(&ingest.catalog), time.mul_f64(PART_FOR_A_TURN));
+        let (turn, at_most) = (self.windows.queue(&ingest.catalog), time.mul_f64(PART_FOR_A_TURN));
         let mut look = pin!(maybe_done(async {
             sleep(at_most / 2).await;
             let gap = time.min(LONG_PERSISTENCE).mul_f64(PART_BETWEEN_EARLY_LOOKS);

@@ -5,7 +5,10 @@
 //! So a backlog waits here instead, in order, as packets wait for TCP's congestion window.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::task::{Poll, ready};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use skyweave_error::Error;
 use tokio::sync::oneshot;
@@ -37,7 +40,7 @@ pub(crate) struct Turn<'a> {
     windows: &'a Windows,
     catalog: &'a str,
     /// None once the batch has heard that its turn has come.
-    call: Option<oneshot::Receiver<()>>,
+    call: Mutex<Option<oneshot::Receiver<()>>>,
 }
 
 impl Windows {
@@ -47,7 +50,7 @@ impl Windows {
         let window = windows.entry(catalog.to_owned()).or_default();
         window.waiting.push_back(caller);
         window.fill();
-        Turn { windows: self, catalog, call: Some(call) }
+        Turn { windows: self, catalog, call: Some(call).into() }
     }
 }
 
@@ -63,12 +66,31 @@ impl Window {
 
 impl Turn<'_> {
     /// Waits until the batch may be sent.
-    pub(crate) async fn wait(&mut self) {
-        if let Some(call) = &mut self.call
-            && call.await.is_ok()
+    pub(crate) async fn wait(&self) {
+        poll_fn(|context| {
+            let mut call = self.call.lock();
+            if let Some(awaited) = &mut *call
+                && ready!(awaited.poll_unpin(context)).is_ok()
+            {
+                *call = None;
+            }
+            Poll::Ready(())
+        })
+        .await
+    }
+
+    /// Waits until a batch that was refused may be sent again. If the window has become too narrow
+    /// for it, it goes back to the front of the queue.
+    pub(crate) async fn renew(&self) {
+        if let Some(window) = self.windows.0.lock().get_mut(self.catalog)
+            && window.limit.as_ref().is_some_and(|limit| window.under_way > limit.batches)
         {
-            self.call = None;
+            let (caller, call) = oneshot::channel();
+            window.under_way -= 1;
+            window.waiting.push_front(caller);
+            *self.call.lock() = Some(call);
         }
+        self.wait().await;
     }
 
     /// Why the batch has had to wait.
@@ -101,7 +123,7 @@ impl Turn<'_> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let mut windows = self.windows.0.lock();
-        let was_called = self.call.take().is_none_or(|mut call| call.try_recv().is_ok());
+        let was_called = self.call.get_mut().take().is_none_or(|mut call| call.try_recv().is_ok());
         let Some(window) = windows.get_mut(self.catalog).filter(|_| was_called) else { return };
         window.under_way -= 1;
         window.fill();
@@ -119,6 +141,20 @@ mod tests {
 
     fn has_come(turn: &mut Turn<'_>) -> bool {
         turn.wait().now_or_never().is_some()
+    }
+
+    #[test]
+    fn batches_that_were_refused_are_sent_again_only_as_the_window_allows() {
+        let (windows, busy) = (Windows::default(), Error::overloaded("busy"));
+        let mut turns = Vec::from([(); 3].map(|()| windows.queue("stars")));
+        assert!(turns.iter_mut().all(has_come));
+        turns.iter().for_each(|turn| turn.note(Some(&busy)));
+        let may_go = turns.iter().map(|turn| turn.renew().now_or_never().is_some());
+        assert_eq!(Vec::from_iter(may_go), [false, false, true]);
+        turns[2] = windows.queue("stars");
+        assert_eq!(Vec::from_iter(turns.iter_mut().map(has_come)), [false, true, false]);
+        drop(turns);
+        assert!(windows.0.lock().is_empty());
     }
 
     #[test]

@@ -32,6 +32,9 @@ const FORGIVEN_PER_REPLY: Duration = Duration::from_secs(1);
 /// A silent peer is first pinged when it has this long left to answer, or has been silent this long.
 const TIME_FOR_A_PING: Duration = Duration::from_millis(300);
 
+/// Where more silence is allowed, it is first pinged after this part of that.
+const PART_BEFORE_A_PING: u32 = 3;
+
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A peer is asked about its disk this often while a call waits for it, or while it is ailing.
@@ -56,6 +59,8 @@ pub struct Patience {
     /// But up to this long, not while it finishes other calls. It is then busy and not stuck, and
     /// to ask another as well would add to the load just when there is too much.
     pub while_busy: Duration,
+    /// How long a call may take that has next to nothing to [store](Self::storing).
+    pub to_store: Duration,
 }
 
 impl Patience {
@@ -64,6 +69,7 @@ impl Patience {
         silence: Duration::from_millis(400),
         at_most: Duration::MAX,
         while_busy: Duration::ZERO,
+        to_store: Duration::from_secs(1),
     };
 
     /// For a call of a visit that is small, so that making it twice costs next to nothing.
@@ -77,10 +83,10 @@ impl Patience {
     pub const LONG: Self = Self { silence: Duration::from_secs(4), ..Self::BRIEF };
 
     /// The same, for a call that has `bytes` to store. A node that answers pings is slow only after
-    /// a second, and two more for each megabyte: during a bulk load, many share its link.
+    /// [a while](Self::to_store), and two seconds more for each megabyte: during a bulk load, many share its link.
     #[must_use]
     pub fn storing(self, bytes: u64) -> Self {
-        Self { at_most: Duration::from_secs(1) + Duration::from_micros(2 * bytes), ..self }
+        Self { at_most: self.to_store + Duration::from_micros(2 * bytes), ..self }
     }
 }
 
@@ -105,6 +111,8 @@ pub struct Peer<Far: ?Sized> {
     /// The longest silence that has been seen since its last reply.
     silence_ms: AtomicU64,
     is_being_probed: AtomicBool,
+    /// How many pings it has been sent.
+    probes: AtomicU64,
     /// Whether it last said that its disk is not sound, and whether that it is dead.
     is_ailing: AtomicBool,
     has_dead_disk: AtomicBool,
@@ -125,6 +133,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             late_calls: AtomicUsize::default(),
             silence_ms,
             is_being_probed,
+            probes: AtomicU64::default(),
             is_ailing: AtomicBool::default(),
             has_dead_disk: AtomicBool::default(),
             shunned: None.into(),
@@ -172,7 +181,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     /// The result of a call that costs the peer nothing, and so also tells whether it is answering.
     pub async fn check<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let result = timeout(PING_TIMEOUT, call).await.unwrap_or_else(|_| Err(self.silence()));
-        if result.is_ok() {
+        if result.as_ref().err().is_none_or(Error::is_overload) {
             self.note_reply()
         } else {
             self.note_silence(GIVE_UP_AFTER)
@@ -197,7 +206,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
                 self.note_reply();
             }
             // It has answered, and a ping for each refusal would add to its load.
-            Err(error) if error.is_overload() => {}
+            Err(error) if error.is_overload() => self.note_reply(),
             Err(_) => self.probe(),
         }
         result
@@ -226,8 +235,12 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     async fn wait_for_news(self: &Arc<Self>, news: &AtomicBool, before: Duration) {
         sleep(before).await;
         while !news.load(Relaxed) {
+            // One ping does for all the calls that are waiting.
+            let probes = self.probes.load(Relaxed);
             sleep(ASK_OF_DISK_EVERY).await;
-            self.probe();
+            if self.probes.load(Relaxed) == probes {
+                self.probe();
+            }
         }
     }
 
@@ -245,12 +258,14 @@ impl<Far: Ping + ?Sized> Peer<Far> {
 
     async fn silent_for(self: &Arc<Self>, silence: Duration, forgiven_per_reply: Duration) {
         let (mut silent, mut replies) = (Duration::ZERO, self.replies.load(Relaxed));
+        let ping_after = TIME_FOR_A_PING.max(silence / PART_BEFORE_A_PING);
+        let ping_after = ping_after.min(silence.saturating_sub(TIME_FOR_A_PING));
         while silent < silence {
             sleep(TICK).await;
             let before = std::mem::replace(&mut replies, self.replies.load(Relaxed));
             if replies == before {
                 silent += TICK;
-                if silent >= TIME_FOR_A_PING.min(silence.saturating_sub(TIME_FOR_A_PING)) {
+                if silent >= ping_after {
                     self.probe();
                 }
             } else {
@@ -262,6 +277,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     /// Pings it in the background, unless that is being done already.
     pub fn probe(self: &Arc<Self>) {
         if !self.is_being_probed.swap(true, Relaxed) {
+            self.probes.fetch_add(1, Relaxed);
             let peer = self.clone();
             // Visits judge the peer by this ping too, so it must not wait behind queries.
             Priority::High.runtime().spawn(async move {
@@ -464,6 +480,26 @@ mod tests {
         let peers = ["4", "0"].map(|name| with_disk(name, DiskCondition::Slow));
         peers.iter().for_each(|peer| peer.note_disk(&DiskCondition::Slow));
         assert_eq!(winner(&peers).await, (Ok("4".into()), 4));
+    }
+
+    #[async_trait]
+    impl Ping for AtomicU64 {
+        async fn ping(&self) -> Result<DiskCondition> {
+            self.fetch_add(1, Relaxed);
+            Ok(DiskCondition::Sound)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_peer_is_pinged_once_a_second_however_many_calls_wait_for_it() {
+        let peer = &Peer::new("a", Arc::new(AtomicU64::default()));
+        let call = async |number: u32| {
+            sleep(number * Duration::from_millis(37)).await;
+            let takes = Duration::from_secs(if number.is_multiple_of(2) { 10 } else { 0 });
+            peer.watch(sleep(takes).map(Ok)).await
+        };
+        futures::future::try_join_all((0..500).map(call)).await.unwrap();
+        assert!(peer.far.load(Relaxed) <= 30, "{:?}", peer.far);
     }
 
     /// It takes so long to answer each ping.

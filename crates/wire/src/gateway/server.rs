@@ -26,6 +26,10 @@ use crate::flight_sql;
 use crate::inflow::Inflow;
 use crate::link::KEEP_ALIVE_EVERY;
 
+/// A batch that is refused is sent again, rows and all, and parts from its neighbours. One that waits
+/// costs nothing. So only a lasting overload brings refusals, and not a burst.
+const WAIT_FOR_A_PLACE: Duration = Duration::from_millis(500);
+
 /// Serves `gateway` for good. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
     listener: TcpListener,
@@ -75,7 +79,7 @@ impl Handler for Port {
             return Err(Error::Denied("this connection is for visits; use another".into()));
         }
         let served = async {
-            let place = self.place_for(&user, &request)?;
+            let place = self.place_for(&user, &request).await?;
             if has_series(&request) {
                 outflow.promise()?;
             }
@@ -97,11 +101,11 @@ fn has_series(request: &Request) -> bool {
 }
 
 impl Port {
-    fn place_for(&self, user: &User, request: &Request) -> Result<Holding<User>> {
+    async fn place_for(&self, user: &User, request: &Request) -> Result<Holding<User>> {
         let mut place = self.batches.open(user.clone());
         let is_batch =
             matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_));
-        if is_batch && !place.try_take(1) {
+        if is_batch && timeout(WAIT_FOR_A_PLACE, place.take(1)).await.is_err() {
             metrics::counter!("skyweave_overloads_total").increment(1);
             return Err(Error::overloaded(format!(
                 "{user} has too many batches at this gateway; try again, or send fewer at once"

@@ -11,6 +11,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
     Catalog, Entry, Filing, KeyFile, Load, NewFile, OwnerId, Position, Record, State, Version,
 };
+use skyweave_protocol::Patience;
 use skyweave_store::StagingId;
 use tokio::time::sleep;
 
@@ -151,7 +152,7 @@ impl Gateway {
         let id = staging.id;
         let files = self.workers.blocking(move || make(id)).await?;
         let group = files.iter().map(|(file, rows)| (file.segment.clone(), rows.clone())).collect();
-        let staged = self.stager.stage_group(&staging, group, &state, true).await?;
+        let staged = self.stager.stage_group(&staging, group, &state, Patience::BRIEF).await?;
         let new = files.into_iter().zip(staged).map(|((of, _), segment)| KeyFile { segment, ..of });
         let old = old.iter().map(|file| file.segment.key()).collect();
         let filing = Filing { owner, old, new: new.collect() };

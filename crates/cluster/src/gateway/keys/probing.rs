@@ -3,6 +3,7 @@
 //! Every gateway asks the same three nodes, so searches must get fewer when those get slower.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, OwnerId, State, Version, not_looked_up};
@@ -32,7 +33,9 @@ impl Keys {
         let ((answer, answered), keys, owner) = (oneshot::channel(), self.clone(), catalog.id());
         let (kind, bytes) = ((owner, Priority::current() == Priority::High), size_of_val(&*hashes));
         let probe = Probe { state: state.clone(), hashes, answer };
-        self.probes.join(kind, (probe, bytes), move |probes| keys.clone().search(owner, probes));
+        self.probes.join(kind, (probe, bytes), Duration::ZERO, move |probes| {
+            keys.clone().search(owner, probes)
+        });
         let mut versions = answered.await.map_err(|_| not_looked_up(&catalog.name))??;
         // The search may have gone by another sender's later state.
         versions.retain(|version| *version <= catalog.filed.through());

@@ -65,6 +65,7 @@ struct Queue<Item> {
     /// How many items are in the groups that have left and not ended.
     under_way: usize,
     crowd: Crowd,
+    least_wait: Duration,
     /// Tells that task that the queue has its first item, or all that it waits for.
     news: Arc<Notify>,
 }
@@ -77,20 +78,21 @@ impl<Kind, Item> Default for Gathering<Kind, Item> {
 
 impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<Kind, Item> {
     /// Has `item`, which takes so many `bytes`, passed to `run` with others of its `kind`.
-    /// That goes on even if the caller does not.
+    /// Unless its group is full, that stays open for `least_wait`. All this goes on even if the caller does not.
     pub(in crate::gateway) fn join<Run: Future<Output = ()> + Send + 'static>(
         &self,
         kind: Kind,
         (item, bytes): (Item, usize),
+        least_wait: Duration,
         run: impl Fn(Vec<Item>) -> Run + Send + 'static,
     ) {
         let news = {
             let Kinds { queues, crowds } = &mut *self.0.lock();
             let queue = match queues.entry(kind.clone()) {
-                Entry::Occupied(queue) => return queue.into_mut().push(item, bytes),
+                Entry::Occupied(queue) => return queue.into_mut().push(item, bytes, least_wait),
                 Entry::Vacant(none) => none.insert(Queue::new(crowds.remove(&kind))),
             };
-            queue.push(item, bytes);
+            queue.push(item, bytes, least_wait);
             queue.news.clone()
         };
         Priority::current().runtime().spawn(Self(self.0.clone()).send_off(kind, news, run));
@@ -152,11 +154,12 @@ impl Crowd {
 
 impl<Item> Queue<Item> {
     fn new(crowd: Option<Crowd>) -> Self {
-        let (items, bytes, under_way, news) = Default::default();
-        Self { items, bytes, under_way, crowd: crowd.unwrap_or(Crowd::of(0)), news }
+        let (items, bytes, under_way, least_wait, news) = Default::default();
+        Self { items, bytes, under_way, crowd: crowd.unwrap_or(Crowd::of(0)), least_wait, news }
     }
 
-    fn push(&mut self, item: Item, bytes: usize) {
+    fn push(&mut self, item: Item, bytes: usize, least_wait: Duration) {
+        self.least_wait = least_wait;
         self.items.push_back((item, bytes, Instant::now()));
         self.bytes += bytes;
         let present = Crowd::of(self.items.len() + self.under_way);
@@ -175,7 +178,8 @@ impl<Item> Queue<Item> {
         let others = if self.items.len() < self.crowd.items { self.crowd.items - 1 } else { 0 };
         let (wait, &(_, _, last_came)) = (WAIT_PER_ITEM * others as u32, self.items.back()?);
         let longest = (MOST_STRETCH * wait).min(WAIT_PER_ITEM * (MOST_EXPECTED as u32 - 1));
-        Some((last_came + PAUSE_IN_A_CROWD).clamp(came + wait, came + longest))
+        let ready = (last_came + PAUSE_IN_A_CROWD).clamp(came + wait, came + longest);
+        Some(ready.max(came + self.least_wait))
     }
 
     /// As many of the first items as make a full group, or all.
@@ -205,12 +209,20 @@ mod tests {
 
     /// When each group left and how large it was, if each takes `busy_ms` and items come at `times_ms`.
     async fn departures(busy_ms: u64, times_ms: &[u64]) -> Vec<(u64, usize)> {
+        departures_after(Duration::ZERO, busy_ms, times_ms).await
+    }
+
+    async fn departures_after(
+        least_wait: Duration,
+        busy_ms: u64,
+        times_ms: &[u64],
+    ) -> Vec<(u64, usize)> {
         let (gathering, began) = (Gathering::default(), Instant::now());
         let left = Arc::new(Mutex::new(Vec::new()));
         for &time_ms in times_ms {
             tokio::time::sleep_until(began + Duration::from_millis(time_ms)).await;
             let left = left.clone();
-            gathering.join((), ((), 1), move |group| {
+            gathering.join((), ((), 1), least_wait, move |group| {
                 left.lock().push((began.elapsed().as_millis() as u64, group.len()));
                 sleep(Duration::from_millis(busy_ms))
             });
@@ -240,6 +252,12 @@ mod tests {
     async fn a_crowd_that_is_taken_in_slowly_still_leaves_as_one() {
         let times_ms = Vec::from_iter([0; 10].into_iter().chain((0..10).map(|at| 100 + 2 * at)));
         assert_eq!(departures(1, &times_ms).await, [(0, 10), (118, 10)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_was_foretold_leaves_as_one_though_none_was_seen_before() {
+        let left = departures_after(Duration::from_millis(50), 1, &[0, 2, 20, 45, 160]).await;
+        assert_eq!(left, [(50, 4), (210, 1)]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -13,8 +13,8 @@ use skyweave_batch::Noted;
 use skyweave_batch::{Run, log_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Commit, Entry, Footprint, Group, Layout, Segment, Shape, State, Target, Verdicts, Version,
-    columns_changed,
+    Catalogs, Commit, Entry, Footprint, Group, Layout, Segment, Shape, State, Target, Verdicts,
+    Version, columns_changed,
 };
 use skyweave_protocol::{Ingest, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
@@ -87,7 +87,8 @@ impl Gateway {
         let seat = seat.unwrap_or_default();
         for _ in 0..MOST_FITTINGS {
             commit.fit = Some(self.fit(&commit, seen, ingest.may_evolve).await?);
-            let kept = self.columns_kept_by(&commit);
+            let catalogs = self.roster.ledger.known().catalogs;
+            let kept = Self::columns_kept_by(&commit, &catalogs);
             if kept.is_none() && radius.is_none() {
                 return Ok(None);
             }
@@ -106,10 +107,13 @@ impl Gateway {
                 let is_urgent = Priority::current() == Priority::High;
                 let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
                 let kind = (created, shape, is_urgent, bits, seat.apart_for.clone());
-                self.writing.groups.join(kind, (member, bytes), run);
+                let batches = catalogs.get(&ingest.catalog).map_or(0, |of| of.totals().batches);
+                let least_wait = self.writing.traffic.note(created, batches);
+                self.writing.groups.join(kind, (member, bytes), least_wait, run);
             } else {
                 Priority::current().runtime().spawn(run(vec![member]));
             }
+            drop(catalogs);
             let stored;
             (stored, *stopwatch) = told.await.map_err(|_| in_doubt())?;
             match stored {
@@ -121,13 +125,12 @@ impl Gateway {
     }
 
     /// The catalog and the shape of a commit, unless it creates the one or changes the other.
-    fn columns_kept_by(&self, commit: &Commit) -> Option<(Version, Shape)> {
+    fn columns_kept_by(commit: &Commit, catalogs: &Catalogs) -> Option<(Version, Shape)> {
         let (&Target::Existing(created, judged_at), Some(fit)) = (&commit.target, &commit.fit)
         else {
             return None;
         };
         let changes_columns = fit.load.iter().chain(&fit.catalog).any(|of| of.layout.is_some());
-        let catalogs = self.roster.ledger.known().catalogs;
         let catalog = catalogs.get(&commit.catalog).filter(|catalog| catalog.created == created)?;
         (!changes_columns).then(|| (created, catalog.shapes.at(judged_at)))
     }

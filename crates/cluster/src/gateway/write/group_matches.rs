@@ -138,6 +138,7 @@ impl Gateway {
 
     async fn try_matching_group(&self, mut group: GroupMatches, state: &State) -> Result<()> {
         let mut all = std::mem::take(&mut group.wanted);
+        all.retain(|(_, askers)| !askers.values().all(oneshot::Sender::is_closed));
         all.retain(|(wanted, _)| wanted.catalog != group.catalog || !group.has_retraction);
         // Each batch sees another number of rows in its own catalog, and so another density.
         all.retain(|(of, _)| {

@@ -35,6 +35,7 @@ mod stand_ins;
 mod tables;
 mod tasks;
 mod together;
+mod traffic;
 mod turns;
 mod waits;
 
@@ -47,6 +48,7 @@ use self::pacing::Pacing;
 use self::relaying::Relaying;
 use self::shares::Shares;
 use self::tasks::Tasks;
+use self::traffic::Traffic;
 use self::turns::LocalTurns;
 use self::waits::Waits;
 use crate::Workers;
@@ -61,6 +63,7 @@ pub(super) struct Writing {
     relaying: Relaying,
     shares: Shares,
     tasks: Tasks,
+    traffic: Traffic,
     turns: LocalTurns,
     waits: Waits,
     /// What the columns take of the new catalogs that are being proposed.

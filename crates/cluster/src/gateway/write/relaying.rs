@@ -19,12 +19,37 @@ use super::staging::{Group, Staging};
 use super::stand_ins::Chooser;
 use crate::gateway::Gateway;
 
-/// Two nodes may be unable to reach each other for long, and each attempt then costs a group a second.
-const REST_AFTER_A_FAILURE: Duration = Duration::from_secs(10);
+/// One failure is most likely a busy moment. But two nodes may be unable to reach each other for
+/// long, and each attempt then holds up a group.
+const REST_AFTER_A_FAILURE: Duration = Duration::from_secs(1);
+const REST_AFTER_ANOTHER: Duration = Duration::from_secs(10);
 
-/// When a relay last failed.
+/// A holder is slow once it has taken so many times as long as groups usually do, within these bounds.
+/// So one slow disk is soon left, but when all nodes are busy, no group is stored twice for that.
+const TIMES_THE_USUAL: u32 = 5;
+const LEAST_PATIENCE: Duration = Duration::from_millis(300);
+const MOST_PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
-pub(super) struct Relaying(Mutex<Option<Instant>>);
+pub(super) struct Relaying {
+    /// When to try again, if the last relay failed and no node was found to blame.
+    rest_ends: Mutex<Option<Instant>>,
+    /// How long the last few groups took to store, each in the attempt that succeeded.
+    usual: Mutex<Option<Duration>>,
+}
+
+impl Relaying {
+    fn patience(&self) -> Patience {
+        let Some(usual) = *self.usual.lock() else { return Patience::BRIEF };
+        let to_store = (TIMES_THE_USUAL * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        Patience { to_store, ..Patience::BRIEF }
+    }
+
+    fn note(&self, took: Duration) {
+        let mut usual = self.usual.lock();
+        *usual = Some(usual.map_or(took, |usual| (3 * usual + took) / 4));
+    }
+}
 
 impl Gateway {
     /// Puts log segments on enough disks. `describe` names them in a staging, all under one point.
@@ -37,22 +62,57 @@ impl Gateway {
             let staging = Staging::new(self.roster.lease(&state), state.position);
             (describe(staging.id), staging, state)
         };
-        let failure = &self.writing.relaying.0;
-        let has_rested = failure.lock().is_none_or(|at| at.elapsed() >= REST_AFTER_A_FAILURE);
+        let (relaying @ Relaying { rest_ends, .. }, began) =
+            (&self.writing.relaying, Instant::now());
+        let last_rest_ends = *rest_ends.lock();
+        let has_rested = last_rest_ends.is_none_or(|at| at <= began);
         if let Some(direct) = self.settings.direct.as_ref().filter(|_| has_rested) {
             let (logs, staging, state) = begin();
             match self.relay(&staging, logs, &state, &direct.seal).await {
-                Ok(Some(logs)) => return Ok((staging, logs)),
+                Ok(Some(logs)) => {
+                    relaying.note(began.elapsed());
+                    *rest_ends.lock() = None;
+                    return Ok((staging, logs));
+                }
                 Ok(None) => {}
                 Err(error) => {
                     tracing::info!(%error, "a log segment was not passed on");
-                    *failure.lock() = Some(Instant::now());
+                    let rest = last_rest_ends.map_or(REST_AFTER_A_FAILURE, |_| REST_AFTER_ANOTHER);
+                    *rest_ends.lock() = Some(Instant::now() + rest);
                 }
             }
         }
         let (logs, staging, state) = begin();
-        let staged = self.stager.stage_group(&staging, logs, &state, true).await?;
+        let staged = self.send_to_each(&staging, logs, &state).await?;
         Ok((staging, staged))
+    }
+
+    /// The segments with their holders. A node that a stand-in overtakes is shunned, so that the next
+    /// groups do not wait for it too.
+    async fn send_to_each(
+        &self,
+        staging: &Arc<Staging>,
+        logs: Group,
+        state: &State,
+    ) -> Result<Vec<Segment>> {
+        let (relaying, began) = (&self.writing.relaying, Instant::now());
+        let (patience, members) = (relaying.patience(), &state.members);
+        let own = logs.first().and_then(|(log, _)| state.placement.nodes(log.cell));
+        let mut left_out = Vec::from_iter(own.into_iter().flatten().copied());
+        left_out.retain(|&node| !self.stager.is_suspect(members, node, patience));
+        let staged = self.stager.stage_group(staging, logs, state, patience).await?;
+        left_out.retain(|&node| {
+            staged.iter().flat_map(|log| &log.holders).all(|holder| holder.node != node)
+        });
+        if left_out.is_empty() || began.elapsed() < patience.to_store.min(patience.silence) {
+            relaying.note(began.elapsed());
+            return Ok(staged);
+        }
+        for node in left_out {
+            self.roster.peer(members, node)?.shun();
+        }
+        *relaying.rest_ends.lock() = None;
+        Ok(staged)
     }
 
     /// The segments with their holders. None if too few nodes are above suspicion to try this.
@@ -93,7 +153,8 @@ impl Gateway {
         let stored = tokio::spawn(async move {
             first.watch(first.far.stage(stage)).await.inspect(|()| drop(settlement))
         });
-        let patience = Patience::BRIEF.storing(logs.iter().map(|(log, _)| log.bytes).sum());
+        let patience =
+            self.writing.relaying.patience().storing(logs.iter().map(|(log, _)| log.bytes).sum());
         let overdue = select_all(peers.iter().map(|peer| peer.overdue(patience).boxed()));
         tokio::select! {
             biased;

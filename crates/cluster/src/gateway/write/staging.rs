@@ -153,6 +153,7 @@ impl Stager {
             1 => (1, self.workers.cores() + 2),
             _ => (COPIES_ON_THE_WIRE, usize::MAX),
         };
+        let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
         let begin = |(bytes, build): (usize, Build)| {
             let (stager, staging, state) = (self.clone(), staging.clone(), state.clone());
             async move {
@@ -161,7 +162,7 @@ impl Stager {
                 Ok(start_at(lane.priority, async move {
                     let group = lane.compute(build).await?;
                     stager
-                        .stage_group(&staging, group, &state, is_visit)
+                        .stage_group(&staging, group, &state, patience)
                         .await
                         .inspect(|_| drop(memory))
                 }))
@@ -176,9 +177,8 @@ impl Stager {
         staging: &Arc<Staging>,
         group: Group,
         state: &State,
-        is_visit: bool,
+        patience: Patience,
     ) -> Result<Vec<Segment>> {
-        let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
         let send = |node, peer: NodePeer, segments: &[usize]| {
             let numbered = |&index: &usize| (group[index].0.id.number, group[index].1.clone());
             let stage = Stage {
