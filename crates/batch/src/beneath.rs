@@ -15,6 +15,9 @@ use crate::{check_unpacked, unpacked_bytes};
 
 /// The same rows, in a form that is safe to convert if their own [`unpacked_bytes`] are few enough.
 pub fn convertible(column: &ArrayRef) -> Result<ArrayRef> {
+    if column.data_type().is_primitive() {
+        return Ok(column.clone());
+    }
     let column = trimmed(column).map_err(Error::internal)?;
     let mut pending = column.to_data().child_data().to_vec();
     while let Some(values) = pending.pop() {

@@ -41,11 +41,11 @@ impl Sharing {
             margins.push((of_cell[0].0, start..start + of_cell.len()));
         }
         let rows = UInt32Array::from_iter_values(copied.iter().map(|&(_, row)| row as u32));
+        let run = run.rows_in_order()?;
         // To view text that is on disk is to copy it, so no more is viewed than is needed.
-        let all =
-            run.rows.view(0..rows.values().iter().max().map_or(0, |&last| last as usize + 1))?;
+        let all = run.view(0..rows.values().iter().max().map_or(0, |&last| last as usize + 1))?;
         let copies = scratch.keep(take_record_batch(&all, &rows).map_err(Error::internal)?)?;
-        Ok(Self { run: run.rows.clone(), homes, copies, margins })
+        Ok(Self { run, homes, copies, margins })
     }
 }
 

@@ -256,16 +256,10 @@ impl Intake {
         let seen = Noted::of(&self.layout, &columns, keys.values(), OUTLIERS_PER_CHUNK)?.into();
         let order = sort::order(keys.values());
         columns.push(Arc::new(keys));
-        let mut columns = columns
-            .into_iter()
-            .map(|column| sort::arrange(&column, &order))
-            .collect::<Result<Vec<_>>>()?;
-        columns.push(Arc::new(UInt64Array::from_iter_values(
-            order.values().iter().map(|&row| first_place + u64::from(row)),
-        )));
+        columns.push(Arc::new(UInt64Array::from_iter_values((first_place..).take(order.len()))));
         let rows =
             RecordBatch::try_new(self.layout.segment_schema(), columns).map_err(Error::internal)?;
-        Ok((Run::new(rows, seen), fingerprint))
+        Ok((Run::new(rows, order, seen)?, fingerprint))
     }
 
     /// Checks every row of `chunk`, and only takes their fingerprint.

@@ -15,10 +15,11 @@ use crate::{Area, Recipe, Recut, Run, sort};
 /// The log segment of `batches`, each of which comes as its runs. It is in order of key, and its
 /// last column has the number of each row's batch.
 pub fn log_of(batches: &[Vec<Run>]) -> Result<RecordBatch> {
-    let mut parts = Vec::new();
+    let (mut parts, is_alone) = (Vec::new(), batches.iter().flatten().count() == 1);
     for (number, runs) in (0..).zip(batches) {
         for run in runs {
-            let (_, mut columns, rows) = run.rows.load()?.into_parts();
+            let rows = if is_alone { run.rows_in_order()?.load() } else { run.rows_in_any_order() };
+            let (_, mut columns, rows) = rows?.into_parts();
             columns.push(Arc::new(UInt64Array::from_value(number, rows)));
             parts.push(columns);
         }
@@ -111,6 +112,7 @@ fn gather(parts: &[Vec<ArrayRef>], column: usize) -> Result<ArrayRef> {
 }
 
 /// All the rows of `parts` in order of key, which is the third column from the end.
+/// A lone part must be in order already.
 fn sorted_together(parts: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
     let width = parts.first().map(Vec::len).filter(|&width| width >= 3).ok_or_else(misshapen)?;
     if let [only] = parts {

@@ -2,21 +2,27 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::UInt64Type;
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Cell, Key, rows_in};
 use skyweave_store::{Scratch, ScratchRows};
 
 use crate::Noted;
-use crate::{as_type, columns_by_name, fingerprint};
+use crate::{as_type, columns_by_name, fingerprint, sort};
+
+/// With more rows, the cost of sorting a column is in its values.
+const MOST_ROWS_SORTED_LATE: usize = 512;
 
 /// Checked rows with the columns of a segment, in order of key.
 #[derive(Clone)]
 pub struct Run {
-    pub(crate) rows: ScratchRows,
+    rows: ScratchRows,
+    /// The order that `rows` have yet to be put in. A [log segment](crate::log_of) sorts those of all
+    /// its batches at once, which is far cheaper than sorting a hundred short columns for each.
+    pending_order: Option<UInt32Array>,
     /// These may be a view of a file, and so are only good for counting rows.
     keys: ScalarBuffer<Key>,
     /// What kinds of value each of the catalog's columns has here.
@@ -24,19 +30,46 @@ pub struct Run {
 }
 
 impl Run {
-    pub(crate) fn new(rows: RecordBatch, seen: Arc<Noted>) -> Self {
-        Self { keys: as_keys(rows.column(key_column(rows.num_columns()))), rows: rows.into(), seen }
+    /// The run that has `rows` in this `order`.
+    pub(crate) fn new(rows: RecordBatch, order: UInt32Array, seen: Arc<Noted>) -> Result<Self> {
+        let key = key_column(rows.num_columns());
+        if rows.num_rows() <= MOST_ROWS_SORTED_LATE {
+            let keys = as_keys(&sort::arrange(rows.column(key), &order)?);
+            return Ok(Self { keys, rows: rows.into(), pending_order: Some(order), seen });
+        }
+        let rows = arranged(rows, &order)?;
+        Ok(Self { keys: as_keys(rows.column(key)), rows: rows.into(), pending_order: None, seen })
+    }
+
+    pub(crate) fn rows_in_order(&self) -> Result<ScratchRows> {
+        match &self.pending_order {
+            Some(order) => Ok(arranged(self.rows.load()?, order)?.into()),
+            None => Ok(self.rows.clone()),
+        }
+    }
+
+    /// Its rows, of which only those with equal keys are sure to be in order.
+    pub(crate) fn rows_in_any_order(&self) -> Result<RecordBatch> {
+        self.rows.load()
+    }
+
+    /// The same run, which no longer shares any memory with the table that it was made from.
+    pub fn detached(self) -> Result<Self> {
+        Ok(Self { rows: self.rows_in_order()?, pending_order: None, ..self })
     }
 
     /// The same run, moved to disk if `scratch` has no room for it in memory.
     pub fn kept_in(self, scratch: &Scratch) -> Result<Self> {
-        let rows = scratch.keep(self.rows.load()?)?;
+        let rows = scratch.keep(self.rows_in_order()?.load()?)?;
         let keys = as_keys(&rows.view_column(key_column(rows.num_columns()))?);
-        Ok(Self { keys, rows, seen: self.seen })
+        Ok(Self { keys, rows, pending_order: None, seen: self.seen })
     }
 
     /// Its keys, which are sure to be in order whatever has happened to the disk.
     pub fn checked_keys(&self) -> Result<ScalarBuffer<Key>> {
+        if self.pending_order.is_some() {
+            return Ok(self.keys.clone());
+        }
         Ok(as_keys(&self.rows.load_column(key_column(self.rows.num_columns()))?))
     }
 
@@ -84,6 +117,13 @@ impl Run {
     pub fn rows_in(&self, cell: Cell) -> u64 {
         rows_in(&self.keys, cell.keys()).len() as u64
     }
+}
+
+/// Each column is let go as soon as it has been copied.
+fn arranged(rows: RecordBatch, order: &UInt32Array) -> Result<RecordBatch> {
+    let (schema, columns, _) = rows.into_parts();
+    let columns = columns.into_iter().map(|column| sort::arrange(&column, order));
+    RecordBatch::try_new(schema, columns.collect::<Result<_>>()?).map_err(Error::internal)
 }
 
 /// A segment's last column but one.

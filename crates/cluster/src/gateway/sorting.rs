@@ -75,8 +75,11 @@ impl Gateway {
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
         let whole = (!incoming.is_part).then(|| incoming.intake.clone());
         let (asker, width) = (incoming.asker.clone(), incoming.intake.layout.key());
+        let is_embedded = self.opening.get().is_some();
         let sort = move |intake: &Intake, chunk, is_tiny| {
             let (run, fingerprint) = intake.sort(chunk)?;
+            // A caller in this process may change its arrays as soon as it has given up.
+            let run = if is_embedded { run.detached()? } else { run };
             Ok((if is_tiny { run } else { run.kept_in(&share)? }, fingerprint))
         };
         let (runs, fingerprints): (Vec<_>, Vec<_>) =

@@ -82,7 +82,7 @@ impl Gateway {
             }
             _ => Target::Like(intake.layout.clone()),
         };
-        let (layout, overhead_bytes) = (intake.layout.clone(), intake.layout.overhead_bytes());
+        let layout = intake.layout.clone();
         let incoming = Incoming {
             intake: Arc::new(intake),
             batches: rows.batches,
@@ -138,6 +138,7 @@ impl Gateway {
             .await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
+        let overhead_bytes = layout.overhead_bytes();
         let segments =
             self.stager.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
