@@ -39,6 +39,7 @@ const PUT_OFF_FOR: Duration = Duration::from_secs(15);
 pub(super) type District = (OwnerId, Cell);
 
 /// Log segments of one catalog that are to be flushed together.
+#[derive(Clone)]
 pub(super) struct Flush {
     pub(super) catalog: Catalog,
     pub(super) logs: Vec<Segment>,

@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use skyweave_error::Error;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, OwnerId, Position};
 use skyweave_protocol::{Ingest, Priority};
 use skyweave_store::SegmentId;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::districts::{Flush, Waiting};
 use crate::gateway::Gateway;
@@ -24,6 +24,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// The nodes do the work, so this only keeps a gateway from asking for very much at once.
 const FLUSHES_AT_ONCE: usize = 8;
 
+/// A flush gives way to visits, so it gets nowhere on a gateway or a node that they fill. The tail
+/// would then grow, and make each visit more work. So one that has taken this long is begun again with
+/// their priority, and for a while the next ones have that at once.
+const LONGEST_GIVING_WAY: Duration = Duration::from_secs(3);
+const PRESSING_FOR: Duration = Duration::from_secs(60);
+
 /// An embedded store sees whether it needs tidying after so many entries, and then flushes a
 /// catalog that has so many log segments.
 const ENTRIES_BETWEEN_TIDYINGS: u64 = 32;
@@ -32,6 +38,8 @@ const ENOUGH_SEGMENTS_IF_EMBEDDED: usize = 16;
 #[derive(Default)]
 pub(super) struct Flushing {
     pub(super) waiting: Mutex<Waiting>,
+    /// When a flush last gave way for too long.
+    last_starved: Mutex<Option<Instant>>,
     /// Where the ledger of an embedded store stood when each catalog was last tidied. This is held meanwhile.
     last_tidied: tokio::sync::Mutex<BTreeMap<OwnerId, Position>>,
 }
@@ -40,6 +48,23 @@ impl Flushing {
     /// Notes that this gateway wrote `log`, which the ledger has now.
     pub(super) fn note_own(&self, log: SegmentId) {
         self.waiting.lock().own.insert(log);
+    }
+
+    /// Runs a `flush` at the lowest priority that gets it done.
+    async fn get_done<Flushed: Future<Output = Result<()>>>(
+        &self,
+        is_behind: bool,
+        flush: impl Fn(Priority) -> Flushed,
+    ) -> Result<()> {
+        let was_starved = self.last_starved.lock().is_some_and(|at| at.elapsed() < PRESSING_FOR);
+        if !is_behind && !was_starved {
+            if let Ok(flushed) = timeout(LONGEST_GIVING_WAY, flush(Priority::Low)).await {
+                return flushed;
+            }
+            *self.last_starved.lock() = Some(Instant::now());
+        }
+        metrics::counter!("skyweave_pressing_flushes_total").increment(1);
+        flush(Priority::High).await
     }
 }
 
@@ -55,18 +80,22 @@ impl Gateway {
                 waiting.lock().due(&self.roster.ledger.known(), patience, is_steward.load(Relaxed));
             for (district, flush) in due {
                 if busy.len() < FLUSHES_AT_ONCE && busy.insert(district) {
-                    // A flush gives way to visits, unless it has fallen behind them.
-                    let priority = if flush.is_behind { Priority::High } else { Priority::Low };
-                    let gateway = self.clone();
-                    let flushed = start_at(priority, async move { gateway.flush(flush).await });
-                    running.push(flushed.map(move |flushed| (district, priority, flushed)));
+                    let is_behind = flush.is_behind;
+                    let run = move |priority| {
+                        let flush =
+                            Flush { is_behind: priority == Priority::High, ..flush.clone() };
+                        let gateway = self.clone();
+                        start_at(priority, async move { gateway.flush(flush).await })
+                    };
+                    let flushed = self.writing.flushing.get_done(is_behind, run);
+                    running.push(flushed.map(move |flushed| (district, is_behind, flushed)));
                 }
             }
             let (next_look, mut is_behind) = (Instant::now() + LOOK_EVERY, false);
             while !is_behind && let Ok(Some(ended)) = timeout_at(next_look, running.next()).await {
-                let (district, priority, flushed) = ended;
+                let (district, was_behind, flushed) = ended;
                 busy.remove(&district);
-                is_behind = flushed.is_ok() && priority == Priority::High;
+                is_behind = flushed.is_ok() && was_behind;
                 match flushed {
                     Ok(()) => {}
                     Err(Error::Conflict(_)) => waiting.lock().give_back(district),
@@ -82,7 +111,7 @@ impl Gateway {
     /// Now and then flushes and merges the catalog that `ingest` is for, if the store is embedded.
     /// Nothing runs in the background there, so its files change only while a call is under way.
     pub(super) async fn tidy_if_embedded(self: &Arc<Self>, ingest: &Ingest) {
-        let Flushing { waiting, last_tidied } = &self.writing.flushing;
+        let Flushing { waiting, last_tidied, .. } = &self.writing.flushing;
         if self.opening.get().is_none() || ingest.part.is_some() {
             return;
         }
@@ -131,5 +160,24 @@ impl Gateway {
                 return tracing::warn!(%error, "cannot flush");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flush_that_visits_starve_stops_giving_way_for_a_while() {
+        let (flushing, tried) = (Flushing::default(), Mutex::new(Vec::new()));
+        let starved = async |priority| {
+            tried.lock().push(priority == Priority::High);
+            if priority == Priority::Low { std::future::pending().await } else { Ok(()) }
+        };
+        for rest in [Duration::ZERO, PRESSING_FOR, Duration::ZERO] {
+            flushing.get_done(false, &starved).await.unwrap();
+            tokio::time::sleep(rest).await;
+        }
+        assert_eq!(*tried.lock(), [false, true, true, false, true]);
     }
 }

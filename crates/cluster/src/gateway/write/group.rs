@@ -108,7 +108,8 @@ impl Gateway {
                 let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
                 let kind = (created, shape, is_urgent, bits, seat.apart_for.clone());
                 let batches = catalogs.get(&ingest.catalog).map_or(0, |of| of.totals().batches);
-                let least_wait = self.writing.traffic.note(created, batches);
+                let least_wait =
+                    self.writing.traffic.note(created, batches, self.writing.relaying.usual());
                 self.writing.groups.join(kind, (member, bytes), least_wait, run);
             } else {
                 Priority::current().runtime().spawn(run(vec![member]));

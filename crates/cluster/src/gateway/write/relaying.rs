@@ -39,6 +39,11 @@ pub(super) struct Relaying {
 }
 
 impl Relaying {
+    /// How long a group usually takes to store.
+    pub(super) fn usual(&self) -> Duration {
+        self.usual.lock().unwrap_or_default()
+    }
+
     fn patience(&self) -> Patience {
         let Some(usual) = *self.usual.lock() else { return Patience::BRIEF };
         let to_store = (TIMES_THE_USUAL * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE);

@@ -17,6 +17,9 @@ const BUSY_BATCHES_PER_SECOND: f64 = 300.0;
 /// The parts of one visit reach a gateway within about this time.
 const OPEN_WHILE_BUSY: Duration = Duration::from_millis(50);
 
+/// When storing is slow, a group stays open twice as long as that takes, so that there are fewer.
+const LONGEST_OPEN: Duration = Duration::from_millis(400);
+
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
@@ -33,8 +36,8 @@ struct Count {
 
 impl Traffic {
     /// Notes a batch for the catalog that was `created` then, and has so many `batches`. Says how
-    /// long it should wait for others at least.
-    pub(super) fn note(&self, created: Version, batches: u64) -> Duration {
+    /// long it should wait for others at least, if `storing` a group usually takes so long.
+    pub(super) fn note(&self, created: Version, batches: u64, storing: Duration) -> Duration {
         let (mut counts, now) = (self.0.lock(), Instant::now());
         if !counts.contains_key(&created) {
             counts.retain(|_, count| now - count.since < FORGET_AFTER);
@@ -47,7 +50,11 @@ impl Traffic {
                 fresh(elsewhere >= BUSY_BATCHES_PER_SECOND * (now - count.since).as_secs_f64());
         }
         count.known += 1;
-        if count.is_busy { OPEN_WHILE_BUSY } else { Duration::ZERO }
+        if count.is_busy {
+            (2 * storing).clamp(OPEN_WHILE_BUSY, LONGEST_OPEN)
+        } else {
+            Duration::ZERO
+        }
     }
 }
 
@@ -59,7 +66,11 @@ mod tests {
     async fn a_batch_waits_only_while_other_gateways_take_many() {
         let (traffic, mut batches, mut waits) = (Traffic::default(), 1_000_000, Vec::new());
         for (here, elsewhere) in [(1000, 0), (1, 200), (10, 1000), (10, 0), (1, 0)] {
-            waits.extend((0..here).map(|_| traffic.note(Version(1), batches).as_millis()).max());
+            waits.extend(
+                (0..here)
+                    .map(|_| traffic.note(Version(1), batches, Duration::ZERO).as_millis())
+                    .max(),
+            );
             batches += here + elsewhere;
             tokio::time::advance(JUDGE_EVERY).await;
         }
