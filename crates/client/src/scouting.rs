@@ -124,7 +124,8 @@ impl Urgency<'_> {
                 tokio::select! {
                     biased;
                     () = silent => {}
-                    () = late => {}
+                    // The call may end elsewhere before this gateway's silence has shown.
+                    () = late => peer.follow_up(Patience { silence: SOONEST_LATE.max(self.patience.silence / 2), ..self.patience }),
                 }
             }
         };

@@ -313,7 +313,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     }
 
     /// Pings it in the background, and suspects it unless it answers something within `patience`.
-    pub(crate) fn follow_up(self: &Arc<Self>, patience: Patience) {
+    pub fn follow_up(self: &Arc<Self>, patience: Patience) {
         let (peer, replies) = (self.clone(), self.replies.load(Relaxed));
         self.probe();
         tokio::spawn(async move {

@@ -26,8 +26,9 @@ const REST_AFTER_ANOTHER: Duration = Duration::from_secs(10);
 
 /// A holder is slow once it has taken so many times as long as groups usually do, within these bounds.
 /// So one slow disk is soon left, but when all nodes are busy, no group is stored twice for that.
+/// The lower bound leaves time to find that a node is silent, which is remembered for longer.
 const TIMES_THE_USUAL: u32 = 5;
-const LEAST_PATIENCE: Duration = Duration::from_millis(300);
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const MOST_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
