@@ -1,183 +1,231 @@
-//! A hash join whose held side does not fit in memory, done a bucket at a time.
+//! Dividing an operator's rows into buckets, which lie in memory while there is room, and then on disk.
 //!
-//! Both sides are written to a scratch file, divided by a hash of their keys. Partners then lie in
-//! the same bucket, so the join's rows are those of DataFusion's own join of each pair of buckets.
-//! A bucket that is still too large is divided again.
+//! A large sort, grouping or join is done a bucket at a time. A bucket fits a core's cache where the
+//! whole would not even fit in memory, and several can be worked on at once.
+//! See journal/0450-large-statements-in-buckets.md.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, take_record_batch};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::{concat_batches, take};
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use datafusion::common::Result;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::execution::TaskContext;
-use datafusion::physical_expr::{AcrossPartitions, EquivalenceProperties, PhysicalExpr};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::joins::HashJoinExec;
-use datafusion::physical_plan::limit::LocalLimitExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::{ExecutionPlan, Partitioning, PlanProperties};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_store::{Scratch, ScratchFile, batch_bytes};
+use skyweave_error::Error;
+use skyweave_store::{Scratch, ScratchFile, budget, detach};
 
-use super::gate::{copy, pause};
-use super::source::{Batches, source};
-use super::{Plan, join};
+use super::cores::{chunk_bytes, chunks, held_bytes, most_bytes, side_by_side};
+use super::join::computed;
+use super::source::Batches;
+use super::widths::Widths;
 use crate::{carry, relabel};
 
-const BUCKET_BITS: u32 = 5;
-const BUCKETS: usize = 1 << BUCKET_BITS;
-
 /// Rows that are still together after so many divisions share one key, and no hash can part them.
-const MOST_DIVISIONS: u32 = 3;
+pub(super) const MOST_DIVISIONS: u32 = 3;
 
-/// So much is divided at once, which gives each bucket a batch of a useful size.
-const GATHERED_BYTES: usize = 4 << 20;
+/// A column of a block should have about this much, or handling it costs more than its values do.
+const BYTES_PER_COLUMN: usize = 4 << 10;
 
-/// Where `join` may put its sides, unless it must hold one. They have had so many `divisions`.
-pub(super) fn scratch_for(
-    join: &HashJoinExec,
-    divisions: u32,
-    context: &TaskContext,
-) -> Option<Arc<Scratch>> {
-    // All the rows will be in the first partition, so nothing may be known of each by itself.
-    let PlanProperties { eq_properties: known, partitioning, .. } = &**join.properties();
-    let varies = |across: &_| matches!(across, AcrossPartitions::Heterogeneous);
-    let may_be_mixed = partitioning.partition_count() == 1
-        || (known.output_ordering().is_none()
-            && !known.constants().iter().any(|constant| varies(&constant.across_partitions)));
-    let may_divide = may_be_mixed && !join.null_aware && divisions < MOST_DIVISIONS;
-    context.session_config().get_extension().filter(|_| may_divide)
+/// A file is freed only when all its blocks have been read, so it takes no more than about this.
+const FILE_BYTES: usize = 64 << 20;
+
+/// Into how many buckets a chunk with so many `columns` may be divided.
+pub(super) fn most_buckets(columns: usize, context: &TaskContext) -> usize {
+    (chunk_bytes(context) / BYTES_PER_COLUMN / columns.max(1)).clamp(32, 256)
 }
 
-/// What gives the rows of `join`, once it has divided the rows of its two `sides`.
+/// Some rows, in the order in which they came.
+#[derive(Default)]
+pub(super) struct Bucket {
+    pub(super) blocks: Vec<Arc<Block>>,
+    pub(super) rows: usize,
+    pub(super) bytes: usize,
+}
+
+impl Bucket {
+    /// Its rows. Each block is freed as it is read.
+    pub(super) fn read(self) -> Batches {
+        stream::iter(self.blocks).map(|block| block.read()).boxed()
+    }
+}
+
+/// The rows that one chunk gave to one bucket.
+pub(super) struct Block {
+    pub(super) rows: usize,
+    pub(super) widest_row_bytes: usize,
+    bytes: usize,
+    place: Place,
+}
+
+enum Place {
+    Memory(RecordBatch, Arc<MemoryReservation>),
+    Disk(Arc<ScratchFile>, usize, SchemaRef),
+}
+
+impl Block {
+    pub(super) fn read(&self) -> Result<RecordBatch> {
+        match &self.place {
+            Place::Memory(rows, _) => Ok(rows.clone()),
+            Place::Disk(file, number, schema) => {
+                let bytes = file.block(*number).map_err(carry)?.unwrap_or_default();
+                let rows = StreamReader::try_new(&bytes[..], None)?.next();
+                let lost = || carry(Error::internal("a block has no rows"));
+                relabel(&rows.ok_or_else(lost)??, schema)
+            }
+        }
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        if let Place::Memory(_, held) = &self.place {
+            held.shrink(self.bytes);
+        }
+    }
+}
+
+/// Whether the statement has a disk. Only a gateway's part of it can, and that has threads too.
+pub(super) fn may_divide(context: &TaskContext) -> bool {
+    context.session_config().get_extension::<Scratch>().is_some()
+}
+
+/// Divides `rows` into `count` buckets. `choose` is given some of them, and how many came before,
+/// and says which bucket each belongs to. It is not asked if there is only one.
 pub(super) async fn divide(
-    join: &HashJoinExec,
-    [left, right]: [Batches; 2],
-    (scratch, divisions): (&Scratch, u32),
+    rows: Batches,
+    schema: SchemaRef,
+    count: usize,
+    choose: impl Fn(&RecordBatch, usize) -> Result<Vec<u8>> + Send + Sync + 'static,
     context: &Arc<TaskContext>,
-) -> Result<Plan> {
-    let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
-    let file = Arc::new(scratch.file().map_err(carry)?);
-    let divider = Divider { file, hasher: RandomState::default(), divisions };
-    let left = divider.divide(left, &left_keys, join.left()).await?;
-    let right = divider.divide(right, &right_keys, join.right()).await?;
-
-    let of_bucket = |(left, right)| {
-        let fresh = join.builder().reset_state().recompute_properties();
-        fresh.with_new_children(vec![left, right])?.build()
-    };
-    let joins = left.into_iter().zip(right).map(of_bucket).collect::<Result<Arc<[_]>>>()?;
-    let own_context = context.clone();
-    let mut whole = source(unordered(join), move |_| {
-        let (joins, context) = (joins.clone(), own_context.clone());
-        // Each join is made when its turn comes, for it keeps its table for as long as it lasts.
-        let run = move |number: usize| {
-            let join = joins[number].builder().reset_state().build_exec()?;
-            join::pace(join, divisions + 1, &context).execute(0, context.clone())
-        };
-        Ok(stream::iter(0..BUCKETS).map(run).try_flatten().boxed())
-    });
-    // The operators above may count on the join to keep the order of its right side.
-    if let Some(order) = join.properties().output_ordering() {
-        whole = Arc::new(SortExec::new(order.clone(), whole));
-    }
-    if let Some(rows) = join.fetch() {
-        whole = Arc::new(LocalLimitExec::new(whole, rows));
-    }
-    let context = context.clone();
-    Ok(source(join.properties().clone(), move |partition| match partition {
-        0 => Ok(whole.execute(0, context.clone())?.boxed()),
-        _ => Ok(stream::empty().boxed()),
-    }))
-}
-
-/// The properties of one partition that has the columns of `plan`, and of which nothing is known.
-fn unordered(plan: &dyn ExecutionPlan) -> Arc<PlanProperties> {
-    let (nothing, one) =
-        (EquivalenceProperties::new(plan.schema()), Partitioning::UnknownPartitioning(1));
-    Arc::new(PlanProperties::new(nothing, one, EmissionType::Incremental, Boundedness::Bounded))
-}
-
-struct Divider {
-    file: Arc<ScratchFile>,
-    hasher: RandomState,
-    divisions: u32,
-}
-
-impl Divider {
-    /// Writes the `rows` of `side`, and gives a plan that reads each bucket of them.
-    async fn divide(
-        &self,
-        mut rows: Batches,
-        keys: &[Arc<dyn PhysicalExpr>],
-        side: &Plan,
-    ) -> Result<Vec<Plan>> {
-        let (mut blocks, mut gathered, mut bytes) = (vec![Vec::new(); BUCKETS], Vec::new(), 0);
-        let mut has_more = true;
-        while has_more {
-            let batch = rows.try_next().await?;
-            has_more = batch.is_some();
-            bytes += batch.as_ref().map_or(0, |rows| batch_bytes(rows) + rows.num_rows());
-            gathered.extend(batch);
-            if !has_more || bytes >= GATHERED_BYTES {
-                self.write(&concat_batches(&side.schema(), &gathered)?, keys, &mut blocks)?;
-                (gathered, bytes) = (Vec::new(), 0);
-                pause().await;
+) -> Result<Vec<Bucket>> {
+    let held = MemoryConsumer::new("buckets").with_can_spill(true).register(context.memory_pool());
+    let keeper = Keeper { context: context.clone(), held: Arc::new(held), file: Mutex::default() };
+    let (shared, mut rows_so_far) = (Arc::new((keeper, choose, schema)), 0);
+    let job = move |chunk: Vec<RecordBatch>| {
+        let (shared, before) = (shared.clone(), rows_so_far);
+        rows_so_far += chunk.iter().map(RecordBatch::num_rows).sum::<usize>();
+        async move {
+            let (keeper, choose, schema) = &*shared;
+            let rows = concat_batches(schema, &chunk)?;
+            drop(chunk);
+            if count == 1 {
+                return Ok(vec![keeper.keep(rows)?]);
             }
-        }
-        Ok(blocks.into_iter().map(|blocks| self.reader(blocks, side)).collect())
-    }
-
-    /// Writes a block for each bucket that has any of `rows`, and adds its number to that bucket's.
-    fn write(
-        &self,
-        rows: &RecordBatch,
-        keys: &[Arc<dyn PhysicalExpr>],
-        blocks: &mut [Vec<usize>],
-    ) -> Result<()> {
-        let mut members = vec![Vec::new(); BUCKETS];
-        let cost = join::computed(keys, &super::Widths::of(rows));
-        let step = cost.rows_per_slice().map_err(carry)?;
-        for start in (0..rows.num_rows()).step_by(step) {
-            let slice = rows.slice(start, step.min(rows.num_rows() - start));
-            let mut hashes = vec![0; slice.num_rows()];
-            create_hashes(
-                &evaluate_expressions_to_arrays(keys, &slice)?,
-                &self.hasher,
-                &mut hashes,
-            )?;
-            for (row, hash) in (start as u32..).zip(hashes) {
-                // The join's own table may use the same hash, so its bits are mixed first.
-                let unused =
-                    hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) << (self.divisions * BUCKET_BITS);
-                members[(unused >> (u64::BITS - BUCKET_BITS)) as usize].push(row);
+            let room = rows.num_rows() / count * 5 / 4;
+            let mut members = Vec::from_iter((0..count).map(|_| Vec::with_capacity(room)));
+            for (row, bucket) in (0..).zip(choose(&rows, before)?) {
+                members[usize::from(bucket)].push(row);
             }
-        }
-        for (members, blocks) in members.into_iter().zip(blocks).filter(|(of, _)| !of.is_empty()) {
-            // A copy has only its own texts, even if they are views.
-            let bucket = copy(&take_record_batch(rows, &UInt32Array::from(members))?)?;
-            let mut writer = StreamWriter::try_new(Vec::new(), bucket.schema_ref())?;
-            writer.write(&bucket)?;
-            blocks.push(self.file.append(&writer.into_inner()?).map_err(carry)?);
-        }
-        Ok(())
-    }
-
-    fn reader(&self, blocks: Vec<usize>, side: &Plan) -> Plan {
-        let (file, schema) = (self.file.clone(), side.schema());
-        source(unordered(&**side), move |_| {
-            let (file, schema) = (file.clone(), schema.clone());
-            let read = move |number| {
-                let block = file.block(number).map_err(carry)?.unwrap_or_default();
-                let mut batches = StreamReader::try_new(&block[..], None)?;
-                let lost = || carry(skyweave_error::Error::internal("a block has no rows"));
-                relabel(&batches.next().ok_or_else(lost)??, &schema)
+            let block = |members: Vec<u32>| match members.len() {
+                0 => Ok(None),
+                _ => keeper.keep(pick(&rows, members)?),
             };
-            Ok(stream::iter(blocks.clone()).map(read).boxed())
-        })
+            members.into_iter().map(block).collect::<Result<Vec<_>>>()
+        }
+    };
+    let mut divided = side_by_side(chunks(rows, chunk_bytes(context)).map_ok(job), context);
+    let mut buckets = Vec::from_iter((0..count).map(|_| Bucket::default()));
+    while let Some(blocks) = divided.try_next().await? {
+        for (bucket, block) in buckets.iter_mut().zip(blocks) {
+            let Some(block) = block else { continue };
+            bucket.rows += block.rows;
+            bucket.bytes += block.bytes;
+            bucket.blocks.push(Arc::new(block));
+        }
     }
+    Ok(buckets)
+}
+
+/// Divides `rows` so that those with equal `keys` are together. They have had so many `divisions`.
+pub(super) async fn divide_by_hash(
+    rows: Batches,
+    schema: SchemaRef,
+    keys: Vec<Arc<dyn PhysicalExpr>>,
+    (count, divisions): (usize, u32),
+    context: &Arc<TaskContext>,
+) -> Result<Vec<Bucket>> {
+    let bucket = move |hash: u64| (((hash << (16 * divisions) >> 48) * count as u64) >> 16) as u8;
+    let choose =
+        move |rows: &RecordBatch, _| Ok(hashes(&keys, rows)?.into_iter().map(bucket).collect());
+    divide(rows, schema, count, choose, context).await
+}
+
+/// A hash of each row's `keys`, whose high bits say nothing of its place in an operator's own table.
+pub(super) fn hashes(keys: &[Arc<dyn PhysicalExpr>], rows: &RecordBatch) -> Result<Vec<u64>> {
+    let step = computed(keys, &Widths::of(rows)).rows_per_slice().map_err(carry)?;
+    let mut hashes = vec![0; rows.num_rows()];
+    for (start, hashes) in (0..).step_by(step).zip(hashes.chunks_mut(step)) {
+        let keys = evaluate_expressions_to_arrays(keys, &rows.slice(start, hashes.len()))?;
+        create_hashes(&keys, &RandomState::default(), hashes)?;
+        hashes.iter_mut().for_each(|hash| *hash = hash.wrapping_mul(GOLDEN_RATIO));
+    }
+    Ok(hashes)
+}
+
+/// Multiplying by this mixes all of a number's bits into its high ones.
+pub(super) const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The rows at these `places`, sharing no memory with the others.
+pub(super) fn pick(rows: &RecordBatch, places: Vec<u32>) -> Result<RecordBatch> {
+    let places = UInt32Array::from(places);
+    let column = |column: &ArrayRef| {
+        let (taken, kind) = (take(column, &places, None)?, column.data_type());
+        let is_own = kind.is_primitive() || matches!(kind, DataType::Utf8 | DataType::Boolean);
+        if is_own { Ok(taken) } else { detach(&taken).map_err(carry) }
+    };
+    let columns = rows.columns().iter().map(column).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(places.len()));
+    Ok(RecordBatch::try_new_with_options(rows.schema(), columns, &options)?)
+}
+
+/// Finds a place for each block of one division.
+struct Keeper {
+    context: Arc<TaskContext>,
+    held: Arc<MemoryReservation>,
+    file: Mutex<Option<Arc<ScratchFile>>>,
+}
+
+impl Keeper {
+    fn keep(&self, batch: RecordBatch) -> Result<Option<Block>> {
+        let (rows, bytes) = (batch.num_rows(), held_bytes(&batch));
+        if rows == 0 {
+            return Ok(None);
+        }
+        let widest_row_bytes = Widths::of(&batch).row_bytes();
+        let place = if hold_if_spare(&self.held, bytes, &self.context) {
+            Place::Memory(batch, self.held.clone())
+        } else {
+            let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+            writer.write(&batch)?;
+            let file = self.file()?;
+            let number = file.append(&writer.into_inner()?).map_err(carry)?;
+            Place::Disk(file, number, batch.schema())
+        };
+        Ok(Some(Block { rows, widest_row_bytes, bytes, place }))
+    }
+
+    fn file(&self) -> Result<Arc<ScratchFile>> {
+        let mut last = self.file.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(file) = last.as_ref().filter(|file| file.bytes() < FILE_BYTES) {
+            return Ok(file.clone());
+        }
+        let scratch = self.context.session_config().get_extension::<Scratch>();
+        let scratch = scratch.ok_or_else(|| carry(Error::internal("buckets have no disk")))?;
+        Ok(last.insert(Arc::new(scratch.file().map_err(carry)?)).clone())
+    }
+}
+
+/// Takes memory for rows that only wait, unless that would leave less than half for work.
+pub(super) fn hold_if_spare(held: &MemoryReservation, bytes: usize, context: &TaskContext) -> bool {
+    let for_work = (most_bytes(context) / 2).max(16 * chunk_bytes(context));
+    context.memory_pool().reserved() + bytes + for_work <= most_bytes(context)
+        && !budget::is_short()
+        && held.try_grow(bytes).is_ok()
 }

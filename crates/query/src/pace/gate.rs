@@ -19,7 +19,7 @@ use super::widths::Widths;
 use crate::carry;
 
 /// An operator has this much without asking, so a plain statement runs even when the pool is dry.
-const FREE_BYTES: usize = 1 << 20;
+pub(super) const FREE_BYTES: usize = 1 << 20;
 
 /// What an operator may compute over all its rows at once, when nothing can stop it.
 const MOST_STEPS_AT_ONCE: usize = 1 << 33;

@@ -20,7 +20,7 @@ use super::cost::{Cost, SLICE_STEPS, weigh};
 use super::gate::{Appetite, check_steps, gate};
 use super::source::{begun, source};
 use super::widths::Widths;
-use super::{Plan, buckets, over};
+use super::{Plan, large_join, over};
 use crate::carry;
 
 /// Room for later texts and lists to be longer than the first. More is paid for from the pool.
@@ -32,7 +32,7 @@ const PATIENCE: usize = 32;
 const STEPS_PER_TRY: usize = 8;
 
 /// The most that DataFusion's hash table takes for each row.
-const TABLE_BYTES_PER_ROW: usize = 44;
+pub(super) const TABLE_BYTES_PER_ROW: usize = 44;
 
 /// Keys are counted by their hashes, in up to this many counters.
 const MOST_COUNTERS: usize = 1 << 16;
@@ -83,10 +83,10 @@ async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Resul
         Cost::of_bytes(if pads { Widths::of_nulls(&right.schema()).row_bytes() } else { 0 });
     let whole = move |widths: &Widths| computed(&left_keys, widths) + padding;
     let mut reading = left.execute(0, context.clone())?;
-    let scratch = hash.and_then(|hash| buckets::scratch_for(hash, divisions, &context));
-    let held = MemoryConsumer::new("a join's left side").with_can_spill(scratch.is_some());
+    let divisible = hash.filter(|hash| large_join::may_divide(hash, divisions, &context));
+    let held = MemoryConsumer::new("a join's left side").with_can_spill(divisible.is_some());
     let held = held.register(context.memory_pool());
-    let table = Cost::of_bytes(if scratch.is_some() { TABLE_BYTES_PER_ROW } else { 0 });
+    let table = Cost::of_bytes(if divisible.is_some() { TABLE_BYTES_PER_ROW } else { 0 });
     let (mut batches, mut widths) = (Vec::new(), Widths::of_nulls(&left.schema()));
     let (mut rows, mut bytes) = (0, 0);
     while let Some(batch) = reading.try_next().await? {
@@ -97,16 +97,17 @@ async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Resul
         let at_once = (whole(&widths) + table).times(rows);
         let fits = check_steps(at_once).and_then(|()| held.try_resize(bytes + at_once.bytes));
         if fits.is_err()
-            && let Some((hash, scratch)) = hash.zip(scratch.as_deref())
+            && let Some(hash) = divisible
         {
-            let left = stream::iter(batches).map(Ok).chain(reading).boxed();
+            held.resize(held.size().min(bytes));
+            let waiting = held.split(held.size());
+            let release = move |batch: &_| waiting.shrink(batch_bytes(batch).min(waiting.size()));
+            let left = stream::iter(batches).inspect(release).map(Ok).chain(reading).boxed();
             let (partitions, own) =
                 (right.properties().partitioning.partition_count(), context.clone());
             let right = stream::iter(0..partitions).map(move |of| right.execute(of, own.clone()));
             let sides = [left, right.try_flatten().boxed()];
-            // The rows at hand are the first to be written.
-            held.free();
-            let join = buckets::divide(hash, sides, (scratch, divisions), &context).await?;
+            let join = large_join::divide(hash, sides, divisions, &context).await?;
             return Ok(Ready { join, context, held });
         }
         fits?;
@@ -137,11 +138,18 @@ async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Resul
         let tries = (pair.steps + STEPS_PER_TRY).saturating_mul(partners) / PATIENCE;
         Cost { steps: tries.min(SLICE_STEPS).max(pair.steps), ..pair }
     };
-    let right = gate(&right, Appetite::Batch(batch_rows), row, &context);
-    let context = TaskContext::default()
+    let is_shared =
+        divisions == 0 && hash.is_some_and(|of| large_join::may_share(of, rows, &context));
+    let join_with = |right| {
+        over(join.clone(), vec![left, gate(&right, Appetite::Batch(batch_rows), row, &context)])
+    };
+    let own = TaskContext::default()
         .with_session_config(config.with_batch_size(batch_rows))
         .with_runtime(context.runtime_env());
-    Ok(Ready { join: over(join, vec![left, right])?, context: Arc::new(context), held })
+    let own = Arc::new(own);
+    let join =
+        if is_shared { large_join::share(right, join_with, own.clone()) } else { join_with(right) };
+    Ok(Ready { join: join?, context: own, held })
 }
 
 /// The same rows, and the widths of the first of them.

@@ -4,11 +4,18 @@
 //! batches. What it spends is the batch's rows times the cost of a row, and a stranger chooses the
 //! cost. So before each operator stands a `gate`, which works that `cost` out from the expressions
 //! and from the `widths` of the values at hand, and lets through as many rows as suit it.
+//!
+//! On a gateway, a large `sort`, `grouping` or `large_join` divides its rows into `buckets`, and
+//! works on those with several `cores`.
 
 mod buckets;
+mod cores;
 mod cost;
 mod gate;
+mod grouping;
 mod join;
+mod large_join;
+mod sort;
 mod source;
 mod stop;
 mod widths;
@@ -96,6 +103,16 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     };
     if let Some(windows) = operator.downcast_ref::<WindowAggExec>() {
         input = window::reserve_partitions(input, windows, context);
+    }
+    if let Some(sort) = operator.downcast_ref::<SortExec>()
+        && let Some(sorted) = sort::in_buckets(sort, &input, context)?
+    {
+        return Ok(sorted);
+    }
+    if let Some(merge) = aggregate.filter(|_| merges)
+        && let Some(merged) = grouping::in_buckets(merge, &input, context)
+    {
+        return Ok(merged);
     }
     // A filter would gather the slices into large batches again.
     if let Some(filter) = operator.downcast_ref::<FilterExec>() {

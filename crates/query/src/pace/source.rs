@@ -33,8 +33,13 @@ pub(super) fn source(
 
 /// An operator with the properties of `input`, which has one partition and has been begun already.
 pub(super) fn begun(input: &Plan, batches: Batches) -> Plan {
+    once(input.properties().clone(), batches)
+}
+
+/// An operator with these properties, whose rows can be read only once.
+pub(super) fn once(properties: Arc<PlanProperties>, batches: Batches) -> Plan {
     let batches = Mutex::new(Some(batches));
-    source(input.properties().clone(), move |_| {
+    source(properties, move |_| {
         let batches = batches.lock().ok().and_then(|mut batches| batches.take());
         batches.ok_or_else(|| carry(Error::internal("an operator's input was read twice")))
     })
