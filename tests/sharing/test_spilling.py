@@ -76,3 +76,10 @@ def test_what_does_not_fit_on_the_disk_is_refused_by_the_name_of_the_setting(clu
     limit = r"200 MiB \(a third of --upload-disk"
     with cluster.connect() as sky, pytest.raises(skyweave.InvalidInput, match=limit):
         sky.sql(statement, timeout=300).head()
+
+
+def test_a_join_needs_no_room_for_all_of_its_larger_side(cluster):
+    many = "SELECT b.id, b.mag, few.mag AS other FROM b, (SELECT mag FROM b LIMIT 30) few"
+    statement = f"SELECT count(m.mag + m.other) AS n FROM a JOIN ({many}) m ON a.id = m.id"
+    with cluster.connect() as sky:
+        assert sky.sql(statement, timeout=300).to_arrow()["n"].to_pylist() == [30 * ROWS]

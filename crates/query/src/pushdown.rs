@@ -18,6 +18,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionStateDefaults, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::prelude::SessionConfig;
 use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
@@ -195,7 +196,7 @@ impl Stage {
             ..RuntimeEnv::clone(&CONTEXT.runtime_env())
         };
         let context = TaskContext::default()
-            .with_session_config(CONTEXT.session_config().clone())
+            .with_session_config(config_for(&plan)?)
             .with_runtime(Arc::new(runtime));
         let mut made = execute_paced(plan.clone(), &Arc::new(context))?;
         while let Some(batch) = made.try_next().await? {
@@ -207,6 +208,21 @@ impl Stage {
         }
         Ok(Some(concat_batches(&plan.schema(), &batches)?))
     }
+}
+
+/// The settings for one run of a stage. One that only drops repeated rows gives that up if its first
+/// rows have hardly any, for the gateway drops them anyway.
+fn config_for(stage: &Arc<dyn ExecutionPlan>) -> SqlResult<SessionConfig> {
+    let has_states = |operator: &Arc<dyn ExecutionPlan>| {
+        Ok(operator.downcast_ref::<AggregateExec>().is_some_and(|it| !it.aggr_expr().is_empty()))
+    };
+    let mut config = CONTEXT.session_config().clone();
+    if !stage.exists(has_states)? {
+        let execution = &mut config.options_mut().execution;
+        execution.skip_partial_aggregation_probe_rows_threshold = 1 << 14;
+        execution.skip_partial_aggregation_probe_ratio_threshold = 0.99;
+    }
+    Ok(config)
 }
 
 /// The same columns under the names, nullability and metadata of `schema`.

@@ -42,7 +42,7 @@ pub(super) fn most_buckets(columns: usize, context: &TaskContext) -> usize {
 }
 
 /// Some rows, in the order in which they came.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Bucket {
     pub(super) blocks: Vec<Arc<Block>>,
     pub(super) rows: usize,
@@ -50,7 +50,7 @@ pub(super) struct Bucket {
 }
 
 impl Bucket {
-    /// Its rows. Each block is freed as it is read.
+    /// Its rows. Each block is freed as it is read, unless a clone has it too.
     pub(super) fn read(self) -> Batches {
         stream::iter(self.blocks).map(|block| block.read()).boxed()
     }

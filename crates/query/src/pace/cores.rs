@@ -91,19 +91,7 @@ pub(super) fn side_by_side<T: Send + 'static>(
 pub(super) fn in_turn(parts: Vec<(bool, Batches)>, context: &Arc<TaskContext>) -> Batches {
     let ahead_bytes = 2 * chunk_bytes(context);
     let begin = move |(is_small, rows)| Ok(read(rows, if is_small { ahead_bytes } else { 0 }));
-    resumed(side_by_side(stream::iter(parts).map(begin), context))
-}
-
-/// The same for parts that are all small, and are not all known yet.
-pub(super) fn each_in_turn(
-    parts: BoxStream<'static, Result<Batches>>,
-    context: &TaskContext,
-) -> Batches {
-    let ahead_bytes = 2 * chunk_bytes(context);
-    resumed(side_by_side(parts.map_ok(move |rows| read(rows, ahead_bytes)), context))
-}
-
-fn resumed(parts: BoxStream<'static, Result<(Vec<RecordBatch>, Option<Batches>)>>) -> Batches {
+    let parts = side_by_side(stream::iter(parts).map(begin), context);
     let whole = |(first, rest)| stream::iter(first).map(Ok).chain(stream::iter(rest).flatten());
     parts.map_ok(whole).try_flatten().boxed()
 }

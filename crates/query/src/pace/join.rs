@@ -96,8 +96,8 @@ async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Resul
         batches.push(batch);
         let at_once = (whole(&widths) + table).times(rows);
         let fits = check_steps(at_once).and_then(|()| held.try_resize(bytes + at_once.bytes));
-        if fits.is_err()
-            && let Some(hash) = divisible
+        if let Some(hash) = divisible
+            && (fits.is_err() || (divisions == 0 && large_join::is_quicker_divided(hash, rows)))
         {
             held.resize(held.size().min(bytes));
             let waiting = held.split(held.size());
@@ -138,18 +138,11 @@ async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Resul
         let tries = (pair.steps + STEPS_PER_TRY).saturating_mul(partners) / PATIENCE;
         Cost { steps: tries.min(SLICE_STEPS).max(pair.steps), ..pair }
     };
-    let is_shared =
-        divisions == 0 && hash.is_some_and(|of| large_join::may_share(of, rows, &context));
-    let join_with = |right| {
-        over(join.clone(), vec![left, gate(&right, Appetite::Batch(batch_rows), row, &context)])
-    };
-    let own = TaskContext::default()
+    let right = gate(&right, Appetite::Batch(batch_rows), row, &context);
+    let context = TaskContext::default()
         .with_session_config(config.with_batch_size(batch_rows))
         .with_runtime(context.runtime_env());
-    let own = Arc::new(own);
-    let join =
-        if is_shared { large_join::share(right, join_with, own.clone()) } else { join_with(right) };
-    Ok(Ready { join: join?, context: own, held })
+    Ok(Ready { join: over(join, vec![left, right])?, context: Arc::new(context), held })
 }
 
 /// The same rows, and the widths of the first of them.

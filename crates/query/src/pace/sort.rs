@@ -195,16 +195,26 @@ fn digits(key: &[u8], start: usize) -> u128 {
 
 /// For each of the `keys`, how many `bounds` it has reached. So many rows came `before` them.
 fn between(bounds: &[Bound], keys: &Rows, before: usize) -> Vec<u8> {
-    let beginnings = Vec::from_iter(bounds.iter().map(|(key, _)| digits(key, 0)));
-    let bucket = |(key, place): (&[u8], usize)| {
-        let beginning = digits(key, 0);
-        let mut reached = beginnings.partition_point(|&bound| bound < beginning);
-        if beginnings.get(reached) == Some(&beginning) {
-            reached += bounds[reached..].partition_point(|it| (&it.0[..], it.1) <= (key, place));
+    let mut edges = [u128::MAX; 256];
+    edges.iter_mut().zip(bounds).for_each(|(edge, (key, _))| *edge = digits(key, 0));
+    let beginnings = Vec::from_iter(keys.iter().map(|key| digits(key.data(), 0)));
+    // Each step of a binary search is taken for many rows at once, which leaves no branch to guess.
+    let mut reached = vec![0_u8; beginnings.len()];
+    for (reached, beginnings) in reached.chunks_mut(512).zip(beginnings.chunks(512)) {
+        for step in [128, 64, 32, 16, 8, 4, 2, 1] {
+            for (reached, beginning) in reached.iter_mut().zip(beginnings) {
+                *reached += step * u8::from(edges[usize::from(*reached + (step - 1))] < *beginning);
+            }
         }
-        reached as u8
-    };
-    keys.iter().map(|key| key.data()).zip(before..).map(bucket).collect()
+    }
+    for (row, (reached, beginning)) in reached.iter_mut().zip(beginnings).enumerate() {
+        let first = usize::from(*reached);
+        if edges[first] == beginning {
+            let own = (keys.row(row).data(), before + row);
+            *reached += bounds[first..].partition_point(|it| (&it.0[..], it.1) <= own) as u8;
+        }
+    }
+    reached
 }
 
 /// The places of the `keys`, from the least to the greatest. No key begins with another one.
