@@ -112,6 +112,7 @@ REFUSALS = {
     "SELECT LEAD(n, CAST(NULL AS INT), 0) OVER (ORDER BY id) FROM a": "must be a number",
     "SELECT DISTINCT ON ((1)) band, id FROM a": "write its name",
     "SELECT NOT EXISTS (SELECT 1 FROM b) IS NULL": "needs brackets",
+    "SELECT id FROM ada~pairs": "private table in double quotes",
     "SELECT a.id FROM a POSITIONAL JOIN b": "no POSITIONAL",
     "SELECT DATE '2020-01-01' + INTERVAL '12 hours'": "CAST it to TIMESTAMP",
     "SELECT DATE '2020-01-01' + CASE WHEN n > 0 THEN INTERVAL '1 hour' END FROM a": "TIMESTAMP",

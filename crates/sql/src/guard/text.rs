@@ -142,6 +142,11 @@ fn tokenize(text: &str, language: Language) -> Result<Vec<TokenWithSpan>> {
             Token::Word(_) => words += 1,
             Token::StringConcat if language == Language::Adql => words += 1,
             _ if OPERATORS.split(' ').any(|operator| operator == token.to_string()) => words += 1,
+            Token::Tilde if matches!(before, Token::Word(_)) => {
+                return Err(invalid!(
+                    "a statement cannot use '~'; put the name of a private table in double quotes, as in \"vera~pairs\""
+                ));
+            }
             _ => return Err(invalid!("a statement cannot use '{token}'; it may use {OPERATORS}")),
         }
         if depth > DEEPEST_BRACKETS {
