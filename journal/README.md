@@ -23,7 +23,6 @@ These are the [known issues](../docs/known-issues.md).
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
-- [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
 
@@ -373,6 +372,7 @@ These are the [known issues](../docs/known-issues.md).
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
 - [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
+- [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ## The decisions
 

@@ -20,6 +20,7 @@ use skyweave_query::carry;
 use skyweave_query::walk::{VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::grouped::place_of;
+use super::hidden::SORT_KEY;
 use super::names::{NAMED, call};
 use super::parts::OwnParts;
 use super::rephrase::{has_group_by, has_subquery, select_all_from, uses_alias};
@@ -55,6 +56,9 @@ impl VisitorMut for Sorts {
         };
         if keys.iter().any(|key| is_computed(&key.expr)) {
             check_aliases_unlike_groups(&query.body)?;
+        }
+        if let SetExpr::Select(select) = &mut *query.body {
+            keys.iter_mut().for_each(|key| select_if_beside_a_star(&mut key.expr, select));
         }
         let grouped = query.body.as_select().filter(|select| has_group_by(select));
         let groups = grouped.map(groups_with_subqueries).unwrap_or_default();
@@ -177,9 +181,39 @@ fn goes_by_name(key: &mut Expr, select: &Select) -> bool {
     !is_group && !is_distinct && select.projection.iter().any(is_unnamed) || uses_alias(key, select)
 }
 
+/// The places after a `*` are not known yet, so a value there may or may not be a key of the groups.
+/// A sort `key` that computes with such a value is selected too, and is then right in either case.
+fn select_if_beside_a_star(key: &mut Expr, select: &mut Select) {
+    let value_of = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            Some(expr.clone())
+        }
+        _ => None,
+    };
+    let GroupByExpr::Expressions(groups, _) = &select.group_by else { return };
+    // One more column would change which rows are distinct.
+    let is_distinct = matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
+    let has_places = groups.iter().any(|group| place_of(group).is_some());
+    if is_distinct
+        || !has_places
+        || !has_subquery(key)
+        || selects(select, key)
+        || uses_alias(key, select)
+    {
+        return;
+    }
+    let after_star = select.projection.iter().map(value_of).skip_while(Option::is_some).flatten();
+    let unknown = Vec::from_iter(after_star.filter(has_subquery));
+    let find = |part: &Expr| if unknown.contains(part) { Break(()) } else { Continue(()) };
+    if visit_expressions(key, find).is_break() {
+        let alias = Ident::new(format!("{SORT_KEY}at {})", select.projection.len()));
+        let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
+        select.projection.push(SelectItem::ExprWithAlias { expr, alias });
+    }
+}
+
 /// The keys of the `GROUP BY` that have a subquery, and that mean the same in an `ORDER BY`.
 fn groups_with_subqueries(select: &Select) -> Vec<Expr> {
-    // The places after a `*` are not known yet.
     let mut follows_star = false;
     let selected = select.projection.iter().enumerate().filter_map(|(place, item)| {
         let (value, alias) = match item {
