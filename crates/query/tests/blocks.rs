@@ -285,9 +285,9 @@ fn a_small_match_finds_the_same_in_its_near_blocks_at_poles_corners_and_edges() 
         for (find, keep) in
             finds.into_iter().chain([(nearest(2), Keep::Left), (nearest(1), Keep::Unmatched)])
         {
-            for arcsec in [1.0, 20.0] {
+            for (arcsec, columns) in [(1.0, &["*"][..]), (20.0, &["*"]), (1.0, &[]), (20.0, &[])] {
                 let (query, unit) = (
-                    matching(arcsec, find, keep, &["*"]),
+                    matching(arcsec, find, keep, columns),
                     unit(&left, Some(&right), find == Find::Mutual),
                 );
                 let found = checked(&store, query, &unit).rows.len();

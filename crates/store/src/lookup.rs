@@ -17,12 +17,16 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::BLOCK_ROWS;
 use crate::kind::Number;
+use crate::mapping::prefetch;
 use crate::outline::rows_of_block;
 use crate::pack::damaged;
 use crate::vectors::vectorised;
 
 const ROWS_PER_BUCKET: usize = 32;
 const HEADING_BYTES: usize = 8;
+
+/// Memory is asked for a bucket this many turns before it is read.
+const BUCKETS_AHEAD: usize = 16;
 
 /// With so many bits of hash, under one look-up in two hundred names a block for nothing.
 const LEAST_HASH_BITS: u32 = 13;
@@ -135,19 +139,20 @@ impl Lookup {
         let (headings, entries) = column[self.start..].split_at(self.buckets * HEADING_BYTES + 4);
         let (width, block_mask) = (self.entry_bytes(), (1 << self.block_bits) - 1);
         let unsound = || damaged("a table of ids fails its checksum");
-        // Each of these loops waits for many parts of memory at once, as a single loop could not.
+        // A loop of its own waits for many of the headings at once.
         let headings = Vec::from_iter(ids.hashes.iter().map(|&hash| {
             let (bucket, _) = self.place_of(hash);
             [0, 1, 2].map(|word| u32::from_le_bytes(headings.as_chunks().0[2 * bucket + word]))
         }));
         let bucket_at =
             |[first, _, end]: [u32; 3]| entries.get(first as usize * width..end as usize * width);
-        let touch = |bytes: &[u8]| Some(bytes.first()? ^ bytes[bytes.len() / 2] ^ bytes.last()?);
-        let touched = headings.iter().filter_map(|&heading| touch(bucket_at(heading)?));
-        std::hint::black_box(touched.fold(0, |all, byte| all ^ byte));
+        let fetch = |&heading: &[u32; 3]| prefetch(bucket_at(heading).unwrap_or_default());
+        let mut ahead = headings.iter();
+        ahead.by_ref().take(BUCKETS_AHEAD).for_each(fetch);
 
         let (mut blocks, mut copy) = (Vec::new(), Vec::new());
-        for (&hash, heading @ [_, checksum, _]) in ids.hashes.iter().zip(headings) {
+        for (&hash, &heading @ [_, checksum, _]) in ids.hashes.iter().zip(&headings) {
+            ahead.next().into_iter().for_each(fetch);
             let (bucket, wanted) = self.place_of(hash);
             bucket_at(heading).ok_or_else(unsound)?.clone_into(&mut copy);
             if self.checksum(bucket, &copy) != checksum {

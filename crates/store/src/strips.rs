@@ -27,7 +27,7 @@ pub const STRIP_ROWS: usize = 32;
 const STRIPS_PER_BLOCK: usize = BLOCK_ROWS / STRIP_ROWS;
 
 /// Memory is asked for a strip this many turns before it is read, so that the waits overlap.
-const STRIPS_AHEAD: usize = 8;
+const STRIPS_AHEAD: usize = 16;
 
 /// A column of plain numbers, whose bytes may change if they are in a file.
 pub(crate) struct Strips<'a> {

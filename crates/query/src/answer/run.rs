@@ -375,6 +375,8 @@ pub(super) fn read(
     columns: &[usize],
 ) -> Result<Vec<ArrayRef>> {
     match part {
+        // Strips are large and serve one unit. Keeping them would cost the next unit fresh memory.
+        Some(part @ Selection::Strips(_)) => segments.read_once(slice.segment, columns, part),
         Some(part) => segments.read_some(slice.segment, columns, part),
         None => segments.read(slice.segment, columns),
     }

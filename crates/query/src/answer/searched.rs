@@ -8,7 +8,7 @@ use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
 use skyweave_sky::join::{rows_near, with_rows_near_outliers};
 use skyweave_sky::{Angle, Points};
-use skyweave_store::{BLOCK_ROWS, Selection};
+use skyweave_store::{BLOCK_ROWS, STRIP_ROWS, Selection};
 
 use super::blocks::Choice;
 use super::run::{ROWS_PER_PICKED, Run, once, values};
@@ -17,9 +17,12 @@ use crate::{Segments, Side, Slice, Task};
 /// With fewer rows than this for each left row, picking out the near ones would cost more than it saves.
 const LEAST_ROWS_PER_PROBE: usize = 8;
 
-/// The same if only ids and positions are read, which need no decoding. Each other column saves as much
+/// The same if only ids and positions are read. Those need no decoding, so whole strips of them are taken.
+const LEAST_ROWS_PER_PROBE_FOR_STRIPS: usize = 32;
+
+/// What picking costs for each left row, in rows of ids and positions. Each other column costs as much
 /// as [`LEAST_ROWS_PER_PROBE`] times all of those.
-const LEAST_PLAIN_ROWS_PER_PROBE: usize = 48;
+const PLAIN_ROWS_PER_PICK: usize = 256;
 
 /// Units pick their own rows until, between them, they have been through a slice's keys so many times.
 const MOST_PASSES: usize = 4;
@@ -94,7 +97,7 @@ impl<'a> Searched<'a> {
         }
     }
 
-    /// The rows of a slice's chosen blocks whose keys are near `probing`, unless they are too many.
+    /// The rows or strips of a slice's chosen blocks whose keys are near `probing`, unless they are too many.
     fn pick(
         &self,
         number: usize,
@@ -108,7 +111,10 @@ impl<'a> Searched<'a> {
             + self.task.binding().motion_columns(self.side).count()
             + self.task.filters(self.side).count()
             + usize::from(self.task.reads_identities());
-        let least_rows = LEAST_PLAIN_ROWS_PER_PROBE / (1 + LEAST_ROWS_PER_PROBE * others);
+        let least_rows = match others {
+            0 => LEAST_ROWS_PER_PROBE_FOR_STRIPS,
+            _ => PLAIN_ROWS_PER_PICK / (1 + LEAST_ROWS_PER_PROBE * others),
+        };
         let (radius, outliers) =
             slice.widening().map_or((radius, &[][..]), |it| (it.usual, &it.outliers[..]));
         let is_worth_it = radius <= Angle::WIDEST_WINDOW
@@ -122,6 +128,11 @@ impl<'a> Searched<'a> {
         let part = part.as_ref();
         if part.is_some_and(Selection::is_empty) {
             return Ok(part.cloned());
+        }
+        if let Some(Selection::Strips(strips)) = part.filter(|_| others == 0) {
+            keys_read.set(keys_read.get() + strips.len() * STRIP_ROWS);
+            // A wide radius may want nearly all the rows, and those are best read in place.
+            return Ok(part.filter(|_| 4 * strips.len() * STRIP_ROWS <= 3 * rows).cloned());
         }
         let keys = match part {
             Some(part) => self.segments.read_once(slice.segment, &[key], part),
