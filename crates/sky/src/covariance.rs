@@ -93,6 +93,20 @@ pub struct Agreement {
 }
 
 impl Agreement {
+    /// False only if the rows are more than `sigma` apart. This is far quicker than [`Self::of`].
+    #[inline(always)]
+    pub(crate) fn may_be_within(
+        sigma: f64,
+        [one, other]: [Estimate; 2],
+        separation: Angle,
+    ) -> bool {
+        // No direction has more variance than this, and projecting onto another plane adds none.
+        let most = |Covariance { first, second, mixed }| first.max(second) + mixed.abs();
+        let variance = most(one.covariance) + most(other.covariance);
+        // The extra thousandth is far more than rounding can take away.
+        separation.arcsec().powi(2) <= 1.001 * sigma * sigma * variance
+    }
+
     /// This is symmetric, and has the same bits on every machine.
     #[inline]
     pub(crate) fn of(rows: [Estimate; 2], separation: Angle) -> Self {

@@ -87,11 +87,13 @@ impl Comparison {
         rows: [u32; 2],
         separation: Angle,
     ) -> Agreement {
+        Agreement::of(self.estimates(sides, rows), separation)
+    }
+
+    #[inline(always)]
+    fn estimates(self, sides: [&Classed<'_>; 2], rows: [u32; 2]) -> [Estimate; 2] {
         let year = self.year(sides, rows);
-        Agreement::of(
-            [sides[0].estimate(rows[0], year), sides[1].estimate(rows[1], year)],
-            separation,
-        )
+        [sides[0].estimate(rows[0], year), sides[1].estimate(rows[1], year)]
     }
 
     /// Measures the candidates that follow the measured `pairs`, and keeps those that pass, in order.
@@ -127,7 +129,10 @@ impl Comparison {
         match self.limit {
             Limit::Radius(radius) => separation <= radius,
             Limit::Sigma(sigma, cap) => {
-                separation <= cap && self.agreement(sides, rows, separation).sigma <= sigma
+                let estimates = self.estimates(sides, rows);
+                separation <= cap
+                    && Agreement::may_be_within(sigma, estimates, separation)
+                    && Agreement::of(estimates, separation).sigma <= sigma
             }
             Limit::OwnRadii => separation <= own(0) + own(1),
         }
