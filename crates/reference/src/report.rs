@@ -26,12 +26,12 @@ pub struct Report {
 }
 
 /// The mistakes of one kind.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Mistakes {
+#[derive(Clone, Debug, PartialEq)]
+pub struct Mistakes<T = Claim> {
     /// How many there were.
     pub count: usize,
     /// The first few.
-    pub examples: Vec<Claim>,
+    pub examples: Vec<T>,
 }
 
 impl Report {
@@ -65,8 +65,22 @@ impl Report {
     }
 }
 
-impl Mistakes {
-    pub(crate) fn note(&mut self, example: impl FnOnce() -> Claim) {
+impl<T> Default for Mistakes<T> {
+    fn default() -> Self {
+        Self { count: 0, examples: Vec::new() }
+    }
+}
+
+impl<T: fmt::Display> Mistakes<T> {
+    /// Writes a few lines about them, if there are any.
+    pub(crate) fn list(&self, kind: &str, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.count > 0 {
+            write!(out, "\n{} {kind}, such as:", self.count)?;
+        }
+        self.examples.iter().try_for_each(|example| write!(out, "\n  {example}"))
+    }
+
+    pub(crate) fn note(&mut self, example: impl FnOnce() -> T) {
         self.count += 1;
         if self.examples.len() < EXAMPLES {
             self.examples.push(example());
@@ -85,10 +99,6 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let verdict = if self.is_correct() { "correct" } else { "wrong" };
         write!(out, "{verdict}: {} rows checked, {} borderline", self.rows, self.borderline)?;
-        for (kind, mistakes) in self.kinds().iter().filter(|(_, mistakes)| mistakes.count > 0) {
-            write!(out, "\n{} {kind}, such as:", mistakes.count)?;
-            mistakes.examples.iter().try_for_each(|example| write!(out, "\n  {example}"))?;
-        }
-        Ok(())
+        self.kinds().iter().try_for_each(|(kind, mistakes)| mistakes.list(kind, out))
     }
 }

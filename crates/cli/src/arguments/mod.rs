@@ -3,6 +3,7 @@
 mod astrometry;
 mod columns;
 mod gateway;
+mod grouping;
 mod limits;
 mod output;
 mod question;
@@ -15,6 +16,7 @@ pub(crate) mod values;
 
 pub(crate) use columns::ColumnOptions;
 pub(crate) use gateway::GatewayOptions;
+pub(crate) use grouping::GroupingOptions;
 pub(crate) use limits::LimitOptions;
 pub(crate) use output::OutputOptions;
 pub(crate) use question::{Asked, QuestionOptions};

@@ -99,3 +99,71 @@ fn an_old_version_is_never_judged_by_the_columns_of_a_newer_catalog() {
     folder.succeed("export stars old.parquet --store sky --at 1");
     folder.succeed("verify old.parquet old.parquet -r 1");
 }
+
+/// At 1", `a` 1, `b` x and `a` 2 are a chain. Two far rows share the id 3, and `a` 4 reaches `b` y in 2010.
+fn two_catalogs_to_group() -> Folder {
+    let folder = Folder::new();
+    let rows = "1,5,5,0,0\n2,5,5.0004,0,0\n3,9,9,0,0\n3,8,8,0,0\n4,7,7,0,3600";
+    folder.write("a.csv", &format!("id,ra,dec,pmra,pmdec\n{rows}\n"));
+    folder.write("b.csv", "id,ra,dec\nx,5,5.0002\ny,7,7.01\n");
+    folder.succeed("ingest a a.csv --store sky --epoch 2000");
+    folder.succeed("ingest b b.csv --store sky");
+    folder
+}
+
+#[test]
+fn the_engines_groups_are_right_for_their_own_epoch_and_version_only() {
+    let folder = two_catalogs_to_group();
+    let asked = "a b --store sky -r 1";
+    folder.succeed(&format!("group {asked} --at-epoch 2010 -o groups.csv"));
+    for (more, code, finding) in [
+        ("", 0, "correct: 7 rows checked in 5 groups"),
+        ("--at-epoch 2010", 0, "correct: 7 rows checked in 4 groups"),
+        ("--at-epoch 2010 --file groups.csv", 0, "correct: 7 rows checked in 4 groups"),
+        ("--file groups.csv", 1, "1 extra, such as:\n  a group of 2: a \"4\", b \"y\""),
+    ] {
+        let outcome = folder.run_after("", &format!("verify --groups {asked} {more}"));
+        assert!(outcome.code == Some(code) && outcome.out.contains(finding), "{}", outcome.out);
+    }
+    folder.succeed("ingest b b.csv --store sky --key again");
+    let line = format!("verify --groups {asked} --at-epoch 2010 --file groups.csv");
+    assert_eq!(folder.run_after("", &line).code, Some(1));
+    folder.succeed(&format!("{line} --at 2"));
+}
+
+#[test]
+fn each_kind_of_tampering_with_groups_is_caught() {
+    let folder = two_catalogs_to_group();
+    let right = "a,1,7,3\nb,x,7,3\na,2,7,3\na,3,1,1\na,3,2,1\na,4,3,1\nb,y,4,1\n";
+    for (old, new, code, finding) in [
+        ("", "", 0, "correct"),
+        ("7,3\nb,x,7,3\na,2,7,3", "7,2\nb,x,7,2\na,2,8,1", 1, "2 extra"),
+        ("3,1,1\na,3,2,1", "3,1,2\na,3,1,2", 1, "2 missing"),
+        ("a,3,2,1\n", "", 1, "1 missing"),
+        ("b,y,4,1\n", "b,y,4,1\nb,y,5,1\n", 1, "1 extra"),
+        ("b,y", "a,y", 1, "1 extra"),
+        ("b,x,7,3", "b,x,7,2", 1, "1 with a wrong group_size"),
+        ("b,x,7,3", "b,x,7,", 1, "1 with a wrong group_size"),
+        ("b,x,7,3", "b,x,,3", 2, ""),
+    ] {
+        let rows = right.replacen(old, new, 1);
+        folder.write("groups.csv", &format!("catalog,id,group_id,group_size\n{rows}"));
+        let outcome =
+            folder.run_after("", "verify --groups a b --store sky -r 1 --file groups.csv");
+        assert!(outcome.code == Some(code) && outcome.out.contains(finding), "{}", outcome.out);
+    }
+}
+
+#[test]
+fn a_pair_just_at_the_radius_may_link_its_rows_or_not() {
+    let folder = Folder::new();
+    folder.write("a.csv", "id,ra,dec\n1,5,0\n2,5,0.125\n3,5,0.5\n");
+    folder.succeed("ingest groups a.csv --store sky");
+    folder.succeed("verify groups groups --store sky -r 450");
+    for ([second, third], code) in [([0, 2], 0), ([1, 2], 0), ([1, 1], 1)] {
+        let rows = format!("groups,1,0\ngroups,2,{second}\ngroups,3,{third}");
+        folder.write("claimed.csv", &format!("catalog,id,group_id\n{rows}\n"));
+        let line = "verify --groups groups --store sky -r 450 --file claimed.csv";
+        assert_eq!(folder.run_after("", line).code, Some(code), "{rows}");
+    }
+}

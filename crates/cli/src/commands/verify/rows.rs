@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef, UInt64Type};
 use arrow::error::ArrowError;
-use skyweave_client::{Query, Source, on_own_thread, open_table};
+use skyweave_client::{Query, Sky, Source, Version, on_own_thread, open_table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_reference::{self as reference, Claim, Id, Scores, Star};
 
@@ -31,20 +31,31 @@ pub(super) fn sources(
     asked: &Asked,
     watch: &Watch,
 ) -> Result<Rows> {
-    let name = match side {
-        Source::Upload(index) => {
-            return sources_in_file(&asked.sides.files[*index], has_stars, watch);
+    match side {
+        Source::Upload(index) => sources_in_file(&asked.sides.files[*index], has_stars, watch),
+        Source::Catalog(name) => {
+            let at = (&asked.sides.sky, asked.answer.version());
+            sources_in_catalog(at, name, None, has_stars, watch)
         }
-        Source::Catalog(name) => name,
-    };
-    let layout = asked.sides.sky.layout_at(name, asked.answer.version(), watch.call())?;
+    }
+}
+
+/// Every row of a catalog. Its ids keep their type, unless they are to have another `id_type`.
+pub(super) fn sources_in_catalog(
+    (sky, version): (&Sky, Version),
+    name: &str,
+    id_type: Option<&DataType>,
+    has_stars: bool,
+    watch: &Watch,
+) -> Result<Rows> {
+    let layout = sky.layout_at(name, version, watch.call())?;
     layout.check_has_positions(name)?;
     let [id, ra, dec] = layout.role_names().unwrap_or_default();
     let more = layout.motion_names().into_values().filter(|_| has_stars);
     let columns = [id, ra, dec].into_iter().chain(more).map(String::from).collect();
-    let whole = Query { columns, at: Some(asked.answer.version()), ..Query::search(side.clone()) };
-    let answer = asked.sides.sky.query(whole, Vec::new(), watch.call())?;
-    let id = Some((id, layout.schema.field(layout.id).data_type()));
+    let whole = Query { columns, at: Some(version), ..Query::search(Source::Catalog(name.into())) };
+    let answer = sky.query(whole, Vec::new(), watch.call())?;
+    let id = Some((id, id_type.unwrap_or(layout.schema.field(layout.id).data_type())));
     let locate = |row| format!("row {row} of '{name}'");
     let stars = |rows: &_| has_stars.then(|| stars::of(rows, &layout, &HashMap::new()));
     read_sources(answer.rows(watch.call_with_bar("searching")), id, [ra, dec], stars, locate)
@@ -162,7 +173,7 @@ pub(super) fn claims(
     Ok((claims, scores))
 }
 
-fn ids(batch: &RecordBatch, name: &str, kind: &DataType) -> Result<Vec<Option<Id>>> {
+pub(super) fn ids(batch: &RecordBatch, name: &str, kind: &DataType) -> Result<Vec<Option<Id>>> {
     fn all<T: Into<Id>>(ids: impl IntoIterator<Item = Option<T>>) -> Vec<Option<Id>> {
         ids.into_iter().map(|id| id.map(T::into)).collect()
     }
@@ -187,7 +198,7 @@ fn cast_exactly(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef, ArrowErr
     Ok(converted)
 }
 
-fn numbers(batch: &RecordBatch, name: &str) -> Result<Float64Array> {
+pub(super) fn numbers(batch: &RecordBatch, name: &str) -> Result<Float64Array> {
     let numbers = cast(column(batch, name)?, &DataType::Float64)
         .map_err(|cause| invalid!("column '{name}' should hold numbers ({cause})"))?;
     Ok(numbers.as_primitive::<Float64Type>().clone())

@@ -1,0 +1,186 @@
+//! Compares claimed groups with the connected components of the true pairs.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
+
+use rayon::prelude::*;
+
+use crate::astrometry::{Astrometry, Epoch, Star};
+use crate::neighbours::Neighbours;
+use crate::question::Question;
+use crate::report::Mistakes;
+use crate::source::{Id, Source};
+
+/// A report names this many rows of a group.
+const ROWS_SHOWN: usize = 4;
+
+/// Which rows of some catalogs are linked by chains of pairs.
+#[derive(Clone, Copy, Debug)]
+pub struct Grouping<'a> {
+    /// The rows of all the catalogs.
+    pub rows: &'a [Source],
+    /// The catalog of each row.
+    pub catalogs: &'a [&'a str],
+    /// The greatest separation of a pair, inclusive.
+    pub radius_arcsec: f64,
+    /// The Julian year to which the rows move, if any, and a star for each row.
+    pub motion: Option<(f64, &'a [Star])>,
+}
+
+/// A row of somebody else's groups.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    /// The row's catalog.
+    pub catalog: String,
+    /// The row's id.
+    pub id: Id,
+    /// Any number that just the rows of its group have.
+    pub group_id: Id,
+    /// How many rows its group has, if that is claimed.
+    pub group_size: Option<f64>,
+}
+
+/// What was wrong with claimed groups, if anything.
+#[derive(Debug, Default)]
+pub struct GroupReport {
+    /// How many rows were claimed.
+    pub rows: usize,
+    /// How many groups they were in.
+    pub groups: usize,
+    /// How many pairs rounding could put in or leave out. Their rows may be linked or not.
+    pub borderline: usize,
+    /// True groups that were not claimed.
+    pub missing: Mistakes<String>,
+    /// Claimed groups that are not true.
+    pub extra: Mistakes<String>,
+    /// Claimed groups in which a row has the wrong `group_size`.
+    pub wrong_sizes: Mistakes<String>,
+}
+
+/// A catalog and an id, which is all that an answer tells of a row. Several rows may have the same.
+type Name<'a> = (&'a str, &'a Id);
+
+impl Membership {
+    fn name(&self) -> Name<'_> {
+        (&self.catalog, &self.id)
+    }
+}
+
+impl<'a> Grouping<'a> {
+    /// Judges claimed groups, whose rows may come in any order.
+    pub fn check(&self, claims: &'a [Membership]) -> GroupReport {
+        let (links, borderline) = self.links(claims);
+        let mut unclaimed = BTreeMap::<_, usize>::new();
+        for rows in components(&links) {
+            *unclaimed.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
+        }
+        let mut report = GroupReport { rows: claims.len(), borderline, ..GroupReport::default() };
+        let mut claims = Vec::from_iter(claims);
+        claims.par_sort_unstable_by_key(|&claim| &claim.group_id);
+        for group in claims.chunk_by(|one, other| one.group_id == other.group_id) {
+            report.groups += 1;
+            let names = sorted(group.iter().map(|claim| claim.name()));
+            match unclaimed.get_mut(&names) {
+                Some(count @ 1..) => *count -= 1,
+                _ => report.extra.note(|| described(&names)),
+            }
+            if group.iter().filter_map(|it| it.group_size).any(|size| size != group.len() as f64) {
+                report.wrong_sizes.note(|| described(&names));
+            }
+        }
+        for (names, count) in unclaimed {
+            (0..count).for_each(|_| report.missing.note(|| described(&names)));
+        }
+        report
+    }
+
+    fn name(&self, row: usize) -> Name<'a> {
+        (self.catalogs[row], &self.rows[row].id)
+    }
+
+    /// Each row's partners, and the number of borderline pairs. Those count if a claimed group has both ends.
+    fn links(&self, claims: &'a [Membership]) -> (Vec<Vec<usize>>, usize) {
+        let astrometry = self.motion.map(|(year, stars)| Astrometry {
+            stars: [stars; 2],
+            epoch: Some(Epoch::Year(year)),
+            sigma: None,
+            prior: None,
+        });
+        let question = Question { astrometry, ..Question::within(self.rows, self.radius_arcsec) };
+        let neighbours = Neighbours::new(question);
+        let later_than = |row: usize| {
+            let later = neighbours.of_left(row).into_iter().filter(move |other| other.row > row);
+            later.map(move |other| ([row, other.row], other.is_sure))
+        };
+        let pairs: Vec<_> =
+            (0..self.rows.len()).into_par_iter().flat_map_iter(later_than).collect();
+
+        let doubtful = pairs.iter().filter(|(_, is_sure)| !is_sure);
+        let ends = doubtful.clone().flat_map(|(ends, _)| ends);
+        let mut groups_of: HashMap<_, _> =
+            ends.map(|&row| (self.name(row), BTreeSet::new())).collect();
+        for claim in claims {
+            if let Some(groups) = groups_of.get_mut(&claim.name()) {
+                groups.insert(&claim.group_id);
+            }
+        }
+        let mut links = vec![Vec::new(); self.rows.len()];
+        for &([one, other], is_sure) in &pairs {
+            if is_sure || !groups_of[&self.name(one)].is_disjoint(&groups_of[&self.name(other)]) {
+                links[one].push(other);
+                links[other].push(one);
+            }
+        }
+        (links, doubtful.count())
+    }
+}
+
+/// The rows of each connected component, by a search in breadth.
+fn components(links: &[Vec<usize>]) -> impl Iterator<Item = Vec<usize>> {
+    let mut is_new = vec![true; links.len()];
+    (0..links.len()).filter_map(move |first| {
+        let mut visit = |row: usize| std::mem::take(&mut is_new[row]);
+        let (mut rows, mut next) = (visit(first).then(|| vec![first])?, 0);
+        while let Some(&row) = rows.get(next) {
+            rows.extend(links[row].iter().filter(|&&other| visit(other)));
+            next += 1;
+        }
+        Some(rows)
+    })
+}
+
+fn sorted<'a>(names: impl Iterator<Item = Name<'a>>) -> Vec<Name<'a>> {
+    let mut names = Vec::from_iter(names);
+    names.sort_unstable();
+    names
+}
+
+fn described(names: &[Name<'_>]) -> String {
+    let shown = names.iter().take(ROWS_SHOWN).map(|(catalog, id)| format!("{catalog} {id}"));
+    let more = if names.len() > ROWS_SHOWN { ", ..." } else { "" };
+    format!("a group of {}: {}{more}", names.len(), Vec::from_iter(shown).join(", "))
+}
+
+impl GroupReport {
+    /// Whether there were no mistakes.
+    pub fn is_correct(&self) -> bool {
+        self.kinds().iter().all(|(_, mistakes)| mistakes.count == 0)
+    }
+
+    fn kinds(&self) -> [(&str, &Mistakes<String>); 3] {
+        [
+            ("missing", &self.missing),
+            ("extra", &self.extra),
+            ("with a wrong group_size", &self.wrong_sizes),
+        ]
+    }
+}
+
+impl fmt::Display for GroupReport {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rows, groups, borderline, .. } = self;
+        let verdict = if self.is_correct() { "correct" } else { "wrong" };
+        write!(out, "{verdict}: {rows} rows checked in {groups} groups, {borderline} borderline")?;
+        self.kinds().iter().try_for_each(|(kind, mistakes)| mistakes.list(kind, out))
+    }
+}
