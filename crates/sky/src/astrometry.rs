@@ -92,6 +92,15 @@ pub(crate) fn at_least_hypot(x: f64, y: f64) -> f64 {
     if x > y { x + 0.4143 * y } else { y + 0.4143 * x }
 }
 
+/// How many radians east and north a row goes in so many `years`. With NaN anywhere, it stays put.
+#[inline(always)]
+pub(crate) fn step([east, north]: [f64; 2], years: f64) -> [f64; 2] {
+    let scale = years * Angle::from_arcsec(1e-3).radians();
+    let (east, north) = (east * scale, north * scale);
+    let known = |part: f64| if (east + north).is_nan() { 0.0 } else { part };
+    [known(east), known(north)]
+}
+
 /// How fast and how vague a row is, or a bound on that for many rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
@@ -159,10 +168,8 @@ impl Astrometry<'_> {
         if !self.has_motion() {
             return [0.0; 2];
         }
-        let scale = (year - self[Quantity::Epoch][row]) * Angle::from_arcsec(1e-3).radians();
-        let (east, north) = (self[Quantity::PmEast][row], self[Quantity::PmNorth][row]);
-        let step = [east * scale, north * scale];
-        if (step[0] + step[1]).is_nan() { [0.0; 2] } else { step }
+        let motion = [self[Quantity::PmEast][row], self[Quantity::PmNorth][row]];
+        step(motion, year - self[Quantity::Epoch][row])
     }
 
     /// How well a row's position is known in `year`, or else at its own epoch.

@@ -41,7 +41,7 @@ pub use covariance::Agreement;
 pub use extremes::{Extremes, MOST_OUTLIERS, Outliers};
 pub use keys::keys_of;
 pub use margin::margin_copies;
-pub use points::{Points, rows_in};
+pub use points::{Points, are_in_order, rows_in};
 pub use position::Position;
 pub use probability::Prior;
 pub use region::{Overlap, Region};

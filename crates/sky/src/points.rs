@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Key, Position};
+use crate::{Key, Position, with_vectors};
 
 /// Rows whose positions were checked when they entered, and of which some may be set aside.
 #[derive(Clone, Copy, Debug)]
@@ -53,4 +53,13 @@ impl Points<'_> {
 pub fn rows_in(sorted: &[Key], keys: Range<Key>) -> Range<usize> {
     let first_from = |limit| sorted.partition_point(|&key| key < limit);
     first_from(keys.start)..first_from(keys.end)
+}
+
+/// Whether `keys` are sorted. They nearly always are, so this does not stop early, and uses vectors.
+pub fn are_in_order(keys: &[Key]) -> bool {
+    let neighbours = keys.iter().zip(keys.get(1..).unwrap_or_default());
+    with_vectors(
+        #[inline(always)]
+        || neighbours.fold(true, |all, (key, next)| all & (key <= next)),
+    )
 }

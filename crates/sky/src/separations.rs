@@ -14,37 +14,52 @@ pub(crate) fn measure(
     radius: Angle,
     arcsec: &mut [f64],
 ) {
-    let mut columns = Columns([[0.0; PAIRS_AT_ONCE]; 4]);
+    let mut columns = Columns::ZEROS;
     for (number, pair) in (0..PAIRS_AT_ONCE).zip(pairs) {
         columns.set(number, pair);
     }
-    let usual = if radius.radians() < 2.0 * SMALL {
-        with_vectors(
-            #[inline(always)]
-            || columns.usual_separations(),
-        )
-    } else {
-        [f64::NAN; PAIRS_AT_ONCE]
-    };
-    for (number, (arcsec, usual)) in arcsec.iter_mut().zip(&usual).enumerate() {
-        *arcsec = if usual.is_nan() { columns.separation(number) } else { *usual };
-    }
+    columns.measure(radius, arcsec);
 }
 
+/// One number for each of some pairs.
+pub(crate) type Column = [f64; PAIRS_AT_ONCE];
+
 /// The RA and the declination of one side of each pair, and then those of the other.
-struct Columns([[f64; PAIRS_AT_ONCE]; 4]);
+pub(crate) struct Columns([[Column; 2]; 2]);
 
 impl Columns {
+    pub(crate) const ZEROS: Self = Self([[[0.0; PAIRS_AT_ONCE]; 2]; 2]);
+
+    pub(crate) fn side_mut(&mut self, side: usize) -> &mut [Column; 2] {
+        &mut self.0[side]
+    }
+
+    /// The same as [`measure`], for the pairs that are here.
+    #[inline(always)]
+    pub(crate) fn measure(&self, radius: Angle, arcsec: &mut [f64]) {
+        let usual = if radius.radians() < 2.0 * SMALL {
+            with_vectors(
+                #[inline(always)]
+                || self.usual_separations(),
+            )
+        } else {
+            [f64::NAN; PAIRS_AT_ONCE]
+        };
+        for (number, (arcsec, usual)) in arcsec.iter_mut().zip(&usual).enumerate() {
+            *arcsec = if usual.is_nan() { self.separation(number) } else { *usual };
+        }
+    }
+
     #[inline(always)]
     fn set(&mut self, number: usize, pair: [Position; 2]) {
         for (side, Position { ra_deg, dec_deg }) in pair.into_iter().enumerate() {
-            (self.0[2 * side][number], self.0[2 * side + 1][number]) = (ra_deg, dec_deg);
+            (self.0[side][0][number], self.0[side][1][number]) = (ra_deg, dec_deg);
         }
     }
 
     #[inline(always)]
     fn position(&self, number: usize, side: usize) -> Position {
-        Position { ra_deg: self.0[2 * side][number], dec_deg: self.0[2 * side + 1][number] }
+        Position { ra_deg: self.0[side][0][number], dec_deg: self.0[side][1][number] }
     }
 
     #[inline(always)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::buffer::BooleanBuffer;
 use skyweave_error::Result;
 use skyweave_sky::join::{blocks_around, blocks_near, blocks_near_outliers};
-use skyweave_sky::{Angle, Key, Points, Region};
+use skyweave_sky::{Angle, Key, Points, Region, are_in_order};
 use skyweave_store::{BLOCK_ROWS, Outline, STRIP_ROWS, Selection};
 
 use crate::reach::Widening;
@@ -85,7 +85,7 @@ impl Choice {
         let roughly = || {
             let around =
                 || numbers_of(blocks_around(probing.keys, usual, least, greatest).into_iter());
-            probing.keys.is_sorted().then(around)
+            are_in_order(probing.keys).then(around)
         };
         let near = (usual <= Angle::WIDEST_WINDOW)
             .then(|| self.near(probing, usual).or_else(roughly))??;

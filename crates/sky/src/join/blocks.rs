@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use super::sweep::Sweep;
 use crate::reach::Reach;
 use crate::window::{Window, seek};
-use crate::{Angle, Cell, Key, Points};
+use crate::{Angle, Cell, Key, Points, are_in_order};
 
 /// For each block, whether it may have a row within `radius` of a selected row of `probing`.
 ///
@@ -40,7 +40,8 @@ pub fn blocks_near_outliers(
 
 /// Where rows are needed because of `outliers`. None if any of them reaches too far for windows of keys.
 fn circles_of(outliers: &[(Key, Angle, Angle)], probing: &[Key]) -> Option<Vec<(Key, Reach)>> {
-    let (mut sweep, is_sorted) = (Sweep::new(probing), outliers.is_empty() || probing.is_sorted());
+    let (mut sweep, is_sorted) =
+        (Sweep::new(probing), outliers.is_empty() || are_in_order(probing));
     let is_of_concern = |&&(key, distance, _): &&(Key, Angle, Angle)| {
         !is_sorted
             || distance > Angle::WIDEST_WINDOW

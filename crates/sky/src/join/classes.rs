@@ -2,7 +2,7 @@
 
 use super::{Leeway, Limit};
 use crate::astrometry::{Extents, ROWS_AT_ONCE};
-use crate::{Astrometry, Key, Points, Quantity, with_vectors};
+use crate::{Astrometry, Key, Points, Quantity, are_in_order, with_vectors};
 
 /// The first class has rows with up to this much leeway. Those are nearly all of a catalog like Gaia,
 /// so they are not copied. Each other class has up to four times the leeway of the last.
@@ -84,7 +84,7 @@ impl Classes {
         others.retain(|class| !class.rows.is_empty());
         let [drift_arcsec, blur_arcsec] = greatest.map(f64::from_bits);
         let first = is_in_first.contains(&true).then_some(Leeway { drift_arcsec, blur_arcsec });
-        Self { are_in_order: points.keys.is_sorted(), is_in_first, first, others }
+        Self { are_in_order: are_in_order(points.keys), is_in_first, first, others }
     }
 }
 
@@ -127,22 +127,35 @@ impl Leeways {
                 *years = (last - epoch).max(epoch - first);
             }
         }
-        let (mut beyond, [mut drift, mut blur]) = ([0; ROWS_AT_ONCE / 64], *greatest);
-        for (word, bits) in beyond.iter_mut().enumerate().take(rows.len().div_ceil(64)) {
-            let mut found = 0;
-            for bit in 0..64 {
-                let place = 64 * word + bit;
-                let Leeway { drift_arcsec, blur_arcsec } =
-                    limit.leeway(self.extents.of(place), self.years[place]);
-                (self.drifts[place], self.blurs[place]) = (drift_arcsec, blur_arcsec);
-                let is_beyond = drift_arcsec + blur_arcsec > FIRST_LIMIT_ARCSEC;
-                found |= u64::from(is_beyond) << bit;
-                drift = drift.max(if is_beyond { 0 } else { drift_arcsec.to_bits() });
-                blur = blur.max(if is_beyond { 0 } else { blur_arcsec.to_bits() });
-            }
-            *bits = found;
+        // Each loop does one thing, or the compiler would not give it vectors.
+        let leeway = |place: usize| limit.leeway(self.extents.of(place), self.years[place]);
+        for place in 0..ROWS_AT_ONCE {
+            self.drifts[place] = leeway(place).drift_arcsec;
         }
-        *greatest = [drift, blur];
+        if !matches!(limit, Limit::Radius(_)) {
+            for place in 0..ROWS_AT_ONCE {
+                self.blurs[place] = leeway(place).blur_arcsec;
+            }
+        }
+        let mut are_beyond = [0; ROWS_AT_ONCE];
+        for (is_beyond, (drift, blur)) in
+            are_beyond.iter_mut().zip(self.drifts.iter().zip(&self.blurs))
+        {
+            *is_beyond = u64::from(drift + blur > FIRST_LIMIT_ARCSEC);
+        }
+        for (greatest, all) in greatest.iter_mut().zip([&self.drifts, &self.blurs]) {
+            let mut most = *greatest;
+            for (arcsec, is_beyond) in all.iter().zip(&are_beyond) {
+                most = most.max(arcsec.to_bits() & is_beyond.wrapping_sub(1));
+            }
+            *greatest = most;
+        }
+        let mut beyond = [0; ROWS_AT_ONCE / 64];
+        for (bits, some) in beyond.iter_mut().zip(are_beyond.as_chunks::<64>().0) {
+            for (bit, is_beyond) in some.iter().enumerate() {
+                *bits |= is_beyond << bit;
+            }
+        }
         beyond
     }
 }

@@ -1,10 +1,10 @@
 //! What makes a pair when rows move or have errors, and how far apart such a pair may be stored.
 
 use super::{Classed, Pairs};
-use crate::astrometry::at_least_hypot;
+use crate::astrometry::{at_least_hypot, step};
 use crate::covariance::Estimate;
-use crate::separations::{self, PAIRS_AT_ONCE};
-use crate::{Agreement, Angle, Extent, Position, with_vectors};
+use crate::separations::{Column, Columns, PAIRS_AT_ONCE};
+use crate::{Agreement, Angle, Extent, Position, Quantity, with_vectors};
 
 /// The epoch at which a pair is measured.
 #[derive(Clone, Copy, Debug)]
@@ -100,48 +100,59 @@ impl Comparison {
     /// The rows' classes play no part.
     pub fn measure(self, sides: [&Classed<'_>; 2], pairs: &mut Pairs) {
         let mut kept = pairs.separation_arcsec.len();
-        for start in (kept..pairs.probing.len()).step_by(PAIRS_AT_ONCE) {
-            let some = start..pairs.probing.len().min(start + PAIRS_AT_ONCE);
-            let rows = [&pairs.probing[some.clone()], &pairs.searched[some.clone()]];
-            let (ours, theirs) = (self.positions(sides, rows, 0), self.positions(sides, rows, 1));
-            let mut arcsec = [0.0; PAIRS_AT_ONCE];
-            let both = (0..PAIRS_AT_ONCE).map(|pair| [ours.of(pair), theirs.of(pair)]);
-            separations::measure(both, Angle::default(), &mut arcsec[..some.len()]);
+        pairs.separation_arcsec.resize(pairs.probing.len(), 0.0);
+        let (probing, searched) = (&mut pairs.probing[..], &mut pairs.searched[..]);
+        let separations = &mut pairs.separation_arcsec[..];
+        let (mut ends, mut arcsec) = (Columns::ZEROS, [0.0; PAIRS_AT_ONCE]);
+        for start in (kept..probing.len()).step_by(PAIRS_AT_ONCE) {
+            let some = start..probing.len().min(start + PAIRS_AT_ONCE);
+            let rows = [&probing[some.clone()], &searched[some.clone()]];
+            for side in [0, 1] {
+                self.write_positions(sides, rows, side, ends.side_mut(side));
+            }
+            ends.measure(Angle::default(), &mut arcsec[..some.len()]);
+            let most_arcsec = self.strike_out(sides, rows, &mut arcsec).arcsec();
             for (candidate, &arcsec) in some.zip(&arcsec) {
-                let rows = [pairs.probing[candidate], pairs.searched[candidate]];
-                if self.passes(sides, rows, Angle::from_arcsec(arcsec)) {
-                    [pairs.probing[kept], pairs.searched[kept]] = rows;
-                    pairs.separation_arcsec.push(arcsec);
-                    kept += 1;
-                }
+                (probing[kept], searched[kept]) = (probing[candidate], searched[candidate]);
+                separations[kept] = arcsec;
+                kept += usize::from(arcsec <= most_arcsec);
             }
         }
+        pairs.separation_arcsec.truncate(kept);
         pairs.probing.truncate(kept);
         pairs.searched.truncate(kept);
     }
 
+    /// Makes NaN the separation of each pair that is too wide for its own rows. Gives the limit for all others.
     #[inline(always)]
-    fn passes(self, sides: [&Classed<'_>; 2], rows: [u32; 2], separation: Angle) -> bool {
-        let own = |side: usize| {
-            let radii = &sides[side].astrometry[crate::Quantity::Error];
-            Angle::from_arcsec(radii.get(rows[side] as usize).copied().unwrap_or_default())
-        };
+    fn strike_out(self, sides: [&Classed<'_>; 2], rows: [&[u32]; 2], arcsec: &mut [f64]) -> Angle {
+        let pairs = rows[0].iter().zip(rows[1]).map(|(&ours, &theirs)| [ours, theirs]).zip(arcsec);
         match self.limit {
-            Limit::Radius(radius) => separation <= radius,
+            Limit::Radius(radius) => radius,
             Limit::Sigma(sigma, cap) => {
-                let estimates = self.estimates(sides, rows);
-                separation <= cap
-                    && Agreement::may_be_within(sigma, estimates, separation)
-                    && Agreement::of(estimates, separation).sigma <= sigma
+                for (rows, arcsec) in pairs.filter(|(_, arcsec)| **arcsec <= cap.arcsec()) {
+                    let (estimates, apart) =
+                        (self.estimates(sides, rows), Angle::from_arcsec(*arcsec));
+                    let passes = Agreement::may_be_within(sigma, estimates, apart)
+                        && Agreement::of(estimates, apart).sigma <= sigma;
+                    *arcsec = if passes { *arcsec } else { f64::NAN };
+                }
+                cap
             }
-            Limit::OwnRadii => separation <= own(0) + own(1),
+            Limit::OwnRadii => {
+                let radii = sides.map(|side| &side.astrometry[Quantity::Error]);
+                for (rows, arcsec) in pairs {
+                    let own = |side: usize| radii[side].get(rows[side] as usize).unwrap_or(&0.0);
+                    *arcsec = if *arcsec <= own(0) + own(1) { *arcsec } else { f64::NAN };
+                }
+                Angle::from_arcsec(f64::INFINITY)
+            }
         }
     }
 
     #[inline(always)]
     fn year(self, sides: [&Classed<'_>; 2], rows: [u32; 2]) -> Option<f64> {
-        let epoch =
-            |side: usize| sides[side].astrometry[crate::Quantity::Epoch][rows[side] as usize];
+        let epoch = |side: usize| sides[side].astrometry[Quantity::Epoch][rows[side] as usize];
         Some(match self.when? {
             When::Year(year) => year,
             When::Probing => epoch(0),
@@ -149,39 +160,55 @@ impl Comparison {
         })
     }
 
-    /// Where the rows of one `side` of some pairs are when they are compared.
+    /// Writes where the rows of one `side` of some pairs are when they are compared.
     #[inline(always)]
-    fn positions(self, sides: [&Classed<'_>; 2], rows: [&[u32]; 2], side: usize) -> Positions {
-        let (Classed { points, astrometry, .. }, mut stored) = (sides[side], Positions::ZEROS);
-        for (pair, &row) in (0..PAIRS_AT_ONCE).zip(rows[side]) {
-            stored.set(pair, points.position(row as usize));
-        }
+    fn write_positions(
+        self,
+        sides: [&Classed<'_>; 2],
+        rows: [&[u32]; 2],
+        side: usize,
+        [ra_deg, dec_deg]: &mut [Column; 2],
+    ) {
+        let Classed { points, astrometry, .. } = sides[side];
+        gather([points.ra_deg, points.dec_deg], rows[side], [ra_deg, dec_deg]);
         let stays = matches!(
             (self.when, side),
             (None, _) | (Some(When::Probing), 0) | (Some(When::Searched), 1)
         );
         if stays || !astrometry.has_motion() {
-            return stored;
+            return;
         }
-        let ([mut east, mut north], mut moved) = ([[0.0; PAIRS_AT_ONCE]; 2], Positions::ZEROS);
-        for (pair, (&ours, &theirs)) in (0..PAIRS_AT_ONCE).zip(rows[0].iter().zip(rows[1])) {
-            let year = self.year(sides, [ours, theirs]).unwrap_or_default();
-            [east[pair], north[pair]] = astrometry.step([ours, theirs][side] as usize, year);
-        }
-        with_vectors(
-            #[inline(always)]
-            || {
-                for pair in 0..PAIRS_AT_ONCE {
-                    moved.set(pair, stored.of(pair).moved_a_little([east[pair], north[pair]]));
-                }
-            },
-        );
-        for pair in 0..rows[side].len() {
-            if moved.of(pair).ra_deg.is_nan() {
-                moved.set(pair, stored.of(pair).moved([east[pair], north[pair]]));
+        let [mut east, mut north, mut epochs, mut years] = [[0.0; PAIRS_AT_ONCE]; 4];
+        let motion =
+            [Quantity::PmEast, Quantity::PmNorth, Quantity::Epoch].map(|it| &astrometry[it]);
+        gather(motion, rows[side], [&mut east, &mut north, &mut epochs]);
+        match self.when {
+            Some(When::Year(year)) => years.fill(year),
+            _ => {
+                gather([&sides[1 - side].astrometry[Quantity::Epoch]], rows[1 - side], [&mut years])
             }
         }
-        moved
+        let step_of = |pair: usize| step([east[pair], north[pair]], years[pair] - epochs[pair]);
+        let are_all_moved = with_vectors(
+            #[inline(always)]
+            || {
+                let ([mut ras, mut decs], mut are_all_moved) = ([*ra_deg, *dec_deg], true);
+                for pair in 0..PAIRS_AT_ONCE {
+                    let stored = Position { ra_deg: ras[pair], dec_deg: decs[pair] };
+                    Position { ra_deg: ras[pair], dec_deg: decs[pair] } =
+                        stored.moved_a_little(step_of(pair));
+                    are_all_moved &= !ras[pair].is_nan();
+                }
+                (*ra_deg, *dec_deg) = (ras, decs);
+                are_all_moved
+            },
+        );
+        for (pair, &row) in rows[side].iter().enumerate().take_while(|_| !are_all_moved) {
+            if ra_deg[pair].is_nan() {
+                Position { ra_deg: ra_deg[pair], dec_deg: dec_deg[pair] } =
+                    points.position(row as usize).moved(step_of(pair));
+            }
+        }
     }
 }
 
@@ -198,19 +225,13 @@ impl Classed<'_> {
     }
 }
 
-/// The RA and the declination of one side of some pairs.
-struct Positions([[f64; PAIRS_AT_ONCE]; 2]);
-
-impl Positions {
-    const ZEROS: Self = Self([[0.0; PAIRS_AT_ONCE]; 2]);
-
-    #[inline(always)]
-    fn of(&self, pair: usize) -> Position {
-        Position { ra_deg: self.0[0][pair], dec_deg: self.0[1][pair] }
-    }
-
-    #[inline(always)]
-    fn set(&mut self, pair: usize, Position { ra_deg, dec_deg }: Position) {
-        (self.0[0][pair], self.0[1][pair]) = (ra_deg, dec_deg);
+/// Copies some `rows` of several `columns` of one length, which is then checked only once for each row.
+#[inline(always)]
+fn gather<const N: usize>(columns: [&[f64]; N], rows: &[u32], into: [&mut Column; N]) {
+    let columns = columns.map(|column| &column[..columns[0].len()]);
+    for (pair, &row) in (0..PAIRS_AT_ONCE).zip(rows) {
+        for number in 0..N {
+            into[number][pair] = columns[number][row as usize];
+        }
     }
 }
