@@ -55,6 +55,8 @@ impl Quantity {
 }
 
 /// A column of each quantity that some rows have. The others are empty.
+///
+/// In a join, rows that all have the same epoch may give it only once.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Astrometry<'a>([&'a [f64]; Quantity::PmErrorNorth as usize + 1]);
 
@@ -157,6 +159,19 @@ impl Astrometry<'_> {
         }
     }
 
+    /// The epoch of all the rows, if it is given only once.
+    #[inline(always)]
+    pub(crate) fn common_epoch(&self) -> Option<f64> {
+        if let [epoch] = self[Quantity::Epoch] { Some(epoch) } else { None }
+    }
+
+    /// One row's value of a quantity that the rows have.
+    #[inline(always)]
+    pub fn value(&self, quantity: Quantity, row: usize) -> f64 {
+        let common = self.common_epoch().filter(|_| quantity == Quantity::Epoch);
+        common.unwrap_or_else(|| self[quantity][row])
+    }
+
     /// Whether any row may move.
     pub(crate) fn has_motion(&self) -> bool {
         !self[Quantity::PmEast].is_empty()
@@ -169,7 +184,7 @@ impl Astrometry<'_> {
             return [0.0; 2];
         }
         let motion = [self[Quantity::PmEast][row], self[Quantity::PmNorth][row]];
-        step(motion, year - self[Quantity::Epoch][row])
+        step(motion, year - self.value(Quantity::Epoch, row))
     }
 
     /// How well a row's position is known in `year`, or else at its own epoch.
@@ -185,7 +200,8 @@ impl Astrometry<'_> {
             Covariance::of_axes(value(ErrorEast), value(ErrorNorth), value(Correlation))
         };
         let Some(year) = year.filter(|_| !self[PmErrorEast].is_empty()) else { return own };
-        let grown = |quantity| (value(quantity) * (year - value(Epoch)) * 1e-3).abs().max(0.0);
+        let years = year - self.common_epoch().unwrap_or_else(|| value(Epoch));
+        let grown = |quantity| (value(quantity) * years * 1e-3).abs().max(0.0);
         own + Covariance::of_axes(grown(PmErrorEast), grown(PmErrorNorth), 0.0)
     }
 }

@@ -85,7 +85,7 @@ impl Choice {
         let roughly = || {
             let around =
                 || numbers_of(blocks_around(probing.keys, usual, least, greatest).into_iter());
-            are_in_order(probing.keys).then(around)
+            (!self.is_mostly_among(probing.keys) && are_in_order(probing.keys)).then(around)
         };
         let near = (usual <= Angle::WIDEST_WINDOW)
             .then(|| self.near(probing, usual).or_else(roughly))??;
@@ -121,6 +121,15 @@ impl Choice {
             )),
             None => Selection::Blocks(near(&self.keys.least, &self.keys.greatest, 1)),
         }
+    }
+
+    /// Whether most of the wanted blocks lie between the first and the last of some `keys`.
+    fn is_mostly_among(&self, keys: &[Key]) -> bool {
+        let Outline { least, greatest, .. } = &*self.keys;
+        let wanted = (0..least.len()).filter(|&block| self.are_wanted[block]);
+        let is_among =
+            |&block: &usize| keys.first() <= least.get(block) && greatest.get(block) <= keys.last();
+        2 * wanted.clone().filter(is_among).count() > wanted.count()
     }
 
     /// Whether reading so many blocks costs less than reading the whole, which copies no plain numbers.

@@ -65,7 +65,8 @@ impl Job<'_> {
     ) -> Result<Compared> {
         let runs = right.iter().map(|run| self.classed(run)).collect::<Result<Vec<_>>>()?;
         let gather = |quantity| {
-            let value = |at: &RunRow| runs[at.run as usize].astrometry[quantity][at.row as usize];
+            let value =
+                |at: &RunRow| runs[at.run as usize].astrometry.value(quantity, at.row as usize);
             (quantity, partners.iter().map(value).collect())
         };
         let all = self.task.layout(Side::Right).motion.columns.keys().copied();
@@ -95,7 +96,18 @@ impl Job<'_> {
         if let Some(radii) = run.own_radii(self.task, self.segments)? {
             return Ok(Measures(vec![(Quantity::Error, radii.into())]));
         }
-        let measures = Measures::read(layout, |it| binding.uses(side, it), |it| run.column(it))?;
+        // A catalog like Gaia has one epoch, which need not be decoded for each row. If it was always
+        // declared, it has no nulls.
+        let is_only_for_epochs = |column| {
+            let mut uses = layout.motion.columns.iter();
+            uses.all(|(&quantity, &of)| of != column || quantity == Quantity::Epoch)
+        };
+        let read = |column| {
+            let may_be_common = layout.motion.was_always_declared && is_only_for_epochs(column);
+            let common = may_be_common.then(|| run.common_value(column)).transpose()?.flatten();
+            common.map_or_else(|| run.column(column), Ok)
+        };
+        let measures = Measures::read(layout, |it| binding.uses(side, it), read)?;
         // Columns that were only recognised by their names have not been checked before.
         let check =
             || measures.first_fault(layout, binding.gives_epochs(side), run.selected.as_deref());

@@ -12,7 +12,7 @@ use skyweave_batch::as_type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_sky::{Key, Points, Region, rows_in};
-use skyweave_store::{Selection, array_bytes};
+use skyweave_store::{BLOCK_ROWS, Outline, Selection, array_bytes};
 
 use super::blocks::Choice;
 use super::compared::Compared;
@@ -266,6 +266,25 @@ impl<'a> Run<'a> {
         };
         self.known.converted.borrow_mut().insert(column, converted.clone());
         Ok(converted)
+    }
+
+    /// One row of a column that has no nulls, if the run is long and an outline shows that all are alike.
+    pub(super) fn common_value(&self, column: usize) -> Result<Option<ArrayRef>> {
+        let (layout, is_long) = (self.task.layout(self.side), self.rows.len() > BLOCK_ROWS);
+        let stored = self.slice.stored(column, layout);
+        let Some(stored) = stored.filter(|_| is_long && self.slice.has_blocks_to_choose()) else {
+            return Ok(None);
+        };
+        let has_one_value = |outline: Arc<Outline>| {
+            let Outline { data_type, least, greatest, .. } = &*outline;
+            data_type == layout.schema.field(column).data_type()
+                && least.iter().chain(greatest).all(|bound| *bound == least[0])
+        };
+        if !self.segments.outline(self.slice.segment, stored)?.is_some_and(has_one_value) {
+            return Ok(None);
+        }
+        let first = Selection::Rows([self.span().start as u32].into());
+        Ok(read(self.segments, self.slice, Some(&first), &[stored])?.pop())
     }
 
     /// All that is read of a column, as it is stored, unless the segment was written without it.

@@ -122,9 +122,15 @@ impl Leeways {
     ) -> [u64; ROWS_AT_ONCE / 64] {
         astrometry.write_extents(rows, &mut self.extents);
         if let Some([first, last]) = years {
-            for (years, epoch) in self.years.iter_mut().zip(astrometry.part(Quantity::Epoch, rows))
-            {
-                *years = (last - epoch).max(epoch - first);
+            let years_from = |epoch: f64| (last - epoch).max(epoch - first);
+            let epochs = astrometry.part(Quantity::Epoch, rows);
+            match astrometry.common_epoch() {
+                Some(epoch) => self.years.fill(years_from(epoch)),
+                None => {
+                    for (years, &epoch) in self.years.iter_mut().zip(epochs) {
+                        *years = years_from(epoch);
+                    }
+                }
             }
         }
         // Each loop does one thing, or the compiler would not give it vectors.

@@ -152,7 +152,8 @@ impl Comparison {
 
     #[inline(always)]
     fn year(self, sides: [&Classed<'_>; 2], rows: [u32; 2]) -> Option<f64> {
-        let epoch = |side: usize| sides[side].astrometry[Quantity::Epoch][rows[side] as usize];
+        let epoch =
+            |side: usize| sides[side].astrometry.value(Quantity::Epoch, rows[side] as usize);
         Some(match self.when? {
             When::Year(year) => year,
             When::Probing => epoch(0),
@@ -178,16 +179,14 @@ impl Comparison {
         if stays || !astrometry.has_motion() {
             return;
         }
-        let [mut east, mut north, mut epochs, mut years] = [[0.0; PAIRS_AT_ONCE]; 4];
-        let motion =
-            [Quantity::PmEast, Quantity::PmNorth, Quantity::Epoch].map(|it| &astrometry[it]);
-        gather(motion, rows[side], [&mut east, &mut north, &mut epochs]);
-        match self.when {
-            Some(When::Year(year)) => years.fill(year),
-            _ => {
-                gather([&sides[1 - side].astrometry[Quantity::Epoch]], rows[1 - side], [&mut years])
-            }
-        }
+        let (mut east, mut north) = ([0.0; PAIRS_AT_ONCE], [0.0; PAIRS_AT_ONCE]);
+        let motion = [&astrometry[Quantity::PmEast], &astrometry[Quantity::PmNorth]];
+        gather(motion, rows[side], [&mut east, &mut north]);
+        let epochs = sides[side].epochs(rows[side]);
+        let years = match self.when {
+            Some(When::Year(year)) => [year; PAIRS_AT_ONCE],
+            _ => sides[1 - side].epochs(rows[1 - side]),
+        };
         let step_of = |pair: usize| step([east[pair], north[pair]], years[pair] - epochs[pair]);
         let are_all_moved = with_vectors(
             #[inline(always)]
@@ -213,6 +212,16 @@ impl Comparison {
 }
 
 impl Classed<'_> {
+    #[inline(always)]
+    fn epochs(&self, rows: &[u32]) -> Column {
+        if let Some(epoch) = self.astrometry.common_epoch() {
+            return [epoch; PAIRS_AT_ONCE];
+        }
+        let mut epochs = [0.0; PAIRS_AT_ONCE];
+        gather([&self.astrometry[Quantity::Epoch]], rows, [&mut epochs]);
+        epochs
+    }
+
     #[inline(always)]
     fn estimate(&self, row: u32, year: Option<f64>) -> Estimate {
         let (Self { points, astrometry, .. }, row) = (self, row as usize);
