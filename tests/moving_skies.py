@@ -43,6 +43,15 @@ def stars(seed, count, speed=300.0, spread_arcsec=60, fast=(), fields=FIELDS):
     )
 
 
+def ring(seed, phase):
+    """Rows 0.25 degrees apart, in no order, on a great circle that passes both poles."""
+    around = np.random.default_rng(seed).permutation(np.arange(phase, 360, 0.25))
+    still = stars(seed, len(around), speed=0).to_pydict()
+    return pa.table(
+        still | {"ra": np.where(around < 180, 0.0, 180.0), "dec": 90 - abs(180 - around)}
+    )
+
+
 def directions(table, years):
     """Where each row is in `years`, whose last axis runs over the rows, if it has any."""
     ra, dec, t, pm_east, pm_north = (

@@ -2,24 +2,13 @@
 
 import subprocess
 
-import numpy as np
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 import skyweave
 from skyweave import InvalidInput, NotFound
 from tests.local_cluster import BINARY
-from tests.moving_skies import MOTION, groups_found, groups_of, stars
-
-
-def ring(seed, phase):
-    """Rows 0.25 degrees apart, in no order, on a great circle that passes both poles."""
-    around = np.random.default_rng(seed).permutation(np.arange(phase, 360, 0.25))
-    still = stars(seed, len(around), speed=0).to_pydict()
-    return pa.table(
-        still | {"ra": np.where(around < 180, 0.0, 180.0), "dec": 90 - abs(180 - around)}
-    )
+from tests.moving_skies import MOTION, groups_found, groups_of, ring, stars
 
 
 @pytest.mark.parametrize(("radius", "at_epoch"), [(4, None), (4, 2030)])

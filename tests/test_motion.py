@@ -111,6 +111,19 @@ def test_stars_cross_the_edges_of_cells_that_have_many_blocks(tmp_path, find):
             assert sky.match(*sides, 1e-6, at_epoch=2040, find=find).count() == len(table) - 2
 
 
+@pytest.mark.parametrize("odd_epoch", [2016.0, 1991.25])
+def test_one_row_may_have_another_epoch_than_all_the_rest(sky, name, odd_epoch):
+    table = stars(8, 100_002, speed=10, spread_arcsec=600, fast=[10_400], fields=FIELDS[-1:])[:-2]
+    epochs = np.where(np.arange(len(table)) == 54_321, odd_epoch, 2016.0)
+    table = table.drop_columns("t").append_column("t", [epochs])
+    later = seen(table, 2040)
+    sky.ingest(name, table, **MOTION)
+    for kind in {"at_epoch": 2040}, {"at_epoch": "left"}, {"at_epoch": "left", "find": "mutual"}:
+        assert sky.match(later, name, 1e-6, epoch=2040, **kind).count() == len(table)
+        pairs = skyweave.match(later, table, 1e-6, epoch=2040, **RIGHT_MOTION, **kind)
+        assert len(pairs) == len(table)
+
+
 def test_an_answer_of_many_pieces_has_each_pair_once(tmp_path):
     left, right = (stars(seed, 1500, spread_arcsec=10, fields=FIELDS[4:]) for seed in (5, 6))
     pairs = skyweave.match(left, right, 30, at_epoch=2010, **MOTION, **RIGHT_MOTION).to_arrow()
