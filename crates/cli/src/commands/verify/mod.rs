@@ -18,9 +18,10 @@ use crate::exit;
 /// option, because a plain word could be a catalog's.
 const GROUPS: &str = "--groups";
 
+#[expect(clippy::large_enum_variant, reason = "a process has only one")]
 pub(crate) enum Verify {
-    Pairs(Box<Pairs>),
-    Groups(Box<Groups>),
+    Pairs(Pairs),
+    Groups(Groups),
 }
 
 impl Verify {
@@ -37,6 +38,10 @@ impl Args for Verify {
     fn augment_args(command: Command) -> Command {
         Pairs::augment_args(command)
             .subcommand(Groups::augment_args(Command::new(GROUPS)))
+            .override_usage(
+                "skyweave verify [OPTIONS] <LEFT> <RIGHT> [PAIRS]\n       \
+                 skyweave verify --groups [OPTIONS] --radius <RADIUS> <CATALOGS>...",
+            )
             .args_conflicts_with_subcommands(true)
             .disable_help_subcommand(true)
     }
@@ -49,8 +54,8 @@ impl Args for Verify {
 impl FromArgMatches for Verify {
     fn from_arg_matches(given: &ArgMatches) -> Result<Self, clap::Error> {
         match given.subcommand_matches(GROUPS) {
-            Some(given) => Box::from_arg_matches(given).map(Self::Groups),
-            None => Box::from_arg_matches(given).map(Self::Pairs),
+            Some(given) => Groups::from_arg_matches(given).map(Self::Groups),
+            None => Pairs::from_arg_matches(given).map(Self::Pairs),
         }
     }
 
