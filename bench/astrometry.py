@@ -3,7 +3,7 @@
 python -m bench.astrometry oracles --nway PATH/nway.py    # needs `stilts` too
 python -m bench.astrometry calibration -o calibration.png
 python -m bench.astrometry speed --nway PATH/nway.py
-    python -m bench.astrometry night
+python -m bench.astrometry night
 """
 
 import argparse

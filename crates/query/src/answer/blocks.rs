@@ -83,8 +83,14 @@ impl Choice {
     pub(super) fn in_reach(&self, probing: Points<'_>, widening: &Widening) -> Option<Arc<[u32]>> {
         let (Outline { least, greatest, .. }, usual) = (&*self.keys, widening.usual);
         let roughly = || {
-            let around =
-                || numbers_of(blocks_around(probing.keys, usual, least, greatest).into_iter());
+            // The effort goes by the number of blocks, so those that are not wanted are left out.
+            let start = self.are_wanted.iter().position(|&is| is)?;
+            let span = start..self.are_wanted.iter().rposition(|&is| is)? + 1;
+            let around = || {
+                let some =
+                    blocks_around(probing.keys, usual, &least[span.clone()], &greatest[span]);
+                numbers_of(std::iter::repeat_n(false, start).chain(some))
+            };
             (!self.is_mostly_among(probing.keys) && are_in_order(probing.keys)).then(around)
         };
         let near = (usual <= Angle::WIDEST_WINDOW)
