@@ -63,6 +63,30 @@ async fn no_commits_and_then_28_a_second() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forty_gateways_that_each_commit_every_20_ms() {
+    let members = Members::founded().await;
+    let (before, began) = (processor_time(&members), tokio::time::Instant::now());
+    let gateway = |number: u32| {
+        let log = connect(&members.settings[0].members, &members.tls);
+        let period = Duration::from_millis(20);
+        let mut turns = tokio::time::interval_at(began + period * number / 40, period);
+        async move {
+            let mut waits = Vec::new();
+            for _ in 0..250 {
+                let due = turns.tick().await;
+                log.append(vec![7; 1000]).await.unwrap();
+                waits.push(due.elapsed());
+            }
+            waits
+        }
+    };
+    let mut waits = JoinSet::from_iter((0..40).map(gateway)).join_all().await.concat();
+    waits.sort();
+    let each = (processor_time(&members) - before) / 10_000;
+    println!("{each:?} of processor time a commit; p50 {:?}, p99 {:?}", waits[5000], waits[9900]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn small_entries_from_four_gateways() {
     let members = Members::founded().await;
     let logs = [(); 4].map(|()| Arc::new(connect(&members.settings[0].members, &members.tls)));
