@@ -568,3 +568,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
 - [The scripts of the bugs that stalled a cluster, run together](the-scripts-that-stalled.md)
+- [The README's first example failed after `pip install`](0460-installing-in-a-clean-environment.md)
+- [Reading a FITS table side by side](0461-reading-fits-side-by-side.md)
+- [What a commit costs, and two savings that were not taken](0462-what-a-commit-costs.md)
+- [Is anything missing from the evidence for the new ledger?](0463-the-ledgers-evidence.md)
+- [Trying the fixes of wrong answers that nobody else had tried](0464-trying-the-fixes-of-wrong-answers.md)
