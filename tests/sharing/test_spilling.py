@@ -83,3 +83,17 @@ def test_a_join_needs_no_room_for_all_of_its_larger_side(cluster):
     statement = f"SELECT count(m.mag + m.other) AS n FROM a JOIN ({many}) m ON a.id = m.id"
     with cluster.connect() as sky:
         assert sky.sql(statement, timeout=300).to_arrow()["n"].to_pylist() == [30 * ROWS]
+
+
+def test_sorting_many_columns_writes_them_only_a_few_times(cluster):
+    wide = all_sky(3, 10_000)
+    for number in range(600):
+        wide = wide.append_column(f"c{number}", pa.array(np.arange(10_000.0) * number))
+    wide = wide.append_column("exact", wide["id"].cast(pa.decimal128(30, 2)))
+    with cluster.connect() as sky:
+        sky.ingest("wide", wide)
+        before = spilled_bytes(cluster)
+        found = sky.sql("SELECT * FROM wide ORDER BY mag, id", timeout=300).to_arrow()
+    expected = wide.sort_by([("mag", "ascending"), ("id", "ascending")])
+    assert found.equals(expected.cast(found.schema))
+    assert spilled_bytes(cluster) - before < 6 * wide.nbytes

@@ -4,13 +4,15 @@
 //! whole would not even fit in memory, and several can be worked on at once.
 //! See journal/0450-large-statements-in-buckets.md.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::io::Read;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{concat_batches, take};
 use arrow::datatypes::{DataType, SchemaRef};
+use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamReader;
-use arrow::ipc::writer::StreamWriter;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use datafusion::common::Result;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::execution::TaskContext;
@@ -21,7 +23,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::Error;
 use skyweave_store::{Scratch, ScratchFile, budget, detach};
 
-use super::cores::{chunk_bytes, chunks, held_bytes, most_bytes, side_by_side};
+use super::cores::{MOST_CHUNK_BYTES, chunk_bytes, chunks, held_bytes, most_bytes, side_by_side};
 use super::join::computed;
 use super::source::Batches;
 use super::widths::Widths;
@@ -32,6 +34,9 @@ pub(super) const MOST_DIVISIONS: u32 = 3;
 
 /// A column of a block should have about this much, or handling it costs more than its values do.
 const BYTES_PER_COLUMN: usize = 4 << 10;
+
+/// With less than this, a block would be mostly overhead. So wide rows are gathered in larger chunks.
+const LEAST_BYTES_PER_COLUMN: usize = 512;
 
 /// A file is freed only when all its blocks have been read, so it takes no more than about this.
 const FILE_BYTES: usize = 64 << 20;
@@ -66,16 +71,20 @@ pub(super) struct Block {
 
 enum Place {
     Memory(RecordBatch, Arc<MemoryReservation>),
-    Disk(Arc<ScratchFile>, usize, SchemaRef),
+    Disk(Arc<ScratchFile>, usize, Arc<Heading>),
 }
+
+/// The columns of one division's blocks, and the start of an Arrow stream that declares them.
+type Heading = (SchemaRef, Vec<u8>);
 
 impl Block {
     pub(super) fn read(&self) -> Result<RecordBatch> {
         match &self.place {
             Place::Memory(rows, _) => Ok(rows.clone()),
-            Place::Disk(file, number, schema) => {
+            Place::Disk(file, number, heading) => {
+                let (schema, start) = &**heading;
                 let bytes = file.block(*number).map_err(carry)?.unwrap_or_default();
-                let rows = StreamReader::try_new(&bytes[..], None)?.next();
+                let rows = StreamReader::try_new(Read::chain(&start[..], &bytes[..]), None)?.next();
                 let lost = || carry(Error::internal("a block has no rows"));
                 relabel(&rows.ok_or_else(lost)??, schema)
             }
@@ -106,7 +115,14 @@ pub(super) async fn divide(
     context: &Arc<TaskContext>,
 ) -> Result<Vec<Bucket>> {
     let held = MemoryConsumer::new("buckets").with_can_spill(true).register(context.memory_pool());
-    let keeper = Keeper { context: context.clone(), held: Arc::new(held), file: Mutex::default() };
+    let keeper = Keeper {
+        context: context.clone(),
+        held: Arc::new(held),
+        file: Mutex::default(),
+        heading: OnceLock::new(),
+    };
+    let for_blocks = (count * schema.fields().len() * LEAST_BYTES_PER_COLUMN).min(MOST_CHUNK_BYTES);
+    let chunks = chunks(rows, chunk_bytes(context).max(for_blocks));
     let (shared, mut rows_so_far) = (Arc::new((keeper, choose, schema)), 0);
     let job = move |chunk: Vec<RecordBatch>| {
         let (shared, before) = (shared.clone(), rows_so_far);
@@ -130,7 +146,7 @@ pub(super) async fn divide(
             members.into_iter().map(block).collect::<Result<Vec<_>>>()
         }
     };
-    let mut divided = side_by_side(chunks(rows, chunk_bytes(context)).map_ok(job), context);
+    let mut divided = side_by_side(chunks.map_ok(job), context);
     let mut buckets = Vec::from_iter((0..count).map(|_| Bucket::default()));
     while let Some(blocks) = divided.try_next().await? {
         for (bucket, block) in buckets.iter_mut().zip(blocks) {
@@ -190,6 +206,7 @@ struct Keeper {
     context: Arc<TaskContext>,
     held: Arc<MemoryReservation>,
     file: Mutex<Option<Arc<ScratchFile>>>,
+    heading: OnceLock<Arc<Heading>>,
 }
 
 impl Keeper {
@@ -202,11 +219,15 @@ impl Keeper {
         let place = if hold_if_spare(&self.held, bytes, &self.context) {
             Place::Memory(batch, self.held.clone())
         } else {
-            let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+            let packed = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
+            let mut writer =
+                StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), packed)?;
+            let start = std::mem::take(writer.get_mut());
+            let heading = self.heading.get_or_init(|| Arc::new((batch.schema(), start))).clone();
             writer.write(&batch)?;
             let file = self.file()?;
             let number = file.append(&writer.into_inner()?).map_err(carry)?;
-            Place::Disk(file, number, batch.schema())
+            Place::Disk(file, number, heading)
         };
         Ok(Some(Block { rows, widest_row_bytes, bytes, place }))
     }

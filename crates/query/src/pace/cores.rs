@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 use super::source::Batches;
 
 /// A chunk of this size is some milliseconds of work, and about fits a core's cache.
-const MOST_CHUNK_BYTES: usize = 4 << 20;
+pub(super) const MOST_CHUNK_BYTES: usize = 4 << 20;
 const LEAST_CHUNK_BYTES: usize = 128 << 10;
 
 /// A thread has a chunk, a copy of it, and what it makes of them.
