@@ -466,6 +466,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Owners and private spaces](0271-owners-and-private-spaces.md)
 - [Sorts, groups and joins on disk](0272-statements-on-disk.md)
 - [Large statements on a release build](0341-large-statements-on-a-release-build.md)
+- [Large statements in buckets](0450-large-statements-in-buckets.md)
+- [Large statements beside a night, and with little memory](0451-large-statements-beside-a-night.md)
 - [Full joins, lists, saved sides and partitions](0273-full-joins-lists-and-partitions.md)
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [Following a catalog](0101-following-a-catalog.md)
