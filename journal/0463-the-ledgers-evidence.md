@@ -25,3 +25,4 @@ Giving that to a share of the ordinary seeds would have spent them on runs in wh
 | `a_cluster_lists_its_real_processes_...` | As strict. It knows a member by another flag |
 | `test_a_gateway_that_starts_gets_into_ports_...` | As strict. The same limit is put on the process that now has the port |
 | `up_refuses_an_untested_version_of_etcd_...`, `test_a_member_of_the_ledger_ends_with_its_front_...` | Rightly gone |
+| `no_port_serves_a_caller_without_credentials` | Stricter. The members' own port must refuse a gateway too |
