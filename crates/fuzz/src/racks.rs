@@ -149,7 +149,7 @@ impl Racks {
 
     /// Sorts `batch`, and cuts it by `tiling`.
     pub fn cut(&self, key: &str, batch: RecordBatch, tiling: &Tiling) -> Cargo {
-        let Chart { created, cluster, layout, .. } = &self.chart;
+        let Chart { created, charted, cluster, layout, .. } = &self.chart;
         let intake =
             Intake::new(&batch.schema(), &ColumnNames::default(), Purpose::append(layout, false));
         let chunk = Chunk { batches: vec![batch], table: 0, first_row: 0, first_place: 0 };
@@ -162,6 +162,7 @@ impl Racks {
             may_evolve: false,
             catalog,
             created: *created,
+            charted: *charted,
             cluster: *cluster,
             key: key.into(),
             matches,

@@ -28,6 +28,8 @@ use crate::{Acknowledgement, Era, Node, Peer, Sealable, Sealed, Timings};
 pub struct Chart {
     /// The version that created the catalog.
     pub created: Version,
+    /// The version that it was drawn at.
+    pub charted: Version,
     /// The cluster that has it. One that is made anew on the same machines has the same seal and
     /// the same versions, so only this tells them apart.
     pub cluster: ClusterId,
@@ -57,6 +59,8 @@ pub struct Visit {
     pub catalog: String,
     /// The version that created the catalog that it was cut for.
     pub created: Version,
+    /// The version that its chart was drawn at.
+    pub charted: Version,
     /// The cluster whose chart it was cut by.
     pub cluster: ClusterId,
     /// The batch's key.

@@ -39,6 +39,7 @@ impl Forgery {
                 may_evolve: false,
                 catalog,
                 created: Version(1),
+                charted: Version(1),
                 cluster: ClusterId::fresh(),
                 key,
                 matches: [].into(),

@@ -145,6 +145,7 @@ impl Courier {
         let visit = Visit {
             catalog: catalog.clone(),
             created: chart.created,
+            charted: chart.charted,
             cluster: chart.cluster,
             key: key.clone(),
             matches: matches.clone(),

@@ -52,7 +52,15 @@ impl Gateway {
         let nodes = state.members.serving().map(address).collect();
         let access = Access { authority_pem: authority_pem.clone(), pass: String::new() };
         let cluster = state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?;
-        Ok(Some(Chart { created, cluster, layout, tiling: state.tiling, nodes, access }))
+        Ok(Some(Chart {
+            created,
+            charted: state.version(),
+            cluster,
+            layout,
+            tiling: state.tiling,
+            nodes,
+            access,
+        }))
     }
 
     /// A stale state will do: the commit checks the copies again, and what the rows were matched with.
@@ -66,8 +74,8 @@ impl Gateway {
         };
         self.enrol().await?;
         let (gateway, mut state) = (self.clone(), self.roster.recent().await?);
-        // The chart may come from a gateway that has heard of a new catalog before this one.
-        if state.version() < outline.visit.created {
+        // The chart may come from a gateway that has heard of a new catalog or column before this one.
+        if state.version() < outline.visit.charted {
             state = self.latest().await?;
         }
         let batch = (&outline.visit.catalog[..], &outline.visit.key[..], &[][..]);
