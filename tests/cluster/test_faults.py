@@ -80,6 +80,14 @@ def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluste
     assert cluster.status()["healthy"]
 
 
+def test_health_lists_a_dead_node_as_down(cluster):
+    dead, *others = cluster.processes(role="node")
+    cluster.send([dead])
+    lines = cluster.operate("health").stdout.splitlines()[1 : len(others) + 2]
+    statuses = {name: status for name, _, status, *_ in map(str.split, lines)}
+    assert statuses == {dead["name"]: "down"} | {node["name"]: "serving" for node in others}
+
+
 def test_a_member_that_returns_again_and_again_keeps_no_old_data(cluster):
     members = cluster.processes(role="ledger")[:1]
     for _ in range(5):

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::{Value, json};
-use skyweave_client::NodeHealth;
+use skyweave_client::{NodeHealth, Status};
 use skyweave_error::Result;
 
 use crate::arguments::StoreOptions;
@@ -110,7 +110,10 @@ fn to_line(node: &NodeHealth) -> [String; 7] {
     [
         node.member.name.clone(),
         node.member.rack.clone(),
-        format!("{:?}", node.status).to_lowercase(),
+        match node.status {
+            Status::Serving if node.trouble.is_some() => "down".into(),
+            status => format!("{status:?}").to_lowercase(),
+        },
         HumanCount(node.rows).to_string(),
         HumanBytes(node.usage.stored_bytes).to_string(),
         HumanBytes(node.usage.free_bytes).to_string(),
