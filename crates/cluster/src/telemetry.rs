@@ -43,6 +43,7 @@ pub(crate) fn processor_time() -> Duration {
 /// The metrics so far, in Prometheus's text format.
 pub(crate) fn render() -> String {
     metrics::gauge!("process_cpu_seconds_total").set(processor_time());
+    metrics::gauge!("skyweave_allocated_bytes").set(skyweave_store::budget::held_bytes() as f64);
     // Only Linux has this file, and elsewhere the two gauges are absent.
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     for (field, gauge) in MEMORY_GAUGES {
