@@ -138,7 +138,7 @@ pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -
     let (name, known, given) =
         (ours.field.name(), ours.field.data_type(), theirs.field.data_type());
     let remedy = match joined_type(ours, theirs, true) {
-        Some(_) if !is_asked => "convert it, or let the catalog evolve",
+        Some(_) if !is_asked => "convert it, or pass evolve=True (or --evolve)",
         _ if is_asked => {
             "no type is sure to hold the values of both, so convert it, or use a new catalog"
         }
