@@ -1,13 +1,15 @@
-# A refused relation of DuckDB can keep its connection busy for a moment
-
-**This is open.**
+# A refused relation of DuckDB could keep its connection busy for a moment
 
 **Found by** an independent tester of the fixes.
 
 **How it showed.** An ingest of a relation was refused for a misspelt `ra`. A new relation on the same connection, made at once, raised DuckDB's `ResourceInUseException`. Over a dataset that happened 6 times of 6, and 4 times in commit `5aa71dc`. After 0.3 seconds it never did. Nothing is lost.
 
-**Likely cause.** A thread reads the stream ahead, and the call returns without waiting for it to let go. [Comparing readings](bug-relation_over_a_stream_is_sent_empty.md) makes that thread slower.
+**Cause.** A thread reads the stream ahead, and the call returns without waiting for it to let go. [Comparing readings](bug-relation_over_a_stream_is_sent_empty.md) makes that thread slower.
 
-**Why it is open.** A call must end on time even if its stream stalls, so it cannot simply wait for the thread. No fix was tried. Try again, or use a new connection.
+**Fix.** A call that fails with a relation now waits for that thread, until the call's own deadline and for five seconds at most.
+Waiting alone would not do for a long relation. Its thread is stuck handing over a batch that nobody will take, for as long as the exception keeps the table alive.
+So the call first breaks the table off, which wakes the thread. Merely discarding that batch could have let a shorter table pass for the whole.
 
-**Test.** `tests/known_issues/refused_relation_holds_connection.py` shows it.
+**What remains.** A query that needs longer than that for one batch, or whose call timed out or was interrupted, holds its connection until the batch comes.
+
+**Test.** `test_a_refused_relation_leaves_its_connection_free`, in `tests/test_streams.py`, was seen to fail without the fix, for a short relation and a long one.

@@ -224,6 +224,18 @@ def test_an_endless_stream_is_let_go_when_its_call_ends(send):
     assert not reader.is_alive()
 
 
+@pytest.mark.parametrize("query", ["stars", "stars, range(10000000)"], ids=["short", "long"])
+def test_a_refused_relation_leaves_its_connection_free(sky, name, tmp_path, query):
+    ds.write_dataset(STARS, tmp_path, format="parquet")
+    connection = duckdb.connect()
+    connection.register("stars", ds.dataset(tmp_path))
+    for _ in range(10):
+        with pytest.raises(skyweave.InvalidInput) as refusal:
+            sky.ingest(name, connection.sql(f"FROM {query}"), ra="misspelt", unit="rad")
+        assert connection.sql("SELECT count(*) FROM stars").fetchall() == [(len(STARS),)]
+        assert "misspelt" in str(refusal.value)
+
+
 @pytest.fixture
 def hears_ctrl_c():
     """A shell starts its background jobs deaf to Ctrl-C, and Python leaves them so."""

@@ -10,6 +10,9 @@ import pyarrow as pa
 
 from skyweave import _addresses, _exiting, _native
 
+_LETTING_GO_SECONDS = 5.0
+"""A stream that is in the middle of a batch is given this long to finish it."""
+
 
 class Feeder(threading.Thread):
     """Hands over batches until the stream ends or fails, or is no longer wanted."""
@@ -34,6 +37,13 @@ class Feeder(threading.Thread):
             # Ending a reader runs native code, which must be over before Python exits.
             del self._reader
             _exiting.leave()
+
+    def let_go(self, seconds_left: float | None) -> None:
+        """Stops reading, and waits for the stream to be closed, unless that takes long."""
+        self.is_wanted = False
+        self._feed.abandon()
+        patience = _LETTING_GO_SECONDS
+        self.join(patience if seconds_left is None else min(patience, seconds_left))
 
     def _hand_over(self, batch: pa.RecordBatch) -> bool:
         if not self.is_wanted:

@@ -151,8 +151,13 @@ def sending(
         elif names.frame is not None:
             native = native.in_degrees(names.completed_by(known_names()))
         yield skipping(native)
-    except InvalidInput:
-        if feeder is None or (failure := feeder.failure) is None:
+    except Error as error:
+        if feeder is None:
+            raise
+        if (failure := feeder.failure) is None or not isinstance(error, InvalidInput):
+            # Until then, the relation's connection would refuse the caller's next query.
+            if _is_from_duckdb(table):
+                feeder.let_go(call.seconds_left())
             raise
         if isinstance(failure, Error) or not isinstance(failure, Exception):
             with _batch.before_sending(key):

@@ -3,13 +3,14 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
 
 use arrow::array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow_pyarrow::{IntoPyArrow, PyArrowType};
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
 use skyweave_client::{
@@ -118,13 +119,16 @@ impl Table {
     #[staticmethod]
     fn of_feed(schema: PyArrowType<Schema>, names: Names) -> PyResult<(Self, Feed)> {
         let (sender, receiver) = sync_channel(1);
+        let receiver = Arc::new(Mutex::new(Some(receiver)));
+        let feed = Feed { sender: Some(sender), receiver: Arc::downgrade(&receiver) };
         // A feed that is dropped before its end must not pass for a shorter table.
         let broken = || Some(Err(ArrowError::ExternalError("it broke off".into())));
         let batches = std::iter::from_fn(move || {
-            receiver.recv().map_or_else(|_| broken(), |batch: Option<_>| batch.map(Ok))
+            let next = receiver.lock().as_ref().and_then(|receiver| receiver.recv().ok());
+            next.map_or_else(broken, |batch: Option<_>| batch.map(Ok))
         });
         let reader = Box::new(RecordBatchIterator::new(batches, Arc::new(schema.0)));
-        Ok((Self::of_arrow(client::Table::from_stream(reader), names)?, Feed(Some(sender))))
+        Ok((Self::of_arrow(client::Table::from_stream(reader), names)?, feed))
     }
 
     /// Whether [`Self::with_plain_roles`] may have anything to do.
@@ -233,18 +237,31 @@ impl Table {
 
 /// Where a Python thread puts a stream's batches, so that the engine's threads never run Python.
 #[pyclass(module = "skyweave._native")]
-pub(crate) struct Feed(Option<SyncSender<Option<RecordBatch>>>);
+pub(crate) struct Feed {
+    sender: Option<SyncSender<Option<RecordBatch>>>,
+    receiver: Weak<Mutex<Option<Receiver<Option<RecordBatch>>>>>,
+}
 
 #[pymethods]
 impl Feed {
     /// Waits to hand over a batch, or `None` for the end. False means that nobody is reading.
     fn send(&self, python: Python<'_>, batch: Option<Batch>) -> bool {
         let batch = batch.map(|batch| batch.0);
-        python.detach(|| self.0.as_ref().is_some_and(|sender| sender.send(batch).is_ok()))
+        python.detach(|| self.sender.as_ref().is_some_and(|sender| sender.send(batch).is_ok()))
+    }
+
+    /// Wakes a `send` that is waiting, and breaks the table off. While the table is being read,
+    /// no `send` has to wait.
+    fn abandon(&self) {
+        if let Some(receiver) = self.receiver.upgrade()
+            && let Some(mut receiver) = receiver.try_lock()
+        {
+            *receiver = None;
+        }
     }
 
     fn close(&mut self) {
-        self.0 = None;
+        self.sender = None;
     }
 }
 
