@@ -1,6 +1,6 @@
-# Two kinds of CSV with no text in their ids are refused
+# Two kinds of CSV with no text in their ids were refused
 
-**This is open.** It is a refusal, and nothing is lost.
+It was a refusal, and nothing was lost.
 
 **Found by** an independent tester of the fixes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A CSV has no types. A column of no values has to be given some type, and an empty field is read as a null.
 
-**What was tried.** [An empty CSV](bug-empty_csv_refused_by_text_ids.md) is now taken by a catalog that exists, and [other awkward ids](bug-verify_rejects_an_id_of_na.md) are verified. These two are what those fixes leave, and nothing more was tried.
+**Fix.** The first half had gone by itself, once a column that has held no values came to take the type of its first ones.
+For the second, `verify` now reads an empty field of a CSV as the empty text wherever a null makes no sense: as any left id, and as the right id of a row that has a separation.
+Reading `""` as text in every CSV would have changed what stored keys and documented nulls mean, so that was not tried.
 
-**Its test** is [`csv_ids_that_are_empty.py`](../tests/known_issues/csv_ids_that_are_empty.py), which is expected to fail.
+**What remains.** In a CSV with no `sep_arcsec`, an empty right id still means that there is no partner. It does in FITS, VOTable and ECSV too.
+
+**Tests.** Both halves are in `tests/files/test_meanings.py`. The test of `verify` was seen to fail without the fix.

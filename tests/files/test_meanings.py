@@ -258,6 +258,27 @@ def test_a_csv_of_no_rows_joins_a_catalog_whose_ids_are_text(sky, name, tmp_path
     assert sky.search(name).count() == 1
 
 
+def test_a_csv_of_no_rows_may_begin_a_load_whose_ids_are_text(sky, name, tmp_path):
+    (tmp_path / "a.csv").write_text("id,ra,dec\n")
+    sky.ingest(name, tmp_path / "a.csv", key="all", part=(0, 2))
+    sky.ingest(name, {"id": ["vega"], "ra": [1.0], "dec": [2.0]}, key="all", part=(1, 2))
+    assert sky.search(name).to_arrow()["id"].to_pylist() == ["vega"]
+
+
+def test_verify_tells_an_empty_id_in_a_csv_from_a_missing_partner(tmp_path):
+    def run(line):
+        words = [BINARY, *line.split(), "--radius=1", "--keep=left"]
+        return subprocess.run(words, cwd=tmp_path, capture_output=True, text=True)
+
+    stars = pa.table({"id": ["", "vega"], "ra": [1.0, 2.0], "dec": [0.0, 0.0]})
+    pq.write_table(stars, tmp_path / "a.parquet")
+    pq.write_table(stars[:1], tmp_path / "b.parquet")
+    run("match a.parquet b.parquet -o pairs.csv")
+    assert run("verify a.parquet b.parquet pairs.csv").stdout.startswith("correct: 2 rows")
+    (tmp_path / "pairs.csv").write_text("left_id,right_id,sep_arcsec\n,,0\nvega,,0\n")
+    assert run("verify a.parquet b.parquet pairs.csv").returncode == 1
+
+
 @pytest.mark.parametrize("ids", [["NA", "1"], ["1.50", "2.5"], ["True", "False"], ["+1", "+2"]])
 def test_verify_reads_the_text_ids_of_a_csv_as_they_are_spelt(tmp_path, ids):
     def run(line):

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef, UInt64Type};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, Schema, SchemaRef, UInt64Type};
 use arrow::error::ArrowError;
 use skyweave_client::{Query, Sky, Source, Version, on_own_thread, open_table};
 use skyweave_error::{Error, Result, invalid};
@@ -129,8 +130,30 @@ pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> R
             .chain(SCORES)
             .filter(|name| table.schema().index_of(name).is_ok()),
     );
-    let read = move || claims(table.select(&columns)?.read()?, &answer);
+    let is_csv = table.has_guessed_types();
+    let mend =
+        move |batch: Result<RecordBatch>| if is_csv { with_empty_ids(&batch?) } else { batch };
+    let read = move || claims(table.select(&columns)?.read()?.map(mend), &answer);
     on_own_thread("reference", watch.call(), read).map_err(|error| error.within(path.display()))
+}
+
+/// CSV writes an empty text as it does a null. Every row has a left id, and one with a separation
+/// has a right id too, so there it can only be the text.
+fn with_empty_ids(batch: &RecordBatch) -> Result<RecordBatch> {
+    let is_pair = |row| batch.column_by_name("sep_arcsec").is_some_and(|all| all.is_valid(row));
+    let mend = |(field, values): (&FieldRef, &ArrayRef)| -> ArrayRef {
+        let (Some(ids), side @ ("left_id" | "right_id")) =
+            (values.as_string_opt::<i32>(), field.name().as_str())
+        else {
+            return values.clone();
+        };
+        let id = |(row, id): (usize, Option<_>)| {
+            id.or((side == "left_id" || is_pair(row)).then_some(""))
+        };
+        Arc::new(StringArray::from_iter(ids.iter().enumerate().map(id)))
+    };
+    let columns = batch.schema_ref().fields().iter().zip(batch.columns()).map(mend).collect();
+    RecordBatch::try_new(batch.schema(), columns).map_err(Error::internal)
 }
 
 /// Ids are given the types that they have in `answer`, since CSV loses those.
