@@ -18,11 +18,11 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md).
 
-- [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
+- [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
 
@@ -558,6 +558,9 @@ These are the [known issues](../docs/known-issues.md).
 - [The last check of every promise](0380-the-last-check.md)
 - [A batch's new objects could be read one version before the batch](bug-objects_come_a_version_early.md)
 - [One version for a batch and its objects](0420-one-version-for-a-batch-and-its-objects.md)
+- [Why some tests failed now and then](0421-why-some-tests-failed-now-and-then.md)
+- [Two kinds of CSV with no text in their ids were refused](bug-csv_ids_that_are_empty.md)
+- [A refused relation of DuckDB could keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [A reading of the last changes, and of the tests that they altered](0381-the-last-changes-and-their-tests.md)
 - [One walk for all visitors, and a shorter `make test`](0350-one-walk-for-all-visitors.md)
 - [Tests that failed on a busy machine](0351-tests-that-failed-on-a-busy-machine.md)
