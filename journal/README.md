@@ -21,8 +21,6 @@ These are the [known issues](../docs/known-issues.md).
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
-- [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
 
