@@ -26,10 +26,6 @@ const MOST_DOUBLINGS: u32 = 3;
 /// A sender with this many calls at its patch's gateway goes on to the next gateway.
 const CALLS_OF_A_BUSY_GATEWAY: usize = 64;
 
-/// A small batch's rows go with each attempt. So once this many gateways have been too busy for it,
-/// it pauses before it tries any more.
-const MOST_REFUSALS_IN_A_ROUND: usize = 2;
-
 /// How late a round of attempts may still begin.
 #[derive(Clone, Copy)]
 pub(crate) struct Persistence {
@@ -131,22 +127,22 @@ impl Gateways {
         }
         let (began, mut first_fault, mut overloads) = (Instant::now(), None, 0);
         loop {
-            let refusals = Mutex::new(Vec::new());
+            // A small batch's rows go with each attempt, so it pauses after each refusal.
+            let refusal = Mutex::new(None);
             let attempt = |gateway| {
-                let (call, refusals) = (&call, &refusals);
+                let (call, refusal) = (&call, &refusal);
                 async move {
-                    let last = refusals.lock().get(MOST_REFUSALS_IN_A_ROUND - 1).cloned();
-                    last.filter(|_| patch.is_some()).map_or(Ok(()), Err)?;
-                    let called = call(gateway).await;
-                    refusals
-                        .lock()
-                        .extend(called.as_ref().err().filter(|error| error.is_overload()).cloned());
-                    called
+                    refusal.lock().clone().map_or(Ok(()), Err)?;
+                    call(gateway).await.inspect_err(|error| {
+                        if patch.is_some() && error.is_overload() {
+                            *refusal.lock() = Some(error.clone());
+                        }
+                    })
                 }
             };
             // A patch's batches that were refused move on together, so that they still share groups.
             let mut order = self.in_order_for(patch);
-            let refused = patch.map_or(0, |_| MOST_REFUSALS_IN_A_ROUND * overloads as usize);
+            let refused = patch.map_or(0, |_| overloads as usize);
             let answering = order.iter().take_while(|of| !of.is_suspect(Patience::SHORT)).count();
             order[..answering].rotate_left(refused % answering.max(1));
             let error = match urgency.race(order, attempt).await {
@@ -245,7 +241,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_patch_keeps_to_one_gateway_and_pauses_after_two_refusals() {
+    async fn a_patch_keeps_to_one_gateway_and_pauses_after_each_refusal() {
         let folder = tempfile::tempdir().unwrap();
         let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (store, _lock) = opened.unwrap();
@@ -259,7 +255,7 @@ mod tests {
         }
         assert_eq!(chosen.len(), 4);
         let times = Vec::from_iter(tried(&gateways, 0, 2).await.into_iter().map(|(_, time)| time));
-        assert!(times[0] == times[1] && times[1] < times[2]);
+        assert!(times[0] < times[1] && times[1] < times[2]);
     }
 
     fn fault() -> Result<()> {

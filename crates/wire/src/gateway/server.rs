@@ -30,6 +30,9 @@ use crate::link::KEEP_ALIVE_EVERY;
 /// costs nothing. So only a lasting overload brings refusals, and not a burst.
 const WAIT_FOR_A_PLACE: Duration = Duration::from_millis(500);
 
+/// No more may wait, so that senders hear of a flood before it has filled the gateway's core.
+const MOST_WAITING: usize = MOST_BATCHES / 2;
+
 /// Serves `gateway` for good. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
     listener: TcpListener,
@@ -44,8 +47,9 @@ pub async fn serve_gateway(
             Priority::Low => flight_sql::routes(gateway.clone(), tokens.clone()),
         };
         // Each priority has stocks of its own, so that no query can take what visits need.
-        let batches = Stock::new(MOST_BATCHES);
-        let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority, batches };
+        let [batches, waiting] = [MOST_BATCHES, MOST_WAITING].map(Stock::new);
+        let port =
+            Port { gateway: gateway.clone(), tokens: tokens.clone(), priority, batches, waiting };
         let exchanges = any_service(exchange::service(port));
         let routes = flight_sql.into_axum_router().route(exchange::PATH, exchanges);
         Calls::new(routes, Inflow::of_a_gateway())
@@ -65,6 +69,8 @@ struct Port {
     priority: Priority,
     /// Who has the gateway's places for batches.
     batches: Arc<Stock<User>>,
+    /// And who waits for one.
+    waiting: Arc<Stock<User>>,
 }
 
 #[async_trait]
@@ -105,7 +111,10 @@ impl Port {
         let mut place = self.batches.open(user.clone());
         let is_batch =
             matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_));
-        if is_batch && timeout(WAIT_FOR_A_PLACE, place.take(1)).await.is_err() {
+        let mut seat = self.waiting.open(user.clone());
+        if is_batch
+            && (!seat.try_take(1) || timeout(WAIT_FOR_A_PLACE, place.take(1)).await.is_err())
+        {
             metrics::counter!("skyweave_overloads_total").increment(1);
             return Err(Error::overloaded(format!(
                 "{user} has too many batches at this gateway; try again, or send fewer at once"
