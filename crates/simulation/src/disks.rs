@@ -34,6 +34,8 @@ pub(crate) struct Bay {
     pub(crate) stranger: Option<Memory>,
     pub(crate) backup: Option<Memory>,
     pub(crate) slow_until_ms: u64,
+    /// How long it takes to keep what is staged, if that is worth a mention.
+    pub(crate) sync_ms: Option<u64>,
     /// Whether it has damage that nothing but reading it can reveal.
     pub(crate) has_rot: bool,
     /// How many times it has lost something.

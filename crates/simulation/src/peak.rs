@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::cluster::Cluster;
-use crate::setup::{CLIENTS, Host, LEDGER_MEMBERS};
+use crate::setup::{CLIENTS, Host, LEDGER_MEMBERS, node_called};
 use crate::stars::Stars;
 use crate::workload::Client;
 use crate::world::World;
@@ -51,6 +51,8 @@ pub enum Blow {
     RackLosesPackets,
     /// One node is paused.
     NodePauses,
+    /// One node takes four seconds to store any rows. It is a holder of a log segment, if there is any.
+    SyncsAreSlow,
     /// Only the ledger's leader is paused.
     LeaderPauses,
     /// A gateway hardly gets its core.
@@ -119,6 +121,12 @@ fn strike(cluster: &mut Cluster, blow: Blow) {
         Blow::RackIsNotHeard => cluster.cut(rack, others, FOR_EVER_MS),
         Blow::RackLosesPackets => world.network.lock().lossy = rack,
         Blow::NodePauses => silence(other_node),
+        Blow::SyncsAreSlow => {
+            let state = world.history.lock().state.clone();
+            let log = state.catalogs.iter().find_map(|catalog| catalog.segments.tail().next());
+            let node = log.map(|log| node_called(&state.members.get(log.holders[0].node).address));
+            world.disks.lock().bays[node.unwrap_or(leader + 1)].sync_ms = Some(4000);
+        }
         Blow::LeaderPauses => silence(Host::Member(leader)),
         Blow::GatewayStarves => {
             for period in 0..3 * AFTER_THE_BLOW_MS / STARVED_PERIOD_MS {

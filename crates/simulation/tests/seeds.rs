@@ -177,6 +177,15 @@ fn no_visit_waits_two_seconds_for_a_rack_that_is_silent_or_half_cut_off() {
     });
 }
 
+#[test]
+fn a_camera_s_groups_soon_leave_a_node_whose_syncs_are_slow() {
+    for seed in 0..3 {
+        let (outcome, waits_ms) = run_peak(seed, Night::Camera, Blow::SyncsAreSlow, None);
+        assert_eq!(outcome.violation, None);
+        assert!(waits_ms[waits_ms.len() - 1] < 2000, "seed {seed}: {waits_ms:?}");
+    }
+}
+
 fn assert_keep_promises_and_reach(seeds: Range<u64>, reached: &[(&str, u64)]) {
     let outcomes = outcomes(seeds, None);
     for (seed, outcome) in &outcomes {

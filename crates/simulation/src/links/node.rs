@@ -55,6 +55,10 @@ impl Link {
                 if is_slow && name != "ping" {
                     sleep(Duration::from_millis(world.dice.of_any_scale(50..20_000))).await;
                 }
+                let sync_ms = world.disks.lock().bays[number].sync_ms;
+                if let Some(sync_ms) = sync_ms.filter(|_| ["stage", "deliver"].contains(&name)) {
+                    sleep(Duration::from_millis(sync_ms)).await;
+                }
                 let served = serve(node, request).await;
                 checkers::composure::on_reply(&world, &served);
                 (!has_lost_power(&disk)).then_some(served)

@@ -31,6 +31,9 @@ const TIMES_THE_USUAL: u32 = 5;
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const MOST_PATIENCE: Duration = Duration::from_secs(3);
 
+/// A group whose relay has failed has given them that time already.
+const LEAST_PATIENCE_AFTER_A_FAILURE: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(super) struct Relaying {
     /// When to try again, if the last relay failed and no node was found to blame.
@@ -45,9 +48,9 @@ impl Relaying {
         self.usual.lock().unwrap_or_default()
     }
 
-    fn patience(&self) -> Patience {
+    fn patience(&self, least: Duration) -> Patience {
         let Some(usual) = *self.usual.lock() else { return Patience::BRIEF };
-        let to_store = (TIMES_THE_USUAL * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        let to_store = (TIMES_THE_USUAL * usual).clamp(least, MOST_PATIENCE);
         Patience { to_store, ..Patience::BRIEF }
     }
 
@@ -70,7 +73,7 @@ impl Gateway {
         };
         let (relaying @ Relaying { rest_ends, .. }, began) =
             (&self.writing.relaying, Instant::now());
-        let last_rest_ends = *rest_ends.lock();
+        let (last_rest_ends, mut least) = (*rest_ends.lock(), LEAST_PATIENCE);
         let has_rested = last_rest_ends.is_none_or(|at| at <= began);
         if let Some(direct) = self.settings.direct.as_ref().filter(|_| has_rested) {
             let (logs, staging, state) = begin();
@@ -85,11 +88,12 @@ impl Gateway {
                     tracing::info!(%error, "a log segment was not passed on");
                     let rest = last_rest_ends.map_or(REST_AFTER_A_FAILURE, |_| REST_AFTER_ANOTHER);
                     *rest_ends.lock() = Some(Instant::now() + rest);
+                    least = LEAST_PATIENCE_AFTER_A_FAILURE;
                 }
             }
         }
         let (logs, staging, state) = begin();
-        let staged = self.send_to_each(&staging, logs, &state).await?;
+        let staged = self.send_to_each(&staging, logs, &state, relaying.patience(least)).await?;
         Ok((staging, staged))
     }
 
@@ -100,9 +104,10 @@ impl Gateway {
         staging: &Arc<Staging>,
         logs: Group,
         state: &State,
+        patience: Patience,
     ) -> Result<Vec<Segment>> {
         let (relaying, began) = (&self.writing.relaying, Instant::now());
-        let (patience, members) = (relaying.patience(), &state.members);
+        let members = &state.members;
         let own = logs.first().and_then(|(log, _)| state.placement.nodes(log.cell));
         let mut left_out = Vec::from_iter(own.into_iter().flatten().copied());
         left_out.retain(|&node| !self.stager.is_suspect(members, node, patience));
@@ -159,8 +164,11 @@ impl Gateway {
         let stored = tokio::spawn(async move {
             first.watch(first.far.stage(stage)).await.inspect(|()| drop(settlement))
         });
-        let patience =
-            self.writing.relaying.patience().storing(logs.iter().map(|(log, _)| log.bytes).sum());
+        let patience = self
+            .writing
+            .relaying
+            .patience(LEAST_PATIENCE)
+            .storing(logs.iter().map(|(log, _)| log.bytes).sum());
         let overdue = select_all(peers.iter().map(|peer| peer.overdue(patience).boxed()));
         tokio::select! {
             biased;
