@@ -1,6 +1,8 @@
 //! Which rows of other nodes' segments a unit needs. A log segment spans many cells, and so does a
 //! segment of a cell that has split. A node that fetched one whole would use little of what it got.
 
+use std::num::NonZeroU16;
+
 use arrow::array::AsArray;
 use arrow::datatypes::UInt64Type;
 use skyweave_batch::Area;
@@ -10,7 +12,7 @@ use skyweave_store::Selection;
 
 use crate::plan::WIDEST_RIM;
 use crate::unit::cell_of;
-use crate::{Segments, Side, Slice, Task, Unit};
+use crate::{Find, Keep, Segments, Side, Slice, Task, Unit};
 
 /// A cell of this order is under an arcminute wide.
 const FINEST_FOCUS: u8 = 12;
@@ -85,6 +87,19 @@ impl Task {
             && binding.query.uncertainty.prior.is_none()
             && !binding.has_no_radius();
         binding.query.join.as_ref().filter(|_| is_plain).map(|join| join.radius)
+    }
+
+    /// How many partners a left row gets at most, if those are simply its nearest, and any row of a
+    /// right `slice`'s segment would do as one.
+    pub fn nearest_wanted(&self, slice: &Slice) -> Option<NonZeroU16> {
+        let query = &self.binding().query;
+        let join = query.join.as_ref().filter(|join| join.right != query.left)?;
+        let Find::Nearest(count) = join.find else { return None };
+        let would_any_do = slice.shown.is_none()
+            && self.filters(Side::Right).next().is_none()
+            && self.pair_test.is_none()
+            && matches!(join.keep, Keep::Matched | Keep::Left | Keep::Unmatched);
+        would_any_do.then_some(count)
     }
 
     /// Where the right rows, or else the rivals, of the left rows in `cell` can be.

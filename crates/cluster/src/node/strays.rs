@@ -60,7 +60,9 @@ impl StorageNode {
             let circles = |(segment, mut centres): (SegmentId, Vec<Key>)| {
                 centres.sort_unstable();
                 centres.dedup();
-                (segment, Circles { centres, radius })
+                let slice = slices_of(&units).find(|(_, slice)| slice.segment == segment);
+                let nearest = slice.and_then(|(_, slice)| task.nearest_wanted(slice));
+                (segment, Circles { centres, radius, nearest })
             };
             Ok(centres.into_iter().map(circles).collect())
         };

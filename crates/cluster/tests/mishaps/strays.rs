@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusBuilder;
-use skyweave_ledger::{Entry, Match};
+use skyweave_ledger::{Condition, Entry, Match};
 use skyweave_protocol::{Heading, Ingest, Rows, Run, Service, Want};
 use skyweave_query::{Find, Keep, Query};
 use skyweave_sky::{Cell, Position, Radius};
@@ -102,6 +102,24 @@ async fn a_small_batch_moves_only_the_rows_near_its_own() {
         let fetched = rows_fetched(&recorder);
         assert!(found > 50 && (1..3 * found).contains(&fetched), "{fetched} for {found} pairs");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_nearest_few_move_few_rows_unless_a_condition_may_rule_those_out() {
+    let (one, many) = (loaded(1, true).await, loaded(15, true).await);
+    let recorder = PrometheusBuilder::new().build_recorder();
+    let _recording = metrics::set_default_local_recorder(&recorder);
+    let mut nearest = matches(30.0).swap_remove(3);
+    let send = |site| visit(site, 200_000..200_050, vec![nearest.clone()]);
+    assert_eq!(send(&many).await, send(&one).await);
+    let fetched = rows_fetched(&recorder);
+    // Each of the 50 circles holds over a thousand rows of each load.
+    assert!((1..50 * 60).contains(&fetched), "{fetched}");
+
+    nearest.conditions.push(Condition { sql: "right_id % 50 = 0".into(), side: None });
+    let send = |site| visit(site, 300_000..300_050, vec![nearest.clone()]);
+    let expected = send(&one).await;
+    assert_eq!((expected[0].len(), send(&many).await), (3 * 50, expected));
 }
 
 #[tokio::test(start_paused = true)]
