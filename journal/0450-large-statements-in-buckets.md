@@ -41,9 +41,11 @@ The second step made one change for each of the first three statements.
   The price, not measured, is more rows on the network if a piece repeats itself only after that. Stages with aggregates [cannot do this yet](bug-grouped_percentile_panics.md).
 - **The sort.** We expected the sorting itself to lead the profile. It took 11%, and finding each row's bucket took 23%, because the compiler made a branch of the binary search. Each step of the search is now taken for 512 rows at once.
 
-In three more runs, in turns with DuckDB, the waits were 1.1 to 1.3, 1.4 to 1.5, 1.1 to 1.3 and 1.6 to 1.8 times DuckDB's. The answers agreed.
+In three more runs, in turns with DuckDB, the waits were 1.1 to 1.3, 1.4 to 1.5, 1.1 to 1.3 and 1.6 to 1.8 times DuckDB's.
+Three later runs, with that day's other changes and a load of 105 on the machine's 32 cores, gave 1.7 to 2.03, 1.7 to 1.9, 1.2 to 1.7 and 1.6 to 1.8. So 23 of 24 met the aim, some narrowly. The answers always agreed.
+No release build was timed, and no quiet machine.
 
 ## What went wrong
 
 Narrow tests hid a fault. With 8 MiB for the statement, sorting 20,000 rows of 600 columns went from 1.5 s to over 20 s. A chunk had about as many rows as there were buckets, so each block had a row or so, and its own copy of the schema.
-Wide rows are now gathered in chunks of up to 4 MiB, and a block on disk has no schema.
+Wide rows are now gathered in chunks of up to 4 MiB, and a block on disk has no schema. That sort now takes 4.7 s, which is **still three times as long as before**. With the default memory it takes 0.8 s, against 0.6.

@@ -21,6 +21,7 @@ The aims of 30 s and 3 GiB are met. That the night keeps its p99 is **not shown*
 
 `python -m tests.random_sql --cluster --working-memory 2 --seeds 0..600` gives a statement 0.7 MiB. No answer was wrong. Before the buckets, 19 statements were refused for want of memory. Now 11 of those 19 are, and no others.
 Several have a window, which cannot use the disk. We did not find the operator at fault in each.
+With `--richer --seeds 1000..1800`, none was wrong and one was refused for want of memory. We did not count how many spilled.
 
 ## The size of the code
 

@@ -370,7 +370,6 @@ These are the [known issues](../docs/known-issues.md).
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
 - [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
-- [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ## The decisions
 

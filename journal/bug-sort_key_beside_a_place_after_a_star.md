@@ -1,4 +1,6 @@
-# One rare sort key beside a GROUP BY was refused
+# One rare sort key beside a GROUP BY is refused
+
+**This is open** for a `SELECT DISTINCT`, and fixed otherwise. It is a refusal, and nothing is lost.
 
 **Found by** a developer, while mending [a wider bug](bug-sort_beside_group_key_with_subquery.md).
 
@@ -13,3 +15,4 @@
 **What remains.** A hidden column would change a `SELECT DISTINCT`, so that is left as it was. There, give the key an `AS`, and sort by that.
 
 **Test.** The first two statements under "A part of a sort key may be a key of the groups" in `tests/test_forms.sql`.
+What remains is shown by [`sort_key_beside_a_place_after_a_star.py`](../tests/known_issues/sort_key_beside_a_place_after_a_star.py), which is expected to fail.
