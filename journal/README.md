@@ -519,6 +519,8 @@ These are the [known issues](../docs/known-issues.md).
 - [One fast or vague row must not widen everybody's search](0202-listing-the-outliers.md)
 - [What a moving join costs](0203-what-a-moving-join-costs.md)
 - [Matching by sigma in a dense field](0340-sigma-in-a-dense-field.md)
+- [Bringing a moving join under one and a half plain ones](0440-a-cheaper-moving-join.md)
+- [Verifying groups](0441-verifying-groups.md)
 - [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
 - [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
 - [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
