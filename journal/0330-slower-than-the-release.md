@@ -40,6 +40,25 @@ The last column still had the slower sweep of [0331](0331-searching-in-step.md),
 
 The last two medians show no gain, and are of only five calls. Their least times went from 1,967 to 1,462 and from 632 to 528, and the functions that were removed had about a tenth of each profile.
 
+## The landed build on a quiet machine
+
+Later the machine fell quiet, and we timed what had landed. The queries took turns with the release call by call. The load and the visits ran once in each build.
+
+| milliseconds of processor time | release | landed |
+|---|--:|--:|
+| load both catalogs | 12,561 | 9,391 |
+| a visit of 40,000 rows | 41 | 37 |
+| all pairs | 921 | 834 |
+| a field at the galactic centre | 241 | 228 |
+| a sparse field | 5.1 | 4.5 |
+| a cone of 188 rows | 4.3 | 3.2 |
+| a self-match | 1,345 | 1,343 |
+| nearest | 1,486 | **1,613** |
+| a cone of 1.5 million rows | 63 | **79** |
+| `mag < 12` | 437 | **595** |
+| 135 rows of one detector, against 200,000 and 20 million (`bench/blocks.py`) | 6.8 and 12.8 | 4.9 and 7.7 |
+| the same from all over the field | 6.7 and 117.0 | 5.8 and 9.4 |
+
 ## What is left
 
 - A scan of a compressed column is still slower than in the release, which stored it plain. About a tenth of it builds a Huffman table for each block, and more copies each block, widens it to 64 bits and narrows it again.
