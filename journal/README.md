@@ -568,6 +568,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Searching for 32 rows in step made the join slower](0331-searching-in-step.md)
 - [Loading and reading FITS waited for memory](0332-sorting-and-reading-in-the-cache.md)
 - [A match reads strips of 32 rows](0430-narrow-strips.md)
+- [Where a visit's time goes in a thin sky](0431-where-a-visit-s-time-goes.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
