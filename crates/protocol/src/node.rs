@@ -40,6 +40,9 @@ pub trait Node: Ping {
         self.ping().await.map(drop)
     }
 
+    /// Ends once the node has a core free to match another order. It reserves nothing.
+    async fn until_free(&self) -> Result<()>;
+
     /// Carries out an order of the [direct route](crate::Chart), for a sender or another node.
     async fn deliver(&self, delivery: Delivery) -> Result<Delivered>;
 

@@ -1,7 +1,9 @@
 //! Taking one order's rows to one of its nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::{BoxFuture, TryFutureExt, select_ok};
 use parking_lot::Mutex;
 use skyweave_batch::{Cuts, without_keys};
 use skyweave_cluster::Peers;
@@ -9,9 +11,16 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
 use skyweave_protocol::{Brief, Delivered, Delivery, Hedge, Node, Order, Peer, Sealed, Stop};
 use skyweave_store::batch_bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::slowness::Slowness;
+
+/// About half of what a node takes to match an order of a crowded field. If no node is free by then,
+/// the rows had better be on their way, since they can be copied and stored while they wait.
+const LONGEST_WAIT_FOR_A_FREE_NODE: Duration = Duration::from_millis(25);
+
+/// A node that has been so many times slower than the best may have a free core, but a bad disk or link.
+const TOO_SLOW_TO_ASK: usize = 4;
 
 /// A visit that has been cut and has its orders.
 pub(super) struct Round {
@@ -33,9 +42,18 @@ impl Round {
         let rows = rows.collect::<Result<Vec<_>>>()?;
         let peers = stops.iter().map(|stop| Ok((stop, self.nodes.get(&stop.address)?)));
         let mut peers = peers.collect::<Result<Vec<_>>>()?;
-        peers.sort_by_cached_key(|(stop, peer)| {
-            (!stop.is_own, self.slowness.likely_wait(stop.disk, peer.calls()))
-        });
+        let likely_wait = |(stop, peer): &(&Stop, Arc<Peer<dyn Node>>)| {
+            self.slowness.likely_wait(stop.disk, peer.calls())
+        };
+        peers.sort_by_cached_key(|it| (!it.0.is_own, likely_wait(it)));
+        let most_wait = peers.first().map_or(0, likely_wait) * TOO_SLOW_TO_ASK;
+        let rivals = peers.iter().take_while(|it| it.0.is_own && likely_wait(it) < most_wait);
+        let rivals = Vec::from_iter(rivals);
+        if rivals.len() > 1 && rivals.iter().any(|(stop, _)| self.slowness.is_busy(stop.disk)) {
+            let asked = rivals.iter().map(|(_, peer)| peer.far.until_free()).collect();
+            let chosen = first_free(asked).await;
+            peers[..=chosen].rotate_right(1);
+        }
 
         let (tried, bytes) = (Mutex::new(Vec::new()), rows.iter().map(batch_bytes).sum());
         let call = async |peer: Arc<Peer<dyn Node>>| {
@@ -69,5 +87,36 @@ impl Round {
             return Err(Error::Unavailable("too few of an order's nodes answer".into()));
         }
         delivered.restore(&rows, self.layout.id)
+    }
+}
+
+/// The place of the first node to say that it is free, or 0 if none does so soon.
+///
+/// Senders know nothing of each other's orders. If each went by its own past waits, they would all
+/// turn to the same node at once. See journal/0471-asking-which-node-is-free.md.
+async fn first_free(asked: Vec<BoxFuture<'_, Result<()>>>) -> usize {
+    let answers = asked.into_iter().zip(0..).map(|(free, place)| free.map_ok(move |()| place));
+    let first = select_ok(answers);
+    match timeout(LONGEST_WAIT_FOR_A_FREE_NODE, first).await {
+        Ok(Ok((place, _))) => place,
+        _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{FutureExt, pending, ready};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_first_free_node_is_chosen_and_dead_or_silent_ones_hold_an_order_only_briefly() {
+        let free_in = |ms| sleep(Duration::from_millis(ms)).map(Ok).boxed();
+        let dead = || ready(Err(Error::Unavailable("it is gone".into()))).boxed();
+        assert_eq!(first_free(vec![dead(), free_in(20), free_in(5)]).await, 2);
+        let began = Instant::now();
+        assert_eq!(first_free(vec![pending().boxed(), dead(), free_in(900)]).await, 0);
+        assert_eq!(began.elapsed(), LONGEST_WAIT_FOR_A_FREE_NODE);
     }
 }

@@ -31,6 +31,11 @@ impl Slowness {
         (1 + calls) * (1 + self.usual(node).div_duration_f64(STEP) as usize)
     }
 
+    /// Whether the node has lately been so slow that it is worth a round trip to find a free one.
+    pub(super) fn is_busy(&self, node: DiskId) -> bool {
+        self.usual(node) >= STEP
+    }
+
     /// Notes what a delivery of so many `bytes` `took`.
     pub(super) fn note(&self, node: DiskId, bytes: usize, took: Duration) {
         let latest = took.mul_f64(WEIGHT_OF_THE_LATEST / (1.0 + bytes as f64 / BYTES_THAT_DOUBLE));
@@ -60,6 +65,7 @@ mod tests {
             slowness.note(slow, 0, Duration::from_millis(80));
         }
         assert!(slowness.likely_wait(quick, 3) < slowness.likely_wait(slow, 0));
+        assert_eq!([quick, slow].map(|node| slowness.is_busy(node)), [false, true]);
         for rest in [5 * HALF_LIFE, Duration::from_hours(24)] {
             tokio::time::sleep(rest).await;
             assert_eq!(slowness.likely_wait(quick, 0), slowness.likely_wait(slow, 0));

@@ -72,6 +72,7 @@ impl StorageNode {
         let stand_ins = order.stand_ins().filter(|_| !delivery.is_first);
         let here = order.stops.iter().chain(stand_ins).find(|stop| stop.disk == disk);
         let here = here.ok_or_else(|| self.other_disk())?;
+        let occupant = delivery.is_first.then(|| self.occupancy.enter());
         let matching = if delivery.is_first { self.matching(&brief, &order).await } else { None };
         let pairs_bytes = matching.as_deref().map_or(0, pairs_bytes);
         let _room = self.admit(&delivery, pairs_bytes).await?;
@@ -97,7 +98,10 @@ impl StorageNode {
             let rows = restored.await?;
             let (stored, matches, audit) = tokio::join!(
                 store(&rows).inspect(|_| lap("store")),
-                self.match_order(matching, &order, &rows).inspect(|_| lap("join")),
+                self.match_order(matching, &order, &rows).inspect(|_| {
+                    drop(occupant);
+                    lap("join");
+                }),
                 self.audit(&brief, &order, &rows, seal.secret(brief.staging)),
             );
             stored.and(audit).map(|audit| (rows, matches, audit))

@@ -10,6 +10,7 @@ mod flushing;
 mod greeting;
 mod incarnation;
 mod merging;
+mod occupancy;
 mod queue;
 mod relaying;
 mod sky_rows;
@@ -50,6 +51,7 @@ use self::fetch::Fetcher;
 use self::greeting::Greetings;
 use self::incarnation::Incarnation;
 use self::merging::Unmergeable;
+use self::occupancy::Occupancy;
 use self::queue::Queue;
 use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
@@ -96,6 +98,7 @@ pub struct StorageNode {
     /// The latest fence that a gateway has told it of.
     fence: AtomicU64,
     passing_on: Hedge,
+    occupancy: Occupancy,
     traffic: Traffic,
     /// Chores give way while these come.
     visits: Arc<Visits>,
@@ -143,6 +146,7 @@ impl StorageNode {
             fence: AtomicU64::default(),
             passing_on: delivery::hedge(),
             traffic: Traffic::default(),
+            occupancy: Occupancy::default(),
             visits: Arc::default(),
             saving: Yielding::default(),
             recutting: Yielding::default(),
@@ -304,6 +308,11 @@ impl Ping for StorageNode {
 impl Node for StorageNode {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
         self.answer_greeting(hello).await
+    }
+
+    async fn until_free(&self) -> Result<()> {
+        self.occupancy.until_fewer_than(self.workers.cores()).await;
+        Ok(())
     }
 
     async fn deliver(&self, delivery: Delivery) -> Result<Delivered> {

@@ -198,6 +198,10 @@ impl Node for Unheard {
         pending().await
     }
 
+    async fn until_free(&self) -> Result<()> {
+        pending().await
+    }
+
     async fn deliver(&self, _: Delivery) -> Result<Delivered> {
         pending().await
     }

@@ -129,6 +129,10 @@ impl Node for Link {
         Ok(greeting)
     }
 
+    async fn until_free(&self) -> Result<()> {
+        self.call("until free", (), |node, ()| async move { node.until_free().await }).await
+    }
+
     async fn deliver(&self, delivery: Delivery) -> Result<Delivered> {
         let name = if delivery.is_first { "deliver" } else { "pass on" };
         let (Self { world, from, number }, link, sent) = (self, self.clone(), delivery.clone());

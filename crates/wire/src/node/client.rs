@@ -171,6 +171,10 @@ impl Node for RemoteNode {
         tokio::try_join!(self.ping(), self.note::<()>(Request::Warm, &[])).map(drop)
     }
 
+    async fn until_free(&self) -> Result<()> {
+        self.note(Request::UntilFree, &[]).await
+    }
+
     async fn deliver(&self, mut delivery: Delivery) -> Result<Delivered> {
         let rows = std::mem::take(&mut delivery.rows);
         let (packed_rows, request) = (delivery.packed_rows.take(), Request::Deliver(delivery));

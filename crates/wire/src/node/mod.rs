@@ -56,6 +56,7 @@ enum Request {
     ReadExcerpts(Vec<Excerpt>),
     /// The reply is like that to `ReadAll`.
     ReadRows(Vec<SkyRows>),
+    UntilFree,
 }
 
 impl Request {
@@ -65,6 +66,7 @@ impl Request {
             Self::Ping | Self::Warm => "ping",
             Self::Greet(..) => "greet",
             Self::Stage { .. } => "stage",
+            Self::UntilFree => "until_free",
             Self::Deliver(_) => "deliver",
             Self::Discard(_) => "discard",
             Self::Answer(_) => "answer",

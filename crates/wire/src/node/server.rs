@@ -65,6 +65,7 @@ impl Handler for Port {
         Ok(match request {
             Request::Ping => single(&self.0.ping().await?, &[]),
             Request::Warm => single(&(), &[]),
+            Request::UntilFree => single(&self.0.until_free().await?, &[]),
             Request::Deliver(Delivery { is_first: false, .. }) if role.is_none() => {
                 return Err(Error::Denied("only a node may pass a delivery on".into()));
             }
