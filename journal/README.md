@@ -550,6 +550,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Speed work that was taken out, for a fault that was not its own](0371-speed-work-taken-out-again.md)
 - [The loads on a quiet machine](0292-the-loads-on-a-quiet-machine.md)
 - [Why the camera stalls at a dense field](0310-why-the-camera-stalls.md)
+- [Only the rows near a batch move between nodes](0400-only-the-rows-near-a-batch-move.md)
+- [A match for the nearest few fetches only a few](0401-the-nearest-few-of-a-stray.md)
 - [What earlier builds did on 10 to 400 machines](0293-figures-of-earlier-builds.md)
 - [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
 - [An independent check of objects, owners, motion and the nodes' flush](0295-the-check-of-objects-and-owners.md)
