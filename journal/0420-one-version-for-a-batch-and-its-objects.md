@@ -32,3 +32,5 @@ The comparison of histories looked for a drop of `night@objects`, but the ledger
 Three tests in `tests/test_objects.py` were seen to fail before these fixes. They cover small and large batches, retraction, `replaces`, `follow`, back-up and restore.
 The simulation had copied the extra version into its model, which is why it never saw the bug. Its model now gives each batch one version.
 It checks that no change makes two, and counts the ledger's objects in a batch's version and in the one before.
+With the objects put one version early on purpose, 6 seeds of 6 failed. Without that, 100 seeds with objects passed.
+So did one of the audit's survey nights, on seed 4201, with 14,576 calls and 9 faults.
