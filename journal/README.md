@@ -580,3 +580,6 @@ These are the [known issues](../docs/known-issues.md).
 - [What a commit costs, and two savings that were not taken](0462-what-a-commit-costs.md)
 - [Is anything missing from the evidence for the new ledger?](0463-the-ledgers-evidence.md)
 - [Trying the fixes of wrong answers that nobody else had tried](0464-trying-the-fixes-of-wrong-answers.md)
+- [A full gateway keeps its rate](0410-a-full-gateway-keeps-its-rate.md)
+- [A busy catalog's groups stay open](0411-one-group-for-a-patch.md)
+- [The camera leaves a starved gateway and a slow disk sooner](0412-the-camera-under-faults.md)
