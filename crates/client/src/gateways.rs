@@ -127,14 +127,16 @@ impl Gateways {
         }
         let (began, mut first_fault, mut overloads) = (Instant::now(), None, 0);
         loop {
-            // A small batch's rows go with each attempt, so it pauses after each refusal.
-            let refusal = Mutex::new(None);
+            // A small batch's rows go with each attempt, so it pauses after each refusal. But a round
+            // lasts until its every attempt has ended, so it goes on if another gateway is overdue.
+            let (refusal, under_way) = (Mutex::new(None), Arc::new(()));
             let attempt = |gateway| {
-                let (call, refusal) = (&call, &refusal);
+                let (call, refusal, under_way) = (&call, &refusal, under_way.clone());
                 async move {
                     refusal.lock().clone().map_or(Ok(()), Err)?;
                     call(gateway).await.inspect_err(|error| {
-                        if patch.is_some() && error.is_overload() {
+                        let is_alone = Arc::strong_count(&under_way) == 2;
+                        if patch.is_some() && error.is_overload() && is_alone {
                             *refusal.lock() = Some(error.clone());
                         }
                     })
@@ -256,6 +258,26 @@ mod tests {
         assert_eq!(chosen.len(), 4);
         let times = Vec::from_iter(tried(&gateways, 0, 2).await.into_iter().map(|(_, time)| time));
         assert!(times[0] < times[1] && times[1] < times[2]);
+    }
+
+    #[tokio::test]
+    async fn a_refusal_does_not_leave_a_batch_waiting_for_a_gateway_that_is_overdue() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (store, _lock) = opened.unwrap();
+        let peers = ["a", "b", "c"].map(|name| Peer::<dyn Service>::new(name, store.clone()));
+        let (gateways, attempts) = (Gateways::Remote(peers.into(), 0.into()), AtomicUsize::new(0));
+        tokio::time::pause();
+        let attempt = async |_| match attempts.fetch_add(1, Relaxed) {
+            0 => std::future::pending().await,
+            1 => Err(Error::overloaded("busy")),
+            _ => Ok(()),
+        };
+        let (patch, second) = (Some(Patch(Cell::point(0))), Duration::from_secs(1));
+        let urgency = Patience { at_most: second, ..Patience::BRIEF }.into();
+        let sent =
+            gateways.call_for(patch, None, urgency, Persistence::of(Duration::MAX), &attempt);
+        assert_eq!(timeout(2 * second, sent).await, Ok(Ok(())));
     }
 
     fn fault() -> Result<()> {
