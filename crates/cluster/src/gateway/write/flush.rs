@@ -72,11 +72,14 @@ fn shares(
     shares.into_iter().collect()
 }
 
+/// The segments that a flush has stored, and has yet to commit.
+pub(super) struct Flushed(Arc<Staging>, Replacement);
+
 impl Gateway {
-    pub(super) async fn flush(self: &Arc<Self>, flush: Flush) -> Result<()> {
+    pub(super) async fn stage_flush(self: &Arc<Self>, flush: Flush) -> Result<Option<Flushed>> {
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
-        let Some(first) = flush.logs.first() else { return Ok(()) };
+        let Some(first) = flush.logs.first() else { return Ok(None) };
         let layout = flush.catalog.layout_of(first.shape);
         let packing = layout.compressed();
         staging.pack_with(move |_| packing);
@@ -100,8 +103,14 @@ impl Gateway {
         }
         let old = Vec::from_iter(flush.logs.iter().map(Segment::key));
         let flushed = Replacement { owner: flush.catalog.id(), old, new: made? };
+        Ok(Some(Flushed(staging, flushed)))
+    }
+
+    pub(super) async fn commit_flush(self: Arc<Self>, staged: Option<Flushed>) -> Result<()> {
+        let Some(Flushed(staging, flushed)) = staged else { return Ok(()) };
+        let logs = flushed.old.len() as u64;
         self.publish(&staging, Entry::Flush(staging.lease.epoch, flushed)).await?;
-        metrics::counter!("skyweave_logs_flushed_total").increment(flush.logs.len() as u64);
+        metrics::counter!("skyweave_logs_flushed_total").increment(logs);
         Ok(())
     }
 

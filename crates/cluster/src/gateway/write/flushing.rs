@@ -51,11 +51,11 @@ impl Flushing {
     }
 
     /// Runs a `flush` at the lowest priority that gets it done.
-    async fn get_done<Flushed: Future<Output = Result<()>>>(
+    async fn get_done<T, Flushed: Future<Output = Result<T>>>(
         &self,
         is_behind: bool,
         flush: impl Fn(Priority) -> Flushed,
-    ) -> Result<()> {
+    ) -> Result<T> {
         let was_starved = self.last_starved.lock().is_some_and(|at| at.elapsed() < PRESSING_FOR);
         if !is_behind && !was_starved {
             if let Ok(flushed) = timeout(LONGEST_GIVING_WAY, flush(Priority::Low)).await {
@@ -85,9 +85,12 @@ impl Gateway {
                         let flush =
                             Flush { is_behind: priority == Priority::High, ..flush.clone() };
                         let gateway = self.clone();
-                        start_at(priority, async move { gateway.flush(flush).await })
+                        start_at(priority, async move { gateway.stage_flush(flush).await })
                     };
-                    let flushed = self.writing.flushing.get_done(is_behind, run);
+                    // A slow ledger is no reason to begin again, so the commit has no such limit.
+                    let commit =
+                        |staged| start_at(Priority::High, self.clone().commit_flush(staged));
+                    let flushed = self.writing.flushing.get_done(is_behind, run).and_then(commit);
                     running.push(flushed.map(move |flushed| (district, is_behind, flushed)));
                 }
             }
@@ -156,7 +159,8 @@ impl Gateway {
         while !logs.is_empty() {
             let flush = Flush::of(catalog, logs.clone());
             logs.retain(|log| flush.logs.iter().all(|taken| taken.id != log.id));
-            if let Err(error) = self.enrol().and_then(|()| self.flush(flush)).await {
+            let staged = self.enrol().and_then(|()| self.stage_flush(flush));
+            if let Err(error) = staged.and_then(|staged| self.clone().commit_flush(staged)).await {
                 return tracing::warn!(%error, "cannot flush");
             }
         }
