@@ -33,8 +33,8 @@ pub(crate) enum Holdup {
     None,
     /// For the next entry of this kind.
     Set(Kind),
-    /// An entry is waiting, and one of its new segments has these holders.
-    Holding(Holders),
+    /// An entry is waiting, and one of its new segments has these holders. It has these batches' keys.
+    Holding(Holders, Vec<String>),
 }
 
 /// A gateway's log, whose appends can be held up.
@@ -135,14 +135,15 @@ async fn let_a_rival_be_filed(world: &World, mut entry: Entry) {
 impl Log for Waylaid {
     async fn append(&self, mut bytes: Vec<u8>) -> Result<Position, WriteError> {
         let entry = Entry::decode(Position(0), &bytes)?;
+        let keys = Vec::from_iter(commits_of(&mut entry.clone()).iter().map(|of| of.key.clone()));
         if let Some((kind, segment)) = first_new(&entry) {
             if self.world.bug.and_then(Bug::forgets_when) == Some(kind) {
                 bytes = entry.bare().encode()?;
             }
             let holdup = &self.world.holdup;
             if *holdup.lock() == Holdup::Set(kind) {
-                *holdup.lock() = Holdup::Holding(segment.holders.clone());
-                while matches!(*holdup.lock(), Holdup::Holding(_)) {
+                *holdup.lock() = Holdup::Holding(segment.holders.clone(), keys.clone());
+                while matches!(*holdup.lock(), Holdup::Holding(..)) {
                     sleep(Duration::from_millis(50)).await;
                 }
             }
@@ -151,8 +152,11 @@ impl Log for Waylaid {
             bytes = keeping_a_log(&self.world, entry.clone()).encode()?;
         }
         // A filing would void the look-ups of a held entry, and then its copies would never be judged.
-        let is_holding = || matches!(*self.world.holdup.lock(), Holdup::Holding(_));
-        if matches!(entry.bare(), Entry::File(..)) && is_holding() {
+        // So would the same batch, if its sender has tired of waiting and sent it to another gateway.
+        let is_resent = matches!(&*self.world.holdup.lock(),
+            Holdup::Holding(_, held) if keys.iter().any(|key| held.contains(key)));
+        let is_holding = || matches!(*self.world.holdup.lock(), Holdup::Holding(..));
+        if is_resent || (matches!(entry.bare(), Entry::File(..)) && is_holding()) {
             while is_holding() {
                 sleep(Duration::from_millis(50)).await;
             }

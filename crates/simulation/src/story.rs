@@ -123,7 +123,7 @@ impl Story {
         *world.holdup.lock() = Holdup::Set(kind);
         self.until(|| *world.holdup.lock() != Holdup::Set(kind), |story| story.work(1, &[]));
         let holdup = world.holdup.lock().clone();
-        if let Holdup::Holding(holders) = holdup {
+        if let Holdup::Holding(holders, _) = holdup {
             let what = match kind {
                 Kind::Commit => "commits held up",
                 Kind::Merge => "merges held up",
