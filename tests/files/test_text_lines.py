@@ -200,6 +200,12 @@ def test_a_word_or_a_limit_among_numbers_does_not_make_the_first_row_a_header(re
         read("a.csv", f"{head}\nsirius,-1.4\ndeneb,1.2\n")
 
 
+@pytest.mark.parametrize("comment", ["# star, V (mag)", "# star name, V"])
+def test_a_comment_that_is_spaced_like_the_rows_may_be_their_header(read, comment):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* may be a row"):
+        read("a.csv", f"{comment}\nvega, sat\nsirius, -1.4\ndeneb, 1.2\n")
+
+
 @pytest.mark.parametrize("comment", ["# Bright stars, from Ann", "#,mag"])
 def test_a_sentence_or_units_may_stand_above_a_header_of_as_many_fields(read, comment):
     assert read("a.csv", f"{comment}\nstar,V\nvega,0\n").to_pydict() == {"star": ["vega"], "V": [0]}

@@ -237,12 +237,16 @@ fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u
     });
     let has_word_above_numbers =
         zip(0.., first).any(|(position, field)| is_word(field) && holds_numbers(below, position));
+    // A sentence has a space after its commas, but that tells nothing if the rows have one too.
+    let spaced = format!("{} ", char::from(delimiter));
+    let are_rows_spaced = below.iter().all(|line| line.text.contains(&spaced));
     let may_be_header = |comment: &str| {
         let comment = comment.trim_start_matches(['#', ' ']).trim_end_matches(' ');
         let words: Vec<_> = comment.split(char::from(delimiter)).map(str::trim).collect();
         let repeats_a_name = zip(&words, first).any(|(word, name)| word.eq_ignore_ascii_case(name));
         let is_prose = delimiter == b' '
-            || (comment.contains(&format!("{} ", char::from(delimiter)))
+            || (comment.contains(&spaced)
+                && !are_rows_spaced
                 && words.iter().any(|word| word.contains(' ')));
         let lists_names = words.len() > 1
             && !is_prose
