@@ -583,3 +583,6 @@ These are the [known issues](../docs/known-issues.md).
 - [A full gateway keeps its rate](0410-a-full-gateway-keeps-its-rate.md)
 - [A busy catalog's groups stay open](0411-one-group-for-a-patch.md)
 - [The camera leaves a starved gateway and a slow disk sooner](0412-the-camera-under-faults.md)
+- [Fixed teams and the camera on 100 machines](0470-teams-on-a-hundred-machines.md)
+- [A sender asks which of an order's nodes is free](0471-asking-which-node-is-free.md)
+- [Two planted faults went uncaught](0472-two-planted-faults-went-uncaught.md)
