@@ -21,6 +21,8 @@ These are the [known issues](../docs/known-issues.md).
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [A sort key of a SELECT DISTINCT can be refused after a star](bug-sort_key_beside_a_place_after_a_star.md)
+- [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 
 ### Fixed, and checked independently
 
@@ -557,6 +559,7 @@ These are the [known issues](../docs/known-issues.md).
 - [An independent check of objects, owners, motion and the nodes' flush](0295-the-check-of-objects-and-owners.md)
 - [Are the changed fault tests as strict as before?](0296-the-changes-to-fault-tests.md)
 - [The last check of every promise](0380-the-last-check.md)
+- [The check of every promise on 5cef2920 and 11b8bb52](0480-the-check-of-11b8bb52.md)
 - [A batch's new objects could be read one version before the batch](bug-objects_come_a_version_early.md)
 - [One version for a batch and its objects](0420-one-version-for-a-batch-and-its-objects.md)
 - [Why some tests failed now and then](0421-why-some-tests-failed-now-and-then.md)
