@@ -1,6 +1,6 @@
 # The first row of a CSV can be taken for its header
 
-**This is open.** The answer lacks that row, and there is no error. The columns' names show it, for they are that row's values.
+**This is fixed.** The answer lacked that row, and there was no error. The columns' names showed it, for they were that row's values.
 
 **Found by** [the independent check](0480-the-check-of-11b8bb52.md). Of 140 layouts with a commented header, `c3ba1ca0` refused 136, and four lost their first row.
 `11b8bb52` refuses all 140. What is left is a file whose header is spaced differently from its rows.
@@ -8,6 +8,7 @@
 **How it shows.** The header is a comment that names no position, with a space after each comma and a space inside a name, such as `# star, V (mag)`. The rows have no space after their commas.
 The first has no number, but a word above the numbers, as in `vega,sat`. The reader then takes the comment for a sentence.
 
-**What could be done.** Little tells that comment from `# Bright stars, from Ann`, which a test wants accepted. P144 says that a layout with two readings is refused, so both would have to be.
+**The fix.** Nothing sure tells that comment from `# Bright stars, from Ann`, so both are now refused. So is a single column under any comment, unless its name is a usual one.
+Two earlier fixes had tried to tell sentences from names by their spaces, and each left a case. The price is that a few sound files are refused, with the remedy. A header that names a position is never affected.
 
-**Its test** is [`first_row_taken_for_a_header.py`](../tests/known_issues/first_row_taken_for_a_header.py), which is expected to fail.
+**Its test** is in [`test_text_lines.py`](../tests/files/test_text_lines.py).

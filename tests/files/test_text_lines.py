@@ -200,18 +200,25 @@ def test_a_word_or_a_limit_among_numbers_does_not_make_the_first_row_a_header(re
         read("a.csv", f"{head}\nsirius,-1.4\ndeneb,1.2\n")
 
 
-@pytest.mark.parametrize("comment", ["# star, V (mag)", "# star name, V"])
-def test_a_comment_that_is_spaced_like_the_rows_may_be_their_header(read, comment):
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# star name, V\nvega, sat\nsirius, -1.4\n",
+        "# star, V (mag)\nvega,sat\nsirius,-1.4\n",
+        "# V\nsat\n-1.4\n",
+    ],
+)
+def test_a_comment_that_reads_like_a_sentence_or_a_title_may_still_be_the_header(read, text):
     with pytest.raises(InvalidInput, match=r"line 2 of .* may be a row"):
-        read("a.csv", f"{comment}\nvega, sat\nsirius, -1.4\ndeneb, 1.2\n")
+        read("a.csv", text)
 
 
-@pytest.mark.parametrize("comment", ["# Bright stars, from Ann", "#,mag"])
-def test_a_sentence_or_units_may_stand_above_a_header_of_as_many_fields(read, comment):
+@pytest.mark.parametrize("comment", ["# Bright stars", "#,mag"])
+def test_units_or_a_comment_of_another_width_may_stand_above_any_header(read, comment):
     assert read("a.csv", f"{comment}\nstar,V\nvega,0\n").to_pydict() == {"star": ["vega"], "V": [0]}
 
 
-@pytest.mark.parametrize("text", ["name\nvega\n", "source_id\nx\n", "v\n1.5\n", "star\n----\nx\n"])
+@pytest.mark.parametrize("text", ["name\nvega\n", "source_id\nx\n", "id\n1\n", "star\n----\nx\n"])
 def test_a_comment_may_stand_above_a_line_that_is_plainly_the_header(read, text):
     assert read("a.csv", f"# targets\n{text}").shape == (1, 1)
 

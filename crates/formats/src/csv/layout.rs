@@ -228,7 +228,7 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
 /// `# name,ra,dec`. That takes a comment of as many fields, and nothing to show that the line is a
 /// header: neither usual names, nor a word above a column of numbers. A row may have such a word
-/// too, as `sat` among magnitudes, so that does not outweigh a comment which is a list of names.
+/// too, as `sat` among magnitudes, so that outweighs only a comment which is a list of units.
 fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u8) -> bool {
     let has_number = first.iter().any(|field| is_number(field));
     let has_usual_name = first.iter().any(|field| {
@@ -237,20 +237,11 @@ fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u
     });
     let has_word_above_numbers =
         zip(0.., first).any(|(position, field)| is_word(field) && holds_numbers(below, position));
-    // A sentence has a space after its commas, but that tells nothing if the rows have one too.
-    let spaced = format!("{} ", char::from(delimiter));
-    let are_rows_spaced = below.iter().all(|line| line.text.contains(&spaced));
     let may_be_header = |comment: &str| {
         let comment = comment.trim_start_matches(['#', ' ']).trim_end_matches(' ');
         let words: Vec<_> = comment.split(char::from(delimiter)).map(str::trim).collect();
         let repeats_a_name = zip(&words, first).any(|(word, name)| word.eq_ignore_ascii_case(name));
-        let is_prose = delimiter == b' '
-            || (comment.contains(&spaced)
-                && !are_rows_spaced
-                && words.iter().any(|word| word.contains(' ')));
-        let lists_names = words.len() > 1
-            && !is_prose
-            && words.iter().any(|word| !word.is_empty() && !is_usual(word));
+        let lists_names = words.iter().any(|word| !word.is_empty() && !is_usual(word));
         let is_header =
             repeats_a_name || has_usual_name || (has_word_above_numbers && !lists_names);
         comment.contains(char::is_alphabetic)
