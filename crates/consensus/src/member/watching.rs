@@ -21,9 +21,10 @@ impl Member {
     pub(super) async fn watch_the_others(&self) {
         let (tick, mut seemed_lost) = (self.settings.tuning.tick, false);
         let mut heritage = self.settings.heritage.as_ref();
+        let mut last_measured = Instant::now();
         loop {
+            let began = Instant::now();
             let ask = async |place| {
-                let began = Instant::now();
                 let status = self.status_of(place, Ask::Status, PATIENCE).await;
                 let wait = status.is_some().then(|| began.elapsed());
                 (status, wait)
@@ -34,6 +35,9 @@ impl Member {
             let mut waits = Vec::from_iter(waits.into_iter().flatten());
             waits.sort_unstable();
             let round_trip = waits.get(census.quorum() - 1).copied().unwrap_or(Duration::ZERO);
+            // A look that waits for a silent member lasts as long as several, and must count as those.
+            let since = began - std::mem::replace(&mut last_measured, began + round_trip);
+            let looks = (since.div_duration_f32(tick * TICKS_BETWEEN_LOOKS) as u32).max(1);
             let (has_leader, may_retire) = {
                 let core = &mut *self.core.lock();
                 let identity = core.identity;
@@ -41,7 +45,8 @@ impl Member {
                 let pace = 1 + round_trip.div_duration_f32(tick * TICKS_FOR_A_ROUND_TRIP) as u32;
                 // One quick round trip does not show that a crowded machine has time again.
                 let remembered = running.pace.min(MOST_REMEMBERED_PACE);
-                running.pace = pace.max(remembered - u32::from(running.leader().is_some()));
+                let forgotten = if running.leader().is_some() { looks } else { 0 };
+                running.pace = pace.max(remembered.saturating_sub(forgotten));
                 let ours =
                     census.present().filter(|(_, of)| of.disk.ledger == running.log().ledger);
                 let mut rosters = ours.filter_map(|(_, of)| Some(&of.running.as_ref()?.roster));
