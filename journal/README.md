@@ -589,3 +589,4 @@ These are the [known issues](../docs/known-issues.md).
 - [Fixed teams and the camera on 100 machines](0470-teams-on-a-hundred-machines.md)
 - [A sender asks which of an order's nodes is free](0471-asking-which-node-is-free.md)
 - [Two planted faults went uncaught](0472-two-planted-faults-went-uncaught.md)
+- [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)
