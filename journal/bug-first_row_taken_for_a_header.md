@@ -11,4 +11,7 @@ The first has no number, but a word above the numbers, as in `vega,sat`. The rea
 **The fix.** Nothing sure tells that comment from `# Bright stars, from Ann`, so both are now refused. So is a single column under any comment, unless its name is a usual one.
 Two earlier fixes had tried to tell sentences from names by their spaces, and each left a case. The price is that a few sound files are refused, with the remedy. A header that names a position is never affected.
 
+A second independent attempt then found six more layouts that lost a row. In four, the comment was divided otherwise than the rows, so a line with a number is now doubted under any comment.
+In the others, a value passed for a name. An underscore now shows a name only if the values below have none, and a comment shows the header only if it repeats all the names.
+
 **Its test** is in [`test_text_lines.py`](../tests/files/test_text_lines.py).

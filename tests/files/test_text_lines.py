@@ -206,6 +206,11 @@ def test_a_word_or_a_limit_among_numbers_does_not_make_the_first_row_a_header(re
         "# star name, V\nvega, sat\nsirius, -1.4\n",
         "# star, V (mag)\nvega,sat\nsirius,-1.4\n",
         "# V\nsat\n-1.4\n",
+        "# name   V    B\nvega    0.0  0.1\nsirius -1.4 -1.5\n",
+        "# star V\nvega,0.0\nsirius,-1.4\n",
+        '# star,"V, mag"\nvega,0.0\nsirius,-1.4\n',
+        "# star,kind\nsource_1,qso\nsource_2,agn\n",
+        "# star,kind\nstar,A\ngalaxy,B\n",
     ],
 )
 def test_a_comment_that_reads_like_a_sentence_or_a_title_may_still_be_the_header(read, text):

@@ -228,26 +228,32 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
 /// `# name,ra,dec`. That takes a comment of as many fields, and nothing to show that the line is a
 /// header: neither usual names, nor a word above a column of numbers. A row may have such a word
-/// too, as `sat` among magnitudes, so that outweighs only a comment which is a list of units.
+/// too, as `sat` among magnitudes, so that outweighs only a comment which is a list of units. A line with
+/// a number is doubted under a comment of any width, for that may be divided otherwise than the rows.
 fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u8) -> bool {
     let has_number = first.iter().any(|field| is_number(field));
-    let has_usual_name = first.iter().any(|field| {
+    let has_usual_name = first.iter().enumerate().any(|(position, field)| {
+        let mut values = below.iter().filter_map(|line| line.fields.get(position));
         ["id", "name"].iter().any(|usual| usual.eq_ignore_ascii_case(field))
-            || (field.contains('_') && is_label(field))
+            || (field.contains('_') && is_label(field) && !values.any(|of| of.contains('_')))
     });
     let has_word_above_numbers =
         zip(0.., first).any(|(position, field)| is_word(field) && holds_numbers(below, position));
     let may_be_header = |comment: &str| {
         let comment = comment.trim_start_matches(['#', ' ']).trim_end_matches(' ');
         let words: Vec<_> = comment.split(char::from(delimiter)).map(str::trim).collect();
-        let repeats_a_name = zip(&words, first).any(|(word, name)| word.eq_ignore_ascii_case(name));
+        let repeats_the_names =
+            zip(&words, first).all(|(word, name)| word.eq_ignore_ascii_case(name));
         let lists_names = words.iter().any(|word| !word.is_empty() && !is_usual(word));
         let is_header =
-            repeats_a_name || has_usual_name || (has_word_above_numbers && !lists_names);
+            repeats_the_names || has_usual_name || (has_word_above_numbers && !lists_names);
         comment.contains(char::is_alphabetic)
             && !is_hint(comment.as_bytes())
-            && words.len() == first.len()
-            && (has_number || !is_header)
+            && if words.len() == first.len() {
+                has_number || !is_header
+            } else {
+                has_number && !has_usual_name
+            }
     };
     comments.lines().any(may_be_header) && !names_a_position(first)
 }
