@@ -43,3 +43,8 @@ The four minutes have not been played since this change, and the nearest rows ma
 The worst stretch came just after 224 million rows had been loaded, with three copies, onto one disk. In that run, servers logged 125 warnings that a peer had a slow disk
 or was cut off from the ledger, against 5 with ids only. We did not keep the times of those warnings, and our attempt to profile the run gave no output.
 A run that loads, rests for a minute and then plays would tell the aftermath of a load from the cost of a dense field.
+
+## On a quiet machine
+
+The four minutes with full receipts were played once more, on `f9addaf4` and the same seed. The p99 fell from 3.8 s to 732 ms, and the largest node from 1,266 to 714 MiB.
+That build also has [groups that stay open](0411-one-group-for-a-patch.md), so the gain is not this change's alone. Their 50 ms is the likely reason that the median rose from 90 to 126 ms.

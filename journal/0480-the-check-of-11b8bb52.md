@@ -97,3 +97,8 @@ The 28 tests that open what earlier releases stored passed on `5cef2920`.
 
 No seeds of the simulation were run. Nobody played the web's night, an upgrade under load, the replacement of a member of the ledger, or the rough and direct nights that the table lacks.
 `partitions 1`, `staging` and `strangers` ran only on `c1da266c`. The nights do not time visits, so they say nothing of [the camera's waits under faults](0412-the-camera-under-faults.md).
+
+## After the last change to the ledger
+
+Another independent checker read `f9addaf4`, and played the survey, crowds, changes and direct nights on it with seed 490301. They recorded 37,226 calls under 43 faults, with no violation.
+A night that replaces a member, with seed 490302, had 9,021 batches and none either. Seeds 200,000 to 209,999 of the cluster's simulation passed on the same code.
