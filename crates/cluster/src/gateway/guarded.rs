@@ -17,7 +17,7 @@ use skyweave_protocol::{
     Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route, Rows,
     Run, Running, Service, Shipment, User,
 };
-use skyweave_query::{Question, Source, Statement};
+use skyweave_query::{Question, Source};
 use skyweave_store::{DiskCondition, SegmentId, batch_bytes};
 
 use super::Gateway;
@@ -127,12 +127,6 @@ impl Guarded {
                         self.check(name, Use::Read(query.at)).await?;
                     }
                 }
-            }
-            // It may name a private table, and an old version is pinned without the latest grants.
-            Question::Statement(Statement { text, at: Some(_), .. })
-                if split_name(text).0.is_some() =>
-            {
-                self.gateway.latest().await?;
             }
             Question::Statement(_) => {}
             Question::Groups(grouping) => {

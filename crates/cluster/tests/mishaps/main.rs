@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod behind;
 mod charts;
 mod cut_links;
 mod debt;

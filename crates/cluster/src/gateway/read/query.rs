@@ -48,8 +48,7 @@ impl Gateway {
         uploads: &[Heading],
         ticket: &Ticket,
     ) -> Result<Prepared> {
-        let (state, version) = self.pin_query(&query).await?;
-        let state = state.seen_by(ticket.principal.as_ref());
+        let (state, version) = self.pin_query(&query, ticket).await?;
         let mut headings = uploads.to_vec();
         if run.may_cut_saved {
             take_as_uploads(&mut query, &mut headings, (&state, version))?;
@@ -94,8 +93,7 @@ impl Gateway {
         mut place: Place,
     ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
         let mut stopwatch = Stopwatch::start();
-        let (state, version) = self.pin_query(&query).await?;
-        let state = state.seen_by(ticket.principal.as_ref());
+        let (state, version) = self.pin_query(&query, &ticket).await?;
         stopwatch.lap("pin");
         let mut headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         if run.may_cut_saved {
@@ -204,19 +202,19 @@ impl Gateway {
         .await
     }
 
-    /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
+    /// The version to answer at, and the latest state. The rows of an old version never change, but
+    /// only the latest state knows who may see them, whether they have expired, and which keys came later.
     pub(in crate::gateway) async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
-        self.enrol().await?;
-        let is_old = at.is_some_and(|at| at <= self.roster.ledger.known().version());
-        let state = if is_old { self.roster.recent().await? } else { self.roster.latest().await? };
+        let state = self.latest().await?;
         let version = at.unwrap_or(state.version());
         state.check_version(version)?;
         Ok((self.keys.recall_totals(state, version).await?, version))
     }
 
     /// The same for a query. A match that names a batch is answered at that batch's version.
-    async fn pin_query(&self, query: &Query) -> Result<(State, Version)> {
+    async fn pin_query(&self, query: &Query, ticket: &Ticket) -> Result<(State, Version)> {
         let (state, version) = self.pin(query.at).await?;
+        let state = state.seen_by(ticket.principal.as_ref());
         let Some(key) = &query.batch else { return Ok((state, version)) };
         let Source::Catalog(name) = &query.left else {
             return Err(invalid!("a table has no batches; name a catalog, or leave the batch out"));

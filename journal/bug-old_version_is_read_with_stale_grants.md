@@ -1,0 +1,13 @@
+# A table that had just become private was read at an old version
+
+**Found by** an independent tester of sharing.
+
+**How it showed.** After a public result was renamed into a private space, another gateway gave its rows to another user who asked with `at`. After an `unshare`, `information_schema` still listed the table at an old version.
+
+**Cause.** An old version was pinned without asking the ledger, unless the name or the statement had a `~` in it.
+
+**Fix.** [Every query is planned on the latest state](bug-acknowledged_key_is_unknown_at_an_old_version.md). The key of a query's batch is now also looked up on the state that hides private tables.
+
+**Test.** `a_table_that_has_just_become_private_is_hidden_in_its_old_versions`, in `crates/cluster/tests/mishaps/behind.rs`.
+
+**Cost.** That of the other entry.
