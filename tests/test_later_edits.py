@@ -59,3 +59,23 @@ def test_a_result_does_not_keep_the_callers_arrays_alive(sky):
     del left
     assert pairs.count() > 0
     assert unused() is None
+
+
+@pytest.mark.parametrize("call", ["ingest", "submit", "sql"])
+def test_a_stream_may_fill_the_same_arrays_for_each_batch(sky, name, call):
+    ids, degrees = np.zeros(100, "int64"), np.zeros(100)
+    lent = pa.record_batch({"id": ids, "ra": degrees, "dec": degrees})
+
+    def chunks():
+        for number in range(50):
+            ids[:], degrees[:] = np.arange(100) + 100 * number, number
+            yield lent
+
+    stream = pa.RecordBatchReader.from_batches(lent.schema, chunks())
+    if call == "ingest":
+        sky.ingest(name, stream)
+    if call == "submit":
+        sky.submit(name, stream).result()
+    uploads = {name: stream} if call == "sql" else {}
+    rows = sky.sql(f"SELECT id, dec FROM {name} ORDER BY id", tables=uploads).to_arrow()
+    assert rows.to_pylist() == [{"id": id, "dec": id // 100} for id in range(5000)]

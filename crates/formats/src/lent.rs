@@ -7,7 +7,7 @@ use skyweave_error::{Result, invalid};
 use crate::batch::assemble;
 
 /// The same rows in new memory. If the batch is a slice, only that slice is copied.
-pub(crate) fn copy(batch: &RecordBatch) -> Result<RecordBatch> {
+pub fn copy_of_lent(batch: &RecordBatch) -> Result<RecordBatch> {
     let columns =
         batch.columns().iter().map(|column| copy_column(column)).collect::<Result<_, _>>();
     let columns = columns.map_err(|cause| {

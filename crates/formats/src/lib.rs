@@ -55,6 +55,7 @@ pub use format::Format;
 pub use frames::mark_frame;
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
 pub use kind::is_named_as_table;
+pub use lent::copy_of_lent;
 pub use notes::noted_columns;
 pub use opening::{NullValue, Opening};
 pub use output::{is_closed_pipe, write_csv, write_file, write_file_while};

@@ -202,6 +202,7 @@ impl Table {
     }
 
     /// Marks the rows as lying in memory that the caller may edit once its call has returned.
+    /// A stream cannot be lent, because its memory may change as soon as it gives the next batch.
     pub fn lent(self) -> Self {
         Self { is_lent: true, ..self }
     }
@@ -212,11 +213,8 @@ impl Table {
         if !self.is_lent {
             return self.repeatable();
         }
-        let copies = self.read()?.map(|batch| lent::copy(&batch?));
-        if self.source.is_repeatable() {
-            return Ok(Self::from_batches(self.schema(), copies.collect::<Result<_>>()?));
-        }
-        Ok(Self::whole(spool::keep(self.schema(), copies)?))
+        let copies = self.read()?.map(|batch| lent::copy_of_lent(&batch?));
+        Ok(Self::from_batches(self.schema(), copies.collect::<Result<_>>()?))
     }
 
     /// Only these columns, in this order. The others are never decoded.

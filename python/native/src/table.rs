@@ -1,5 +1,6 @@
 //! Tables on their way in and out. Their buffers cross without being copied, so those that come
 //! in are only lent: they may belong to a NumPy array, which the caller can edit afterwards.
+//! Only a stream's batches are copied at once, for it may fill the same arrays with its next rows.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -17,7 +18,7 @@ use skyweave_client::{
     self as client, ColumnNames, Declared, DeclaredMotion, Input, NullValue, Opening, Radius,
     Stated, on_own_thread,
 };
-use skyweave_formats::{mark_frame, noted_columns};
+use skyweave_formats::{copy_of_lent, mark_frame, noted_columns};
 
 use crate::batch::Batch;
 use crate::call::{Waiter, guarded, raise};
@@ -112,7 +113,8 @@ impl Table {
     ) -> PyResult<Self> {
         let (schema, batches) =
             (Arc::new(schema.0), batches.into_iter().map(|batch| batch.0).collect());
-        Self::of_arrow(client::Table::from_batches(schema, batches), names.unwrap_or_default())
+        let table = client::Table::from_batches(schema, batches).lent();
+        Self::of_arrow(table, names.unwrap_or_default())
     }
 
     /// A stream of whatever is then sent to the feed.
@@ -229,8 +231,8 @@ impl Table {
 
 impl Table {
     fn of_arrow(table: client::Table, names: Names) -> PyResult<Self> {
-        let table = guarded(|| table.lent().as_noted()?.with_nulls(&names.opening().nulls))
-            .map_err(raise)?;
+        let table =
+            guarded(|| table.as_noted()?.with_nulls(&names.opening().nulls)).map_err(raise)?;
         Ok(Self(Input { table, names: names.try_into().map_err(raise)? }))
     }
 }
@@ -244,10 +246,13 @@ pub(crate) struct Feed {
 
 #[pymethods]
 impl Feed {
-    /// Waits to hand over a batch, or `None` for the end. False means that nobody is reading.
-    fn send(&self, python: Python<'_>, batch: Option<Batch>) -> bool {
-        let batch = batch.map(|batch| batch.0);
-        python.detach(|| self.sender.as_ref().is_some_and(|sender| sender.send(batch).is_ok()))
+    /// Waits to hand over a copy of a batch, or `None` for the end. False means that nobody is reading.
+    fn send(&self, python: Python<'_>, batch: Option<Batch>) -> PyResult<bool> {
+        let hand_over = || {
+            let copy = guarded(|| batch.as_ref().map(|batch| copy_of_lent(&batch.0)).transpose())?;
+            Ok(self.sender.as_ref().is_some_and(|sender| sender.send(copy).is_ok()))
+        };
+        python.detach(hand_over).map_err(raise)
     }
 
     /// Wakes a `send` that is waiting, and breaks the table off. While the table is being read,
