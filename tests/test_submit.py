@@ -134,3 +134,70 @@ def test_batches_under_way_outlast_closing_and_exiting(tmp_path):
     """
     subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
     assert ids_in(skyweave.open(tmp_path), "night") == list(range(100))
+
+
+def run_to_its_exit(folder, program):
+    """Gives what a program wrote to its standard error."""
+    start = """if True:
+        import atexit, sys, threading
+        atexit.register(lambda: last())
+        import skyweave
+        sky, last = skyweave.open(sys.argv[1]), lambda: None
+
+        def send(number, dec=2.0):
+            rows = {"id": [number], "ra": [1.0], "dec": [dec]}
+            return sky.submit("night", rows, key=f"v{number}")
+    """
+    line = [sys.executable, "-c", start + program, folder]
+    return subprocess.run(line, check=True, capture_output=True, text=True, timeout=120).stderr
+
+
+def test_batches_that_exit_handlers_submit_are_waited_for(tmp_path):
+    program = """
+        def from_a_thread():
+            (thread := threading.Thread(target=lambda: futures.append(send(0)))).start()
+            thread.join()
+
+        def last():
+            futures.append(send(2))
+            print([future.done() for future in futures], file=sys.stderr)
+
+        futures = []
+        atexit.register(lambda: futures.append(send(1)))
+        # Later versions start no threads at exit.
+        atexit.register(from_a_thread) if sys.version_info < (3, 12) else from_a_thread()
+    """
+    assert run_to_its_exit(tmp_path, program) == "[True, True, True]\n"
+    assert ids_in(skyweave.open(tmp_path), "night") == [0, 1, 2]
+
+
+def test_a_daemon_that_goes_on_submitting_does_not_keep_python_alive(tmp_path):
+    # No batch's callback ends before the next batch has begun, so there is always one under way.
+    program = """
+        def camera():
+            earlier = threading.Event()
+            for number in range(10**9):
+                future, later = send(number), threading.Event()
+                wait = lambda _, later=later: threading.current_thread().daemon or later.wait()
+                future.add_done_callback(wait)
+                earlier.set(), running.set()
+                earlier = later
+
+        running = threading.Event()
+        threading.Thread(target=camera, daemon=True).start()
+        running.wait()
+    """
+    assert run_to_its_exit(tmp_path, program) == ""
+
+
+def test_an_error_that_nobody_reads_is_logged_once(tmp_path):
+    program = """
+        send(1, dec=91.0)
+        kept = send(2, dec=91.0)
+        send(3, dec=91.0).exception()
+        send(4)
+        last = lambda: send(5, dec=91.0)
+    """
+    said = sorted(run_to_its_exit(tmp_path, program).splitlines())
+    assert [line.split("'")[1] for line in said] == ["v1", "v2", "v5"]
+    assert all("InvalidInput" in line for line in said)

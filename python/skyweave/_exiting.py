@@ -5,10 +5,15 @@ stack, ours or pyarrow's, that aborts the process. A thread that never runs agai
 """
 
 import atexit
+import importlib
 import threading
 import time
 
 from skyweave.errors import Cancelled
+
+# pyarrow imports pandas on first use, which may be in an exit handler. pandas needs this module,
+# which cannot be imported so late.
+importlib.import_module("concurrent.futures.thread")
 
 _PATIENCE_SECONDS = 1.0
 

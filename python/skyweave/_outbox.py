@@ -1,5 +1,6 @@
 """The batches that `Sky.submit` has under way, and the thread that completes their futures."""
 
+import atexit
 import itertools
 import logging
 import os
@@ -8,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, NamedTuple
 
-from skyweave import _native
+from skyweave import _exiting, _native, _submitted
 from skyweave.errors import InvalidInput
 from skyweave.records import Receipt
 
@@ -34,6 +35,33 @@ class _Pending(NamedTuple):
                 logging.getLogger("skyweave").exception("a callback of a submitted batch failed")
             else:
                 self.future.set_exception(failure)
+
+
+class _Collector(threading.Thread):
+    """The thread that completes an outbox's futures."""
+
+
+def is_too_late() -> bool:
+    """Whether the program has ended, but for its exit handlers, its daemons and its batches.
+
+    Python might not wait for a batch that began now. And if it did, a daemon that went on
+    submitting would keep it from ever exiting.
+    """
+    if _exiting.has_begun.is_set():
+        return True
+    return not threading.main_thread().is_alive() and all(
+        thread.daemon or isinstance(thread, _Collector) or not thread.is_alive()
+        for thread in threading.enumerate()
+    )
+
+
+@atexit.register
+def _finish() -> None:
+    """Python has joined its threads by now, but not those that an exit handler has led to."""
+    for thread in threading.enumerate():
+        if isinstance(thread, _Collector):
+            thread.join()
+    _submitted.report_unread()
 
 
 class Outbox:
@@ -62,11 +90,11 @@ class Outbox:
         sky: _native.Sky,
         batch: _native.Outgoing,
         call: object,
+        future: Future[Receipt],
         receipt_of: Callable[[dict[str, Any]], Receipt],
-    ) -> Future[Receipt]:
-        """Begins to send `batch`."""
-        pending = _Pending(Future(), receipt_of, batch.values())
-        pending.future.set_running_or_notify_cancel()
+    ) -> None:
+        """Begins to send `batch`, whose outcome will be given to `future`."""
+        pending = _Pending(future, receipt_of, batch.values())
         number = next(self._numbers)
         with self._changed:
             native = self._native = self._native or _native.Outbox(sky)
@@ -77,7 +105,6 @@ class Outbox:
             self._remove(number)
             native.wake()
             raise
-        return pending.future
 
     def _has_room(self) -> bool:
         return len(self._pending) < MOST_BATCHES and self._values < MOST_VALUES
@@ -87,7 +114,7 @@ class Outbox:
             self._pending[number] = pending
             self._values += pending.values
             if self._collector is None:
-                collector = threading.Thread(
+                collector = _Collector(
                     target=self._collect, args=[native], name="skyweave-outbox", daemon=False
                 )
                 collector.start()

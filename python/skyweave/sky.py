@@ -17,9 +17,10 @@ from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeo
 from skyweave._call import Call
 from skyweave._follower import Follower
 from skyweave._objects import Objects
-from skyweave._outbox import Outbox
+from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
+from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
 from skyweave.errors import Denied, Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
@@ -191,30 +192,35 @@ class Sky:
         then change them. Files are read later, and must stay as they are until the future is done.
 
         A wrong argument raises here. Any other error of `ingest` is raised by the future's
-        `result()`, so look at every future. It cannot be cancelled. While 500 batches, or about
-        256 MB, are under way, this waits for room before its `timeout` begins. Python waits
-        for all of them before it exits.
+        `result()`. One that nobody has asked for is logged when its future is discarded, or when
+        Python exits. A batch cannot be cancelled. While 500 batches, or about 256 MB, are under
+        way, this waits for room before its `timeout` begins. Python waits for all of them before
+        it exits. Once it is exiting, as in an `atexit` handler, this waits for its own batch.
 
         >>> visits = {f"v{n}": {"id": [n], "ra": [10.0], "dec": [20.0]} for n in range(3)}
         >>> futures = [sky.submit("night", rows, key=key) for key, rows in visits.items()]
         >>> [future.result().key for future in futures]
         ['v0', 'v1', 'v2']
         """
-        outbox = self._outbox
+        outbox, has_begun = self._outbox, False
         outbox.wait_for_room()
+        future = Submitted(catalog, options.get("key"))
         try:
-            with (
-                self._outgoing(catalog, table, **options) as (native, batch, call, skipped),
-                _batch.before_sending(options.get("key")),
-            ):
+            with self._outgoing(catalog, table, **options) as (native, batch, call, skipped):
                 receipt_of = partial(
                     self._receipt, native, catalog, timeout=options.get("timeout"), skipped=skipped
                 )
-                return outbox.put(native, batch, call, receipt_of)
-        except (Unavailable, OutcomeUnknown) as error:
-            failed: Future[Receipt] = Future()
-            failed.set_exception(error)
-            return failed
+                if is_too_late():
+                    has_begun = True
+                    future.set_result(receipt_of(native.ingest(batch, call)))
+                else:
+                    with _batch.before_sending(options.get("key")):
+                        outbox.put(native, batch, call, future, receipt_of)
+        except Error as error:
+            if not (has_begun or isinstance(error, Unavailable | OutcomeUnknown)):
+                raise
+            future.set_exception(error)
+        return future
 
     @contextmanager
     def _outgoing(
@@ -844,7 +850,7 @@ class Sky:
 
     def _names_in(self, name: str, call: Call) -> Names | None:
         try:
-            catalogs = self.catalogs(timeout=call.seconds_left())
+            catalogs = [Catalog(**fields) for fields in self._open().catalogs_for_a_batch(call)]
         except Denied:
             # A token may have the right to ingest and not to read.
             return None

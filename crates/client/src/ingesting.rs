@@ -132,8 +132,7 @@ impl<'a> Ingesting<'a> {
         if padded.is_empty() {
             return Ok(None);
         }
-        let listed =
-            self.session.ask_within(time_left(self.deadline), |of| of.far.clone().catalogs());
+        let listed = self.session.catalogs_for_a_batch(time_left(self.deadline));
         let catalogs = match listed.await {
             // A token may have the right to ingest and not to read.
             Err(Error::Denied(_)) => return Ok(None),

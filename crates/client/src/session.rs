@@ -145,6 +145,16 @@ impl Session {
         self.gateways.call(Patience::BRIEF, Persistence::in_all(most_of(time_left)), ask).await
     }
 
+    /// The catalogs, as a sender asks for them on the way to storing a batch. This is part of its
+    /// write, so it is tried for as long as the batch itself would be.
+    pub(crate) async fn catalogs_for_a_batch(
+        &self,
+        time_left: Option<Duration>,
+    ) -> Result<Vec<skyweave_protocol::CatalogSummary>> {
+        let list = |gateway: GatewayPeer| gateway.far.clone().catalogs();
+        self.gateways.call(Patience::BRIEF, Persistence::in_all(most_of(time_left)), list).await
+    }
+
     /// Gets ready to take the visits of `catalog` straight to the nodes, if it has a courier.
     pub async fn expect_visits(&self, catalog: &str) -> Result<()> {
         let Some(courier) = &self.courier else { return Ok(()) };

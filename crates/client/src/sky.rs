@@ -113,6 +113,12 @@ impl Sky {
         self.ask(&mut call, |gateway| gateway.far.clone().catalogs())
     }
 
+    /// The same, for a caller that is about to send a batch. It waits out a fault as an ingest does.
+    pub fn catalogs_for_a_batch(&self, mut call: Call) -> Result<Vec<CatalogSummary>> {
+        let listed = self.0.session.catalogs_for_a_batch(call.time_left());
+        self.0.runtime.wait(&mut call, listed)
+    }
+
     /// Checks a query or a statement and pins its version. Its rows are computed when the answer is read.
     pub fn query(
         &self,

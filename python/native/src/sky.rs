@@ -150,6 +150,15 @@ impl Sky {
         catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
     }
 
+    fn catalogs_for_a_batch<'py>(
+        &self,
+        python: Python<'py>,
+        waiter: Waiter,
+    ) -> PyResult<Vec<Bound<'py, PyDict>>> {
+        let catalogs = waiter.wait(python, || self.0.catalogs_for_a_batch(waiter.call()))?;
+        catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
+    }
+
     fn queries<'py>(
         &self,
         python: Python<'py>,

@@ -81,7 +81,7 @@ impl Ingest {
         }
         self.objects.iter().try_for_each(|output| table.check_not_overwritten_by(output))?;
         let sky = self.store.open_or_create().map_err(unsent)?;
-        let catalogs = match sky.catalogs(watch.call()) {
+        let catalogs = match sky.catalogs_for_a_batch(watch.call()) {
             // A token may have the right to ingest and not to read.
             Err(Error::Denied(_)) => Vec::new(),
             listed => listed.map_err(unsent)?,
