@@ -86,9 +86,18 @@ def test_a_decimal_is_written_as_a_double_only_if_it_keeps_its_whole_digits(load
     whole = pa.decimal128(20, 0)
     load(with_column([2**53 - 1, None], whole)).write(tmp_path / name)
     assert values_of(Table.read(tmp_path / name))["x"] == [2**53 - 1, None]
-    for value, of in [(2**53 + 1, whole), ([-(2**53) - 1], pa.list_(whole))]:
-        with pytest.raises(InvalidInput, match="`x` has a decimal that a double would round"):
+    rounded = whole if name == "a.ecsv" else pa.decimal128(20, 1)
+    for value, of in [(2**53 + 1, rounded), ([-(2**53) - 1], pa.list_(rounded))]:
+        with pytest.raises(InvalidInput, match=r"`x`.* a double would round"):
             load(with_column([value, None], of)).write(tmp_path / name)
+
+
+@pytest.mark.parametrize("name", ["a.fits", "a.vot"])
+def test_a_decimal_with_no_places_is_written_as_an_integer_if_it_fits(load, tmp_path, name):
+    load(with_column([2**62 + 1, None], pa.decimal128(20, 0))).write(tmp_path / name)
+    assert values_of(Table.read(tmp_path / name))["x"] == [2**62 + 1, None]
+    with pytest.raises(InvalidInput, match="cannot hold the column `x`"):
+        load(with_column([2**63, None], pa.decimal128(20, 0))).write(tmp_path / name)
 
 
 def test_what_numpy_cannot_hold_still_becomes_a_column_of_pandas(select):

@@ -2,6 +2,7 @@
 
 import io
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from astropy.table import Table
@@ -43,3 +44,12 @@ def test_parquet_is_streamed_where_fits_is_refused(anonymous):
     assert sorted(table["n"].to_pylist()) == list(range(160_000))
     refusal = ask(anonymous, "fits", query, upload=upload)
     assert refusal.status_code == 400 and "64 MiB" in refusal.text
+
+
+@pytest.mark.parametrize("format", ["fits", "votable"])
+def test_a_long_id_that_has_become_a_decimal_keeps_its_digits(site, name, format):
+    ids = [5853498713190525697, 5853498713190525698]
+    site.sky.ingest(name, {"id": pa.array(ids, pa.uint64()), "ra": [1.0, 2.0], "dec": [3.0, 4.0]})
+    answer = ask(site, format, f"SELECT COALESCE(id, 0) AS x FROM {name} ORDER BY x")
+    site.sky.drop(name)
+    assert Table.read(io.BytesIO(answer.content), format=format)["x"].tolist() == ids

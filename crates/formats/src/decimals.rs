@@ -20,7 +20,7 @@ pub(crate) fn check_fit_doubles(batch: RecordBatch) -> Result<RecordBatch> {
     }
 }
 
-fn is_too_large(values: &ArrayRef) -> bool {
+pub(crate) fn is_too_large(values: &ArrayRef) -> bool {
     match values.data_type() {
         DataType::List(_) | DataType::LargeList(_) | DataType::FixedSizeList(..) => {
             is_too_large(&make_array(values.to_data().child_data()[0].clone()))

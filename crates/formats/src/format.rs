@@ -10,7 +10,6 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use skyweave_error::{Error, Result, invalid};
 
-use crate::decimals::check_fit_doubles;
 use crate::{csv, ecsv, fits, parquet, votable};
 
 /// A way of keeping a table in a file. All but Parquet may be gzipped as well.
@@ -54,10 +53,6 @@ impl Format {
         may_go_on: impl Fn() -> Result<()>,
     ) -> Result<()> {
         let failed = |cause| Error::writing(path, &cause);
-        let batches = batches.map(|batch| match self {
-            Self::Parquet | Self::Csv => batch,
-            Self::Ecsv | Self::Fits | Self::VoTable => check_fit_doubles(batch?),
-        });
         let write = |out: &mut (dyn Write + Send)| match self {
             Self::Parquet => parquet::write(out, path, schema, batches),
             Self::Csv => csv::write(out, csv::delimiter_of(path), schema, batches, failed),

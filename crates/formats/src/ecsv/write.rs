@@ -11,6 +11,7 @@ use skyweave_error::{Error, Result};
 
 use super::header::{Header, declaration};
 use crate::csv;
+use crate::decimals::check_fit_doubles;
 use crate::packed::flatten;
 
 pub(crate) fn write(
@@ -24,7 +25,7 @@ pub(crate) fn write(
         let columns = batch.columns().iter().map(respell).collect::<Result<Vec<_>, _>>()?;
         RecordBatch::try_from_iter(schema.fields().iter().map(|field| field.name()).zip(columns))
     };
-    let batches = batches.map(|batch| respelt(batch?).map_err(Error::internal));
+    let batches = batches.map(|batch| respelt(check_fit_doubles(batch?)?).map_err(Error::internal));
     csv::write(out, b',', schema, batches, failed)
 }
 

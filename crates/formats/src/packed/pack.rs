@@ -9,6 +9,7 @@ use arrow::error::ArrowError;
 use skyweave_batch::convertible;
 
 use super::{Element, Packed, Shape, item};
+use crate::decimals::is_too_large;
 use crate::printed::Printer;
 
 impl Shape {
@@ -45,6 +46,10 @@ fn element_of(data_type: &DataType) -> Option<Element> {
             bytes: data_type.primitive_width()?,
             is_signed: data_type.is_signed_integer(),
         },
+        // Such a number is often an id, of which a double would lose the last digits.
+        DataType::Decimal64(_, 0) | DataType::Decimal128(_, 0) | DataType::Decimal256(_, 0) => {
+            Element::signed(8)
+        }
         _ if data_type.is_numeric() => Element::Float { bytes: 8 },
         _ => return None,
     })
@@ -121,6 +126,10 @@ impl Packed {
     }
 
     fn add_elements(&mut self, elements: &ArrayRef, shape: &Shape) -> Result<(), ArrowError> {
+        if matches!(shape.element, Element::Float { .. }) && is_too_large(elements) {
+            let cause = "a double would round one of its decimals to another whole number";
+            return Err(ArrowError::CastError(cause.into()));
+        }
         let elements = cast(elements, &shape.element.data_type())?;
         self.bytes.reserve(elements.len() * shape.element.bytes());
         macro_rules! numbers {
