@@ -29,7 +29,8 @@ const SEXAGESIMAL = [
   [String.raw`(\d+) (\d\d?) ${LAST}`],
   [String.raw`(\d+) ?h ?(\d\d?) ?m ?${LAST} ?s?`, "hour"],
   [String.raw`(\d+) ?h ?()${LAST} ?m?`, "hour"],
-  [String.raw`(\d+) ?[d°] ?(\d\d?) ?[m'] ?${LAST} ?[s"]?`, "deg"],
+  [String.raw`(\d+) ?[d°] ?(\d\d?) ?m ?${LAST} ?[s"]?`, "deg"],
+  [String.raw`(\d+) ?[d°] ?(\d\d?) ?' ?${LAST} ?"?`, "deg"],
   [String.raw`(\d+) ?[d°] ?()${LAST} ?[m']?`, "deg"],
 ].map(([pattern, unit]) => [new RegExp(`^${pattern}$`), unit]);
 
@@ -46,6 +47,7 @@ export function readAngle(text, { unit, sixtieths, examples }) {
   const plain = LOOKALIKES.reduce((so, [odd, usual]) => so.replace(odd, usual), text);
   const [, sign, body] = /^([+-]?) ?(.*)$/.exec(plain.trim().toLowerCase());
   if (body.includes(",")) refuse("A comma may mark decimals, thousands or a second number.");
+  if (sixtieths === "deg" && /\d ?S$/.test(plain.trim())) refuse("An S may mean seconds or south.");
 
   const [value, given] =
     (sixtieths && sexagesimal(body, sixtieths, refuse)) || decimal(body, unit, refuse);

@@ -1,6 +1,6 @@
 // The console: it signs in if it must, and then keeps its panels up to date while it can be seen.
 
-import { keepChoices } from "./choices.js";
+import { hasChoices, keepChoices } from "./choices.js";
 import { byId } from "./elements.js";
 import { NO_ANSWER, askJson, inPlainWords, token } from "./gateway.js";
 import { MatchPanel } from "./match.js";
@@ -13,8 +13,10 @@ const REFRESH_MS = 2000;
 const PATIENCE_MS = 20_000;
 /** A gateway that is frozen or cut off refuses nothing, so its silence must be noticed. */
 const LATE_MS = 6000;
+const SIGNED_OUT = "signed out";
 
 for (const form of ["map-options", "match-form"]) keepChoices(byId(form));
+keepChoices(byId("every-column").parentElement);
 
 const panels = document.querySelector("main");
 const sky = new SkyPanel((direction) => match.pick(direction));
@@ -41,9 +43,22 @@ function showStale(reason) {
   say("bad", [reason, "What you see may be out of date. Any other gateway has the same console."]);
 }
 
+/** Loads the page anew, with nothing left of its last user. The form then gives the `reason`. */
+function signOut(reason) {
+  panels.hidden = true;
+  sessionStorage.clear();
+  sessionStorage.setItem(SIGNED_OUT, reason);
+  // After a reload, some browsers would fill the forms in again.
+  location.replace(location.pathname);
+  return new Promise(() => {});
+}
+
 function signIn(refusal) {
+  const reason = token.get() ? refusal.message : (sessionStorage.getItem(SIGNED_OUT) ?? "");
+  if (!panels.hidden || hasChoices()) return signOut(reason);
+  sessionStorage.removeItem(SIGNED_OUT);
   say("", []);
-  byId("sign-in-problem").textContent = token.get() ? refusal.message : "";
+  byId("sign-in-problem").textContent = reason;
   [panels.hidden, byId("sign-in").hidden] = [true, false];
   byId("token").focus();
   token.forget();
@@ -57,10 +72,7 @@ function signIn(refusal) {
   });
 }
 
-byId("sign-out").onclick = () => {
-  token.forget();
-  location.reload();
-};
+byId("sign-out").onclick = () => signOut("");
 
 for (;;) {
   try {

@@ -48,7 +48,7 @@ def test_no_script_fails_when_a_lost_token_hides_the_histogram(console, site):
     console.start_match("optical", "infrared", radius_arcsec=4)
     assert "pairs in" in console.outcome()
     console.run("sessionStorage.clear()")
-    eventually(console.find("#token").is_displayed)
+    eventually(lambda: console.texts("#sign-in", "hidden") == [False])
     # The charts are drawn again within a frame. Closing the console checks that none complained.
     for _ in range(2):
         console.run("return new Promise(requestAnimationFrame)")

@@ -1,5 +1,7 @@
 //! What an open console keeps asking for. The gateway knows all of it without asking a node.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use axum::response::Response;
 use serde_json::json;
 use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
@@ -10,6 +12,10 @@ use crate::{Caller, Parameters, Refusal};
 /// The visits are many, so they are left out, and asked for only when their revision has changed.
 pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
     let overview = caller.guarded.overview().await?;
+    // Which visits the caller may see changes with grants and names, and not only with batches.
+    let mut revision = DefaultHasher::new();
+    (overview.tonight.revision(), overview.withdrawn.len()).hash(&mut revision);
+    overview.tonight.iter().for_each(|visit| (visit.version, &visit.catalog).hash(&mut revision));
     json(&json!({
         "version": overview.version,
         "now": overview.now,
@@ -21,7 +27,7 @@ pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
         "segments": overview.segments,
         "endangered_segments": overview.endangered_segments,
         "unreachable_segments": overview.unreachable_segments,
-        "tonight_revision": format!("{}-{}", overview.tonight.revision(), overview.withdrawn.len()),
+        "tonight_revision": revision.finish().to_string(),
     }))
 }
 

@@ -1,0 +1,39 @@
+"""The console shows a private table only to those who may read it now."""
+
+import pytest
+
+from tests.local_cluster import eventually
+from tests.web.sites import Site
+
+ROW = {"id": [1], "ra": [10.0], "dec": [20.0]}
+
+
+@pytest.fixture
+def private(guarded, name):
+    guarded.sky.ingest(f"ada~{name}", ROW)
+    yield f"ada~{name}"
+    guarded.sky.drop(f"ada~{name}")
+
+
+@pytest.mark.parametrize(
+    "ending",
+    ["sessionStorage.setItem('token', 'spoilt')", "document.getElementById('sign-out').click()"],
+)
+def test_nothing_of_a_user_is_left_for_the_next(console, guarded, private, ending):
+    console.open(guarded)
+    console.start_match(private, "optical", radius_arcsec=1, ra=10.0123, dec=20, cone_deg=1)
+    console.outcome()
+    console.run(ending)
+    eventually(lambda: console.texts("#sign-in", "hidden") == [False])
+    left = console.run("return document.body.innerHTML + JSON.stringify(sessionStorage)")
+    assert private not in left
+    assert "10.0123" not in left + "".join(console.texts("input", "value"))
+
+
+def test_tonight_follows_what_is_shared(console, cluster, guarded, private):
+    console.open(Site(guarded.http, cluster.token("bob"), guarded.sky))
+    eventually(lambda: console.texts("#visits-catalog option"))
+    guarded.sky.share(private, "bob")
+    eventually(lambda: private in console.texts("#visits-catalog option"), 60)
+    guarded.sky.unshare(private, "bob")
+    eventually(lambda: private not in console.texts("#visits-catalog option"), 60)
