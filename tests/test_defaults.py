@@ -68,9 +68,12 @@ def test_a_column_is_widened_for_a_default_that_it_would_change(lagged, column, 
     assert second == (datetime.combine(own, time()) if type(own) is date else own)
 
 
-def test_a_default_far_beyond_any_id_gives_doubles(lagged):
-    assert lagged("big", "1e30").to_pylist() == [1e30, float(LONG_ID)]
-    assert lagged("big", "1e30").type == pa.float64()
+@pytest.mark.parametrize("default", [1.5, 1e30])
+def test_a_default_that_needs_doubles_does_not_round_a_long_id(lagged, default):
+    assert lagged("id", default).to_pylist() == [default, 1.0]
+    for column in "big", "unsigned", "CAST(big AS DECIMAL(20, 0))":
+        with pytest.raises(skyweave.InvalidInput, match="give lag a whole default"):
+            lagged(column, default)
 
 
 @pytest.mark.parametrize(

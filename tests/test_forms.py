@@ -123,6 +123,7 @@ REFUSED_VALUES = {
     _FRAME("band RANGE 1"): "does not suit",
     "f <> true IN (true, false)": "needs brackets",
     "f = true BETWEEN false AND true": "needs brackets",
+    "id / (2 ^ 35)": "a whole power of two",
     "mag ^ 2": "write power(x, 2)",
     "10 ^ CAST(mag AS DECIMAL(4, 2))": "write power(x, 2)",
     "CAST(t AS DATE) > 2021-01-01": "write a date in quotes",

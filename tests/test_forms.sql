@@ -467,8 +467,8 @@ SELECT id, n > 2 IS TRUE, n > 2 IS NOT FALSE, f IS FALSE, f IS NOT TRUE FROM a
 SELECT id, n + 1 BETWEEN 2 * 2 AND 9 - 1 AND f, NOT n BETWEEN 1 AND 3, n & 1 IN (1), NOT s LIKE 'a%' AND f FROM a
 SELECT id, n BETWEEN 1 AND 5 IS NULL, n IN (1, 2) IS TRUE, s LIKE 'a%' IS NULL FROM a
 SELECT id, f AND n IN (1) OR NOT f AND n > 3 FROM a
-SELECT id, n ^ 3 ^ 1, n | 1 | 4, n << 2 >> 1 FROM a
-  -- SELECT id, xor(xor(n, 3), 1), n | 1 | 4, n << 2 >> 1 FROM a
+SELECT id, (n | 3) - (n & 3), n | 1 | 4, n << 2 >> 1 FROM a
+  -- SELECT id, xor(n, 3), n | 1 | 4, n << 2 >> 1 FROM a
 SELECT id, n - 2 - 1, n / 2 * 2, n % 4 % 3, 100 / (n + 1) / 2 FROM a
 SELECT id, band = 'g ', band < 'h', s = '', band > 'Z' FROM a
 SELECT id, n = '3', n > '3', n IN ('3', '4') FROM a
@@ -487,7 +487,9 @@ SELECT id, round(mag * 2), round(-mag * 2), round(n / 2), round(mag, 0) AS x FRO
 SELECT id, power(id + 2, 12) FROM a
 SELECT id, abs(n - 5), sqrt(n), exp(n), log10(n + 1), log(n + 2, 100), trunc(id, -1) FROM a
 SELECT id, ceil(id + 9007199254740993) - 9007199254740993 FROM a
+  -- SELECT id, (id + 9007199254740993) - 9007199254740993 FROM a
 SELECT id, floor(id + 9007199254740993) % 2 FROM a
+  -- SELECT id, (id + 9007199254740993) % 2 FROM a
 SELECT id, round(id + 9007199254740993) % 2 FROM a
 SELECT id, split_part(s, 'a', -1), ends_with(s, 'b'), lower(s), ltrim(s), rtrim(s, 'b ') FROM a
 

@@ -1,5 +1,6 @@
 """ADQL's RAND() draws one number for each row, and is refused where it could not."""
 
+import numpy as np
 import pytest
 
 from tests.web.sites import CATALOGS
@@ -39,3 +40,18 @@ def test_it_is_refused_where_a_row_could_draw_twice(anonymous, adql, reason):
     answer = sync(anonymous, adql)
     assert answer.status_code == 400
     assert reason in answer.text
+
+
+def test_a_sample_takes_no_more_from_empty_cells_than_their_share(guarded, name):
+    crowded, random = 20_000, np.random.default_rng(1)
+    ra = np.r_[np.full(crowded, 266.0), random.uniform(0, 360, 1000)]
+    dec = np.r_[np.full(crowded, -29.0), random.uniform(-80, 80, 1000)]
+    guarded.sky.ingest(name, {"id": np.arange(len(ra)), "ra": ra, "dec": dec})
+    samples = [
+        numbers(guarded, f"SELECT TOP 200 id FROM {name} ORDER BY {key}")
+        for key in ["RAND()", "2 * RAND() DESC, id"]
+    ]
+    guarded.sky.drop(name)
+    # A fair sample has about ten of the scattered rows, and has 40 less than once in 10^12 tries.
+    assert [len(set(sample)) for sample in samples] == [200, 200]
+    assert all(sum(id >= crowded for id in sample) < 40 for sample in samples)

@@ -64,6 +64,8 @@ pub use run::Run;
 pub use saved::{conform, saved_layout};
 pub use stated::{Icrs, PositionUnit, Stated};
 pub use types::stored_type;
-pub use units::{clashing_units, degrees_per_unit, mas_per_year, unit_of, unrecorded_unit};
+pub use units::{
+    clashing_units, degrees_per_unit, is_degrees, mas_per_year, unit_of, unrecorded_unit,
+};
 pub use unpacked::{check_unpacked, fixed_bytes, unpacked_bytes};
 pub use widen::{as_layout, as_type};

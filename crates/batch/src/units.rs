@@ -151,7 +151,7 @@ pub fn unit_of(field: &Field) -> Option<&str> {
 }
 
 /// Files say it in many ways, such as `DEG` and `Angle[deg]`. Some mean `mdeg` or `square deg`.
-pub(crate) fn is_degrees(unit: &str) -> bool {
+pub fn is_degrees(unit: &str) -> bool {
     let unit = unit.to_lowercase();
     let words = unit.split([' ', '_', ',', '[', ']', '(', ')']);
     let words = words.map(|word| word.trim_end_matches('.')).filter(|word| !word.is_empty());

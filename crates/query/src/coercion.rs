@@ -47,25 +47,10 @@ pub(crate) fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         return parts.map_children(|part| settle(part, schema).map(Transformed::yes)).data();
     }
     let mut operation = widen_decimals(operation, schema)?;
-    check_is_no_power(&operation, schema)?;
     meet_as_doubles(&mut operation, schema)?;
     make_room(&mut operation, schema)?;
     let operation = TypeCoercionRewriter::new(schema).f_up(operation)?.data;
     keep_type_of_rounding(operation, schema)
-}
-
-/// Whoever writes `parallax ^ 2` means a square. DataFusion would drop the fraction and flip a bit.
-fn check_is_no_power(operation: &Expr, schema: &DFSchema) -> Result<()> {
-    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseXor, right }) = operation {
-        for operand in [right, left] {
-            if is_float(operand, schema) || has_fraction(operand, schema)? {
-                return plan_err!(
-                    "^ is exclusive or, and takes only integers; write power(x, 2) for a square"
-                );
-            }
-        }
-    }
-    Ok(())
 }
 
 /// An `IN` or a `BETWEEN` as two tests, if one float in it would round a long number for all of its
@@ -321,6 +306,11 @@ fn keep_fraction_of_mean(function: &str, arguments: &mut [Expr], schema: &DFSche
     match (function, arguments) {
         ("avg" | "median", [number]) if has_fraction(number, schema)? => {
             as_doubles([number], schema)
+        }
+        ("avg", [span]) if matches!(span.get_type(schema)?, DataType::Duration(unit) if unit < TimeUnit::Microsecond) =>
+        {
+            *span = cast(take(span), DataType::Duration(TimeUnit::Microsecond));
+            Ok(())
         }
         // It keeps the type of its argument, which has no place for the half between two values.
         ("median", [number]) => {

@@ -20,6 +20,7 @@ mod functions;
 mod grammar;
 mod groups;
 mod ids;
+mod intervals;
 mod meeting;
 mod mixed;
 mod moments;

@@ -36,8 +36,9 @@ use crate::carry;
 use crate::coercion::unpacked;
 use crate::fields::FIELD;
 use crate::fractions::nans_as_nulls;
+use crate::intervals::{self, WIDE_INTERVAL};
 use crate::sort_keys::{from_keys, needs_sort_key, to_keys};
-use crate::whole::{remainders, rounded};
+use crate::whole::{remainders, rounded, shifted};
 
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,9 +57,9 @@ pub enum NumberFunction {
     Subtract,
     /// `*` of integers.
     Multiply,
-    /// A 64-bit integer as a decimal, of which any number can be added up. A cast is slower.
+    /// A 64-bit integer or an interval as a decimal, of which any number can be added up.
     Widen,
-    /// The first argument, if it fits the integer or decimal type of the second.
+    /// The first argument, if it fits the integer, decimal or interval type of the second.
     Narrow,
     /// The key of a `RANGE` frame, in a form that the frame's offsets cannot make overflow. An
     /// integer or a decimal becomes a [`WIDE_KEY`]. A time is given microseconds at least, so that
@@ -75,7 +76,7 @@ pub enum NumberFunction {
     SortKey,
     /// The value that has this sort key, and the type of the second argument.
     FromSortKey,
-    /// A whole number that a condition divides, as a double. It is an error if it has too many digits.
+    /// A whole number as a double. It is an error if it has too many digits.
     ExactDouble,
     /// A long integer, rounded to the places in the second argument.
     Round,
@@ -85,6 +86,10 @@ pub enum NumberFunction {
     Modulo,
     /// A float, or a null in place of a NaN.
     NanAsNull,
+    /// `<<` of integers.
+    ShiftLeft,
+    /// `>>` of integers.
+    ShiftRight,
 }
 
 /// The type in which a date and a column of text are compared.
@@ -95,7 +100,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 19]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 21]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -117,6 +122,8 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 19]> = Lazy::new(|| {
         (F::Truncate, "truncate_whole"),
         (F::Modulo, "mod"),
         (F::NanAsNull, "nan_as_null"),
+        (F::ShiftLeft, "shift_left"),
+        (F::ShiftRight, "shift_right"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -170,10 +177,12 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     use Operator as O;
     let compared: Vec<&mut Expr> = match &mut operation {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
-            O::Plus | O::Minus | O::Multiply => {
+            O::Plus | O::Minus | O::Multiply | O::BitwiseShiftLeft | O::BitwiseShiftRight => {
                 let function = match op {
                     O::Plus => NumberFunction::Add,
                     O::Minus => NumberFunction::Subtract,
+                    O::BitwiseShiftLeft => NumberFunction::ShiftLeft,
+                    O::BitwiseShiftRight => NumberFunction::ShiftRight,
                     _ => NumberFunction::Multiply,
                 };
                 if is_integer(right, schema)? && is_integer(left, schema)? {
@@ -401,7 +410,7 @@ fn exact_doubles(whole: &ArrayRef) -> Result<ArrayRef> {
     let doubles = nearest_doubles(whole)?;
     if doubles.as_primitive::<Float64Type>().iter().flatten().any(|double| double.abs() >= LIMIT) {
         return exec_err!(
-            "a quotient is a double, which cannot hold every digit of so long an integer; for a block of ids, compare 'id - id % 1000' with the first of them, or allow rounding with 'id * 1.0 / 1000'"
+            "a quotient, or a lag or lead whose default is a float, is a double, which cannot hold every digit of so long an integer; for a block of ids, compare 'id - id % 1000' with the first of them; give lag a whole default; or allow rounding with 'id * 1.0'"
         );
     }
     Ok(doubles)
@@ -511,6 +520,7 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::ExactDouble | NumberFunction::Modulo => DataType::Float64,
             NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
             NumberFunction::TimeOrDate => TIME_BESIDE_DATE,
+            NumberFunction::Widen if given[0].data_type().is_temporal() => WIDE_INTERVAL,
             NumberFunction::Widen => DataType::Decimal128(38, 0),
             NumberFunction::SortKey => DataType::LargeBinary,
             NumberFunction::Narrow | NumberFunction::FromSortKey => given[1].data_type().clone(),
@@ -532,6 +542,8 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Round => each(&|numbers| rounded(numbers, &second()?, true)),
             NumberFunction::Truncate => each(&|numbers| rounded(numbers, &second()?, false)),
             NumberFunction::Modulo => each(&|numbers| remainders(numbers, &second()?)),
+            NumberFunction::ShiftLeft => each(&|numbers| shifted(numbers, &second()?, true)),
+            NumberFunction::ShiftRight => each(&|numbers| shifted(numbers, &second()?, false)),
             NumberFunction::NanAsNull => each(&nans_as_nulls),
             NumberFunction::Canonical => match &arguments[0] {
                 // A constant stays one, or each comparison with it would first repeat it for every row.
@@ -563,6 +575,10 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Add => apply(&arguments[0], &arguments[1], add),
             NumberFunction::Subtract => apply(&arguments[0], &arguments[1], sub),
             NumberFunction::Multiply => apply(&arguments[0], &arguments[1], mul),
+            NumberFunction::Widen if *wanted == WIDE_INTERVAL => {
+                each(&|spans| Ok(intervals::to_wide(spans)))
+            }
+            NumberFunction::Narrow if wanted.is_temporal() => each(&intervals::from_wide),
             NumberFunction::Widen => each(&|whole| {
                 let wide: Decimal128Array = match whole.as_primitive_opt::<UInt64Type>() {
                     Some(unsigned) => unsigned.unary(i128::from),

@@ -1,11 +1,12 @@
-//! Rounding and remainders that keep every digit of a long integer, such as a Gaia id.
+//! Rounding, shifts and remainders that keep every digit of a long integer, such as a Gaia id.
 //!
-//! DataFusion computes these in doubles, which hold integers only up to 2⁵³.
+//! DataFusion lets a shift wrap round. It computes the others in doubles, which hold integers only
+//! up to 2⁵³.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array};
-use arrow::compute::{CastOptions, binary, cast, cast_with_options};
+use arrow::compute::{CastOptions, binary, cast, cast_with_options, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, Result};
@@ -46,18 +47,45 @@ pub(crate) fn rounded(
 ) -> Result<ArrayRef, ArrowError> {
     let round = |number: i128, places: i64| {
         let Some(unit) = 10_i128.checked_pow(places.clamp(-40, 0).unsigned_abs() as u32) else {
-            return 0;
+            return Ok(0);
         };
         let rest = number % unit;
         let goes_up = to_nearest && rest.abs() >= unit - rest.abs();
-        number - rest + if goes_up { number.signum() * unit } else { 0 }
+        Ok(number - rest + if goes_up { number.signum() * unit } else { 0 })
     };
-    let (wide, places) = (cast(numbers, &WIDEST)?, cast(places, &DataType::Int64)?);
-    let (wide, places) =
-        (wide.as_primitive::<Decimal128Type>(), places.as_primitive::<Int64Type>());
-    let rounded: Decimal128Array = binary(wide, places, round)?;
+    computed_widely(numbers, places, round)
+}
+
+/// Integers with their bits moved by `counts` places. It is an error if one is lost at the top.
+pub(crate) fn shifted(
+    numbers: &ArrayRef,
+    counts: &ArrayRef,
+    to_the_left: bool,
+) -> Result<ArrayRef, ArrowError> {
+    computed_widely(numbers, counts, |number, count| {
+        // No integer has more bits than this, so a longer shift comes to the same.
+        let shifted = match count.min(64) {
+            ..0 => None,
+            count if to_the_left => number.checked_mul(1 << count),
+            count => Some(number >> count),
+        };
+        shifted.ok_or_else(|| ArrowError::ArithmeticOverflow(format!("a shift by {count} bits")))
+    })
+}
+
+/// Applies `operation` in 128 bits. It is an error if a result does not fit the type of `numbers`.
+fn computed_widely(
+    numbers: &ArrayRef,
+    counts: &ArrayRef,
+    operation: impl Fn(i128, i64) -> Result<i128, ArrowError>,
+) -> Result<ArrayRef, ArrowError> {
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
-    cast_with_options(&rounded.with_data_type(WIDEST), numbers.data_type(), &strictly)
+    let wide = cast(numbers, &WIDEST)?;
+    let counts = cast_with_options(counts, &DataType::Int64, &strictly)?;
+    let (wide, counts) =
+        (wide.as_primitive::<Decimal128Type>(), counts.as_primitive::<Int64Type>());
+    let results: Decimal128Array = try_binary(wide, counts, operation)?;
+    cast_with_options(&results.with_data_type(WIDEST), numbers.data_type(), &strictly)
 }
 
 /// What is left of whole `numbers` by `divisors` that are doubles, such as `POWER(2, 35)`.

@@ -1,8 +1,9 @@
 //! `ABS`, `ROUND`, `TRUNCATE`, `FLOOR`, `CEILING` and `MOD` of a long integer.
 //!
-//! ADQL says that these give doubles, but a double would lose the last digits of an id. So the
-//! result stays an integer that *stands for* a double. It becomes one where that makes a difference:
-//! in a quotient, and in arithmetic with a fraction. This holds through any number of subqueries.
+//! ADQL says that these give doubles, and so do SQL's `trunc`, `floor` and `ceil`. But a double would
+//! lose the last digits of an id. So the result stays an integer that *stands for* a double. It becomes
+//! one where that makes a difference: in a quotient, and in arithmetic with a fraction. This holds
+//! through any number of subqueries.
 
 use std::cell::OnceCell;
 use std::mem::take;
@@ -35,7 +36,7 @@ impl<'a> Arithmetic<'a> {
 
     /// That of an `operator` within this one, whose inputs are settled.
     pub(crate) fn within(&'a self, operator: &LogicalPlan) -> Self {
-        let inputs = operator.inputs().into_iter().filter(|_| self.language == Language::Adql);
+        let inputs = operator.inputs().into_iter();
         Self { inputs: inputs.cloned().collect(), around: Some(self), ..Self::of(self.language) }
     }
 
@@ -51,11 +52,9 @@ impl<'a> Arithmetic<'a> {
                 let wrong = |_| carry(invalid!("write MOD(dividend, divisor)"));
                 return self.remainder(operands.map_err(wrong)?, schema);
             }
-            _ if self.language != Language::Adql => {}
-            Expr::ScalarFunction(call)
-                if matches!(call.name(), "abs" | "round" | "trunc" | "floor" | "ceil") =>
-            {
+            Expr::ScalarFunction(call) if self.gives_doubles(call.name()) => {
                 if let Some(number) = call.args.first_mut()
+                    && self.language == Language::Adql
                     && !is_long(&number.get_type(schema)?)
                 {
                     make_double(number)?;
@@ -75,6 +74,11 @@ impl<'a> Arithmetic<'a> {
             _ => {}
         }
         Ok(operation)
+    }
+
+    fn gives_doubles(&self, function: &str) -> bool {
+        matches!(function, "trunc" | "floor" | "ceil")
+            || self.language == Language::Adql && matches!(function, "abs" | "round")
     }
 
     fn remainder(&self, [dividend, divisor]: [Expr; 2], schema: &DFSchema) -> Result<Expr> {
@@ -101,7 +105,8 @@ impl<'a> Arithmetic<'a> {
             }
             Expr::ScalarSubquery(inner) => self.places_in(&inner.subquery).contains(&0),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                ("abs" | "round_whole" | "truncate_whole", _) => true,
+                ("round_whole" | "truncate_whole", _) => true,
+                (name @ "abs", _) => self.gives_doubles(name),
                 // The statement's own cast, unlike one that was put in, settles the type.
                 (NAMED, [Expr::Cast(_) | Expr::TryCast(_)]) => false,
                 (NAMED | "coalesce" | "nullif" | "greatest" | "least", values) => any(values),

@@ -11,7 +11,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use skyweave_error::invalid;
-use skyweave_query::{WIDE_KEY, carry, comparable, unpacked};
+use skyweave_query::{NumberFunction, WIDE_KEY, carry, comparable, is_long, unpacked};
 
 use super::simplify::constant_value;
 
@@ -56,7 +56,9 @@ fn make_room(column: &mut Expr, default: &mut Expr, schema: &DFSchema) -> Result
         )));
     };
     *default = take(default).cast_to(&reading, schema)?.cast_to(&plain(&wanted), schema)?;
-    if wanted != *own {
+    if wanted.is_floating() && is_long(own) {
+        *column = NumberFunction::ExactDouble.call([take(column)]);
+    } else if wanted != *own {
         *column = take(column).cast_to(&wanted, schema)?;
     }
     Ok(())

@@ -1,14 +1,16 @@
 //! Sorts, joins, groups and windows that take all NaNs for one, and sums that do not wrap round.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, IntervalUnit,
+};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, SortExpr, Window,
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Sort, SortExpr, Window,
     WindowFunctionDefinition, cast, ident, lit,
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -36,6 +38,9 @@ impl OptimizerRule for ExactKeys {
         match &mut plan {
             LogicalPlan::Sort(sort) => {
                 order(&mut sort.expr, sort.input.schema())?;
+                if sort.expr.iter().any(|key| key.expr.is_volatile()) {
+                    plan = with_keys_drawn_once(sort.clone(), config)?;
+                }
             }
             LogicalPlan::Join(join) => {
                 compare(join.on.iter_mut().map(|(key, _)| key), join.left.schema())?;
@@ -65,6 +70,27 @@ fn order(keys: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
         };
         Ok(())
     })
+}
+
+/// A row is sorted more than once: in its piece or its bucket, and then among the best of all of
+/// those. So a random key is made a column, which keeps its number from one sort to the next.
+fn with_keys_drawn_once(mut sort: Sort, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let selected = sort.input.schema().clone();
+    let random = sort.expr.iter_mut().filter(|key| key.expr.is_volatile());
+    let keys = random.map(|key| {
+        let name = config.alias_generator().next("__random_key");
+        (replace(&mut key.expr, ident(&name)), name)
+    });
+    sort.input = with_columns(sort.input, keys.collect())?;
+    let sorted = Arc::new(LogicalPlan::Sort(sort));
+    Ok(LogicalPlan::Projection(Projection::new_from_schema(sorted, selected)))
+}
+
+/// The columns of `input`, and then each of these values under its name.
+fn with_columns(input: Arc<LogicalPlan>, more: Vec<(Expr, String)>) -> Result<Arc<LogicalPlan>> {
+    let columns = input.schema().columns().into_iter().map(Expr::Column);
+    let columns = columns.chain(more.into_iter().map(|(value, name)| value.alias(name)));
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?)))
 }
 
 /// Changes `value`, but not the name of its column.
@@ -126,9 +152,7 @@ fn window(windows: &Window, config: &dyn OptimizerConfig) -> Result<LogicalPlan>
         })?;
     }
     if !keys.is_empty() {
-        let columns = input.schema().columns().into_iter().map(Expr::Column);
-        let columns = columns.chain(keys.into_iter().map(|(key, name)| key.alias(name)));
-        input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?));
+        input = with_columns(input, keys)?;
     }
     restore(LogicalPlan::Window(Window::try_new(window_expr, input)?), &schema)
 }
@@ -145,7 +169,12 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
         "min" | "max" if needs_sort_key(&given) => {
             *value = NumberFunction::SortKey.call([take(value)]);
         }
-        "sum" if given.is_integer() => *value = NumberFunction::Widen.call([take(value)]),
+        "sum" if given.is_integer() || given == DataType::Interval(IntervalUnit::MonthDayNano) => {
+            *value = NumberFunction::Widen.call([take(value)])
+        }
+        "sum" | "avg" if matches!(given, DataType::Duration(_)) => {
+            *value = NumberFunction::Widen.call([cast(take(value), DataType::Int64)]);
+        }
         "sum" | "avg" | "median" if let Some(wider) = with_room_to_add(value, &given) => {
             *value = cast(take(value), wider);
         }
@@ -193,6 +222,9 @@ fn restore(plan: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
             }
             nested if needs_sort_key(nested) => {
                 NumberFunction::FromSortKey.call([column, lit(ScalarValue::try_from(nested)?)])
+            }
+            span @ DataType::Duration(_) => {
+                cast(NumberFunction::Narrow.call([column, lit(0_i64)]), span.clone())
             }
             whole => NumberFunction::Narrow.call([column, lit(ScalarValue::new_zero(whole)?)]),
         };

@@ -19,6 +19,7 @@ mod quotients;
 mod size;
 mod text;
 mod types;
+mod units;
 mod weight;
 mod width;
 

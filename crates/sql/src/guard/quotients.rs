@@ -1,6 +1,7 @@
 //! Refusing a quotient of integers where its author must have meant a fraction.
 //!
-//! Whoever writes a radius of `1/3600` means an arcsecond, and would get an empty table.
+//! Whoever writes a radius of `1/3600` means an arcsecond, and would get an empty table. The
+//! same walk through a statement's angles has their [units](super::units) checked.
 
 use std::cell::LazyCell;
 
@@ -17,7 +18,9 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use skyweave_error::{Error, invalid};
 use skyweave_query::{Language, SkyFunction, carry};
 
+use super::units::{Unit, check_units, units_after};
 use crate::exact::NAMED;
+use crate::lineage::is_stored_position;
 
 /// The types in `plan` must have been settled.
 pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<()> {
@@ -31,6 +34,8 @@ struct Origin {
     is_distance: bool,
     /// Why it cannot be an angle.
     objection: Option<Error>,
+    /// The different units of the angles that it may be, or is a sum of.
+    units: Vec<Unit>,
 }
 
 /// The columns of which anything is known.
@@ -72,9 +77,17 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
             });
             by_place.collect()
         }
+        LogicalPlan::TableScan(_) => {
+            let declared = (0..width).filter_map(|place| {
+                let units = vec![Unit::declared_by(made.field(place))?];
+                Some((column(place), Origin { units, ..Origin::default() }))
+            });
+            declared.filter(|(column, _)| !is_stored_position(plan, column)).collect()
+        }
         _ => Known::new(),
     };
-    known.extend(computed.into_iter().filter(|(_, it)| it.is_distance || it.objection.is_some()));
+    let is_known = |it: &Origin| it.is_distance || it.objection.is_some() || !it.units.is_empty();
+    known.extend(computed.into_iter().filter(|(_, origin)| is_known(origin)));
     Ok(known)
 }
 
@@ -107,10 +120,9 @@ impl Scope<'_> {
             _ => {}
         }
         let has_distance = operands.iter().any(|operand| operand.is_distance);
-        if let Some(objection) = merge(angles(value, &operands, has_distance)).objection {
-            return Err(carry(objection));
-        }
-        let Origin { is_distance, mut objection } = match value {
+        let angles = merge(angles(value, &operands, has_distance));
+        angles.objection.map_or_else(|| check_units(value, &angles.units), Err).map_err(carry)?;
+        let Origin { is_distance, mut objection, units } = match value {
             // What follows the CASE itself or a WHEN only chooses one of the results.
             Expr::Case(case) => {
                 let (choices, otherwise) = operands[usize::from(case.expr.is_some())..].as_chunks();
@@ -124,7 +136,8 @@ impl Scope<'_> {
             problem(left, right, false, self.language).map_or(Ok(()), |it| Err(carry(it)))?;
             objection = objection.or_else(|| problem(left, right, true, self.language));
         }
-        Ok(Origin { is_distance: gives_distance(value, is_distance), objection })
+        let units = units_after(value, units);
+        Ok(Origin { is_distance: gives_distance(value, is_distance), objection, units })
     }
 }
 
@@ -137,10 +150,17 @@ fn look_up(column: &Column, known: &[(Column, Origin)]) -> Origin {
 }
 
 fn merge<'a>(origins: impl IntoIterator<Item = &'a Origin>) -> Origin {
-    origins.into_iter().fold(Origin::default(), |all, origin| Origin {
-        is_distance: all.is_distance || origin.is_distance,
-        objection: all.objection.or_else(|| origin.objection.clone()),
-    })
+    let mut all = Origin::default();
+    for origin in origins {
+        all.is_distance |= origin.is_distance;
+        all.objection = all.objection.or_else(|| origin.objection.clone());
+        for unit in &origin.units {
+            if !all.units.contains(unit) {
+                all.units.push(unit.clone());
+            }
+        }
+    }
+    all
 }
 
 fn problem(left: &Expr, right: &Expr, is_in_angle: bool, language: Language) -> Option<Error> {

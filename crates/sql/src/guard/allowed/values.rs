@@ -100,11 +100,14 @@ fn check_operation(left: &Expr, operator: &BinaryOperator, right: &Expr) -> Resu
         O::Plus | O::Minus | O::Multiply | O::Divide | O::Modulo | O::And | O::Or => Ok(()),
         // Only ADQL's tokens have it.
         O::StringConcat => Ok(()),
+        O::BitwiseXor => Err(invalid!(
+            "^ is a power in some dialects and exclusive or in others; write power(x, 2) for a square, (1 << 35) for a whole power of two, or (a | b) - (a & b) for exclusive or"
+        )),
         _ if is_comparison(operator) => Ok(()),
         _ if on_bits(operator).is_none() => refuse_text(operator, REWRITE),
         // The parser would take `flags >> 3 & 1` for `flags >> (3 & 1)`, as no other does.
         _ if is_of_other_bits(left) || is_of_other_bits(right) => Err(invalid!(
-            "a mix of &, |, ^ and shifts needs brackets; write it as in '(flags >> 3) & 1'"
+            "a mix of &, | and shifts needs brackets; write it as in '(flags >> 3) & 1'"
         )),
         _ => Ok(()),
     }
@@ -115,7 +118,7 @@ fn on_bits(operator: &BinaryOperator) -> Option<&BinaryOperator> {
     use BinaryOperator as O;
     match operator {
         O::PGBitwiseShiftRight => Some(&O::PGBitwiseShiftLeft),
-        O::PGBitwiseShiftLeft | O::BitwiseAnd | O::BitwiseOr | O::BitwiseXor => Some(operator),
+        O::PGBitwiseShiftLeft | O::BitwiseAnd | O::BitwiseOr => Some(operator),
         _ => None,
     }
 }

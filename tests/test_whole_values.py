@@ -1,0 +1,71 @@
+"""Long integers, shifts and sums of times keep every digit, or the statement is refused."""
+
+from datetime import timedelta
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+
+LONG_ID = 2**62 + 1
+
+
+def first_row(sky, text, **tables):
+    return [column[0].as_py() for column in sky.sql(text, tables=tables).to_arrow().columns]
+
+
+@pytest.fixture(scope="module")
+def spans(stored):
+    ids = np.arange(2000)
+    rows = {"id": ids, "ra": ids / 100, "dec": ids / 100, "seconds": (ids % 2).astype("m8[s]")}
+    return stored(rows | {"span": np.full(2000, np.timedelta64(200, "D"), "m8[ns]")})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT avg(span) FROM {}",
+        "SELECT avg(span) FROM {} GROUP BY id % 2",
+        "SELECT avg(span) OVER () FROM {}",
+        "SELECT avg(span) OVER (ORDER BY id ROWS 999 PRECEDING) FROM {} ORDER BY id DESC",
+        "SELECT sum(DISTINCT span) FROM {}",
+    ],
+)
+def test_a_mean_of_durations_is_right_though_their_sum_is_too_long(sky, spans, text):
+    assert first_row(sky, text.format(spans)) == [timedelta(days=200)]
+
+
+def test_a_mean_of_whole_seconds_keeps_its_fraction(sky, spans):
+    found = first_row(sky, f"SELECT avg(seconds), sum(seconds) FROM {spans}")
+    assert found == [timedelta(seconds=0.5), timedelta(seconds=1000)]
+
+
+@pytest.mark.parametrize("value", ["sum(span)", "sum(span) OVER ()", "sum(INTERVAL '4800 hours')"])
+def test_a_sum_of_times_that_is_too_long_is_an_error(sky, spans, value):
+    with pytest.raises(skyweave.InvalidInput, match="overflow"):
+        first_row(sky, f"SELECT {value} FROM {spans}")
+
+
+def test_a_sum_of_intervals_keeps_their_parts_apart(sky, spans):
+    found = first_row(sky, f"SELECT sum(INTERVAL '-1 month 2 days -3 seconds') FROM {spans}")
+    assert found == [(-2000, 4000, -6000 * 10**9)]
+
+
+@pytest.mark.parametrize("value", ["1 << 64", "1 << 63", "3 << 62", "1 << -1", "8 >> -1"])
+def test_a_shift_that_loses_a_bit_at_the_top_is_an_error(sky, value):
+    with pytest.raises(skyweave.InvalidInput, match="overflow"):
+        first_row(sky, f"SELECT {value}")
+
+
+def test_the_count_of_a_shift_does_not_wrap_round(sky):
+    text = "SELECT 5 >> n, -5 >> n, 0 << n, 1 << (n - 2), -1 << (n - 1), NULL << n FROM t"
+    assert first_row(sky, text, t={"n": [64]}) == [0, -1, 0, 2**62, -(2**63), None]
+
+
+@pytest.mark.parametrize("function", ["trunc", "floor", "ceil"])
+@pytest.mark.parametrize("kind", [pa.int64(), pa.uint64()])
+def test_rounding_keeps_a_long_id_and_the_fraction_of_a_later_quotient(sky, function, kind):
+    inner = f"SELECT {function}(id) AS id, {function}(n) AS n FROM t"
+    rows = {"id": pa.array([LONG_ID], kind), "n": pa.array([3], kind)}
+    assert first_row(sky, f"SELECT id, n / 2 FROM ({inner})", t=rows) == [LONG_ID, 1.5]
