@@ -4,7 +4,8 @@ import pyarrow as pa
 import pytest
 
 import skyweave
-from tests.skies import all_sky, crowds, rows_of
+from tests.backup.exact_skies import all_sky, crowds
+from tests.skies import rows_of
 
 RADIUS = 3
 VISITS = {f"visit-{number}": crowds(number, 200, 1000 * number) for number in range(6)}

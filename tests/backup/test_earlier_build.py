@@ -20,9 +20,10 @@ import pytest
 import skyweave
 from tests.backup import history
 from tests.backup.commands import run
+from tests.backup.exact_skies import all_sky
 from tests.embedded.test_wrong_ledger import described
 from tests.local_cluster import Cluster
-from tests.skies import all_sky, rows_of
+from tests.skies import rows_of
 from tests.test_old_keys import FILLERS, fill, unfiled_keys
 
 

@@ -21,9 +21,9 @@ import pytest
 
 import skyweave
 from tests.backup import history
+from tests.backup.exact_skies import all_sky, crowds
 from tests.cluster import earlier_cluster
 from tests.local_cluster import BINARY, BLOCK_PORTS, Cluster, eventually
-from tests.skies import all_sky, crowds
 
 VERSIONS = [1, 2, 3, 4, 5, 37, 38, 39, 42, 43, 44, 45]
 RETRACTED_AT = 40
