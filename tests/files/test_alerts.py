@@ -97,3 +97,25 @@ def test_a_file_of_alerts_that_is_cut_short_is_refused(tmp_path, lost):
     path.write_bytes(path.read_bytes()[:-lost])
     with pytest.raises(InvalidInput, match="truncated"):
         len(skyweave.match(path, STARS, 1))
+
+
+@pytest.mark.parametrize("damage", ["zeros at the end", "a hole", "a record too few"])
+def test_a_damaged_block_is_refused(tmp_path, damage):
+    write_alerts(path := tmp_path / "a.avro", range(20))
+    data = bytearray(path.read_bytes())
+    if damage == "a record too few":
+        data[data.index(data[-16:]) + 16] -= 2
+    else:
+        data[-2000 : -16 if damage == "a hole" else None] = bytes(2000 - 16 * (damage == "a hole"))
+    path.write_bytes(data)
+    command = [Path(sys.executable).with_name("skyweave"), "match", path, path, "--radius=1"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 2 and "a block does not" in done.stderr
+
+
+def test_a_record_may_be_defined_under_its_full_name_as_rubins_are(tmp_path):
+    alerts = write_alerts(tmp_path / "a.avro", range(3), "diaSource")
+    with (tmp_path / "a.avro").open("rb") as old, (tmp_path / "b.avro").open("wb") as new:
+        fastavro.writer(new, fastavro.parse_schema(fastavro.reader(old).writer_schema), alerts)
+    assert b'"name": "alerts.source"' in (tmp_path / "b.avro").read_bytes()
+    assert len(skyweave.match(tmp_path / "b.avro", STARS, 1)) == 3
