@@ -110,3 +110,13 @@ def test_a_later_batch_keeps_to_its_catalogs_position(tmp_path):
         sky.ingest("t", rows)
         sky.ingest("t", tmp_path / "a.csv")
         assert sky.search("t").to_arrow()["ra"].to_pylist() == ["1:2:3"] * 3
+
+
+PARTS = "id,RAh,RAm,RAs,DE-,DEd,DEm,DEs"
+
+
+def test_a_printed_catalog_may_be_sent_again_and_be_added_to(sky, name, tmp_path):
+    for number in 1, 2, 1:
+        (path := tmp_path / "a.csv").write_text(f"{PARTS}\n{number},12,30,0.0,-,12,30,0\n")
+        sky.ingest(name, path, key=f"table{number}")
+    assert sky.search(name).to_arrow()["dec"].to_pylist() == [-12.5] * 2

@@ -69,16 +69,20 @@ impl Table {
         let usual = names.positions(&schema);
         let is_rows_own =
             |name: &String| schema.field_with_name(name).is_ok_and(own_names::is_rows_own);
-        if names.ra.is_none() && names.dec.is_none() && usual.len() < 2 {
-            if let Some(rules) = sexagesimal::from_parts(&schema).filter(|_| usual.is_empty()) {
-                table = table.deriving(rules.map(|rule| (None, rule)).into())?;
-                table.has_parsed_position = true;
-            } else if let Some(pair) = own_names::only_pair(&schema, &usual)
+        // A catalog that began with parts knows its position by the names of their sums.
+        let may_be = |named: &Option<String>, sum| named.as_ref().is_none_or(|name| name == sum);
+        let may_add_up = usual.is_empty() && may_be(&names.ra, "ra") && may_be(&names.dec, "dec");
+        if may_add_up && let Some(rules) = sexagesimal::from_parts(&schema) {
+            table = table.deriving(rules.map(|rule| (None, rule)).into())?;
+            table.has_parsed_position = true;
+        } else if names.ra.is_none()
+            && names.dec.is_none()
+            && usual.len() < 2
+            && let Some(pair) = own_names::only_pair(&schema, &usual)
                 .filter(|pair| pair.iter().all(is_rows_own))
                 .or_else(|| nested::position(&schema))
-            {
-                [names.ra, names.dec] = pair.map(Some);
-            }
+        {
+            [names.ra, names.dec] = pair.map(Some);
         }
         let paths = [&names.id, &names.ra, &names.dec].into_iter().flatten();
         let lifted = paths.filter_map(|path| Some((None, nested::lift(&schema, path)?)));
