@@ -34,7 +34,7 @@ impl FromStr for Declared {
 }
 
 /// The argument that declares a quantity, and the column and the unit that store it if it is one number.
-fn names_of(quantity: Quantity) -> [&'static str; 3] {
+pub(crate) fn names_of(quantity: Quantity) -> [&'static str; 3] {
     match quantity {
         Quantity::Epoch => ["epoch", "epoch_jyear", "yr"],
         Quantity::PmEast => ["pm", "pmra_mas_yr", "mas/yr"],
@@ -58,6 +58,37 @@ const USUAL_NAMES: [(Quantity, &[&str]); 3] = [
     (Quantity::PmNorth, &["pmdec", "pmde", "pmdec_mas_yr", "pm_dec"]),
 ];
 
+/// The quantity that a column of this `name` holds, unless another is declared.
+fn usual_quantity(name: &str) -> Option<Quantity> {
+    let is_among = |usual: &[&str]| usual.iter().any(|usual| usual.eq_ignore_ascii_case(name));
+    USUAL_NAMES.into_iter().find(|(_, usual)| is_among(usual)).map(|(quantity, _)| quantity)
+}
+
+/// Whether a column of this `name` is taken for an epoch or a proper motion.
+pub fn is_named_as_motion(name: &str) -> bool {
+    usual_quantity(name).is_some()
+}
+
+/// The Julian year that its file declares for a column.
+pub fn epoch_of_file(field: &Field) -> Option<f64> {
+    field.metadata().get(EPOCH_OF_FILE)?.parse().ok().filter(|year| YEARS.contains(year))
+}
+
+/// The column that stores epochs which did not come in a column.
+pub fn column_of_epochs() -> Field {
+    column_of(Quantity::Epoch)
+}
+
+fn column_of(quantity: Quantity) -> Field {
+    let [_, name, unit] = names_of(quantity);
+    let unit = (!unit.is_empty()).then(|| ("unit".to_owned(), unit.to_owned()));
+    Field::new(name, DataType::Float64, true).with_metadata(unit.into_iter().collect())
+}
+
+fn is_number(field: &Field) -> bool {
+    field.data_type().is_numeric() || field.data_type().is_null()
+}
+
 /// Each form that an argument may take, as the quantities that its values are.
 const FORMS: [(&str, &[Quantity]); 7] = {
     use Quantity::*;
@@ -74,7 +105,7 @@ const FORMS: [(&str, &[Quantity]); 7] = {
 
 /// What a sender says of how the rows of a table move, and of how well their positions are known.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DeclaredMotion(BTreeMap<Quantity, Declared>);
+pub struct DeclaredMotion(pub(crate) BTreeMap<Quantity, Declared>);
 
 impl DeclaredMotion {
     /// Sets `epoch`, `pm`, `error`, `ellipse` or `pm_error`, in place of any values that it had.
@@ -112,26 +143,58 @@ impl DeclaredMotion {
         })
     }
 
-    /// The same with the epoch that a file declares for its `ra` column, if the table needs one. It does if it
-    /// has motions, or if it is for a catalog of a `known` layout whose epochs came as numbers.
+    /// The same with the epoch that a file declares for its `ra` column, if the table [lacks one](Self::lacks_epoch).
     pub(crate) fn with_epoch_of_file(
         &self,
         given: &Schema,
         ra: &Field,
         known: Option<&Layout>,
     ) -> Option<Self> {
-        let year =
-            ra.metadata().get(EPOCH_OF_FILE)?.parse().ok().filter(|year| YEARS.contains(year))?;
-        let usual = Self::default().find(given).ok()?;
+        let year = epoch_of_file(ra).filter(|_| self.lacks_epoch(given, known))?;
+        let all = self.0.clone().into_iter().chain([(Quantity::Epoch, Declared::Number(year))]);
+        Some(Self(all.collect()))
+    }
+
+    /// Whether a table with the `given` columns has no epoch and needs one. It does if it has motions,
+    /// or if it is for a catalog of a `known` layout whose epochs came as numbers.
+    pub fn lacks_epoch(&self, given: &Schema, known: Option<&Layout>) -> bool {
+        let Ok(usual) = Self::default().find(given) else { return false };
         let is_needed = match known {
             Some(known) => {
                 known.motion_names().get(&Quantity::Epoch) == Some(&names_of(Quantity::Epoch)[1])
             }
             None => usual.changes_with_time() || self.is_of_time(),
         };
-        let is_lacking = !usual.has(Quantity::Epoch) && !self.has(Quantity::Epoch);
-        let all = self.0.clone().into_iter().chain([(Quantity::Epoch, Declared::Number(year))]);
-        (is_needed && is_lacking).then(|| Self(all.collect()))
+        is_needed && !usual.has(Quantity::Epoch) && !self.has(Quantity::Epoch)
+    }
+
+    /// The columns of `schema` that hold a motion or an error in another unit than the usual one.
+    pub fn converted_columns(&self, schema: &Schema) -> Vec<usize> {
+        let is_converted = |&column: &usize| {
+            let field = schema.field(column);
+            let named = self.names().find(|(_, name)| name == field.name());
+            let usual = || usual_quantity(field.name()).filter(|&usual| !self.has(usual));
+            let quantity = named.map(|(quantity, _)| quantity).or_else(usual);
+            quantity
+                .is_some_and(|quantity| scale_of(quantity, field).is_ok_and(|scale| scale != 1.0))
+        };
+        (0..schema.fields().len()).filter(is_converted).collect()
+    }
+
+    /// Refuses a table that has both halves of a motion under usual names, but not as numbers.
+    pub fn check_none_is_text(schema: &Schema) -> Result<()> {
+        let named =
+            |half| schema.fields().iter().find(|it| usual_quantity(it.name()) == Some(half));
+        let halves = named(Quantity::PmEast).zip(named(Quantity::PmNorth));
+        match halves.into_iter().flat_map(<[_; 2]>::from).find(|half| !is_number(half)) {
+            Some(half) => Err(invalid!(
+                "column '{}' is named as a proper motion, but it does not hold only numbers; \
+                 correct its other values or set null to them, and if it is a catalog's, \
+                 ingest the rows into a new one",
+                half.name()
+            )),
+            None => Ok(()),
+        }
     }
 
     /// The columns that are to be added to a table with the `given` ones, and the value of each.
@@ -139,16 +202,14 @@ impl DeclaredMotion {
         let mut constants = Vec::new();
         for &quantity in self.0.keys() {
             let Some(number) = self.number(quantity) else { continue };
-            let [argument, name, unit] = names_of(quantity);
+            let [argument, name, _] = names_of(quantity);
             check_value(quantity, number)?;
             if given.fields().find(name).is_some() {
                 return Err(invalid!(
                     "{argument} is a number, which would be stored as '{name}', but the table has that column; name the column instead"
                 ));
             }
-            let unit = (!unit.is_empty()).then(|| ("unit".to_owned(), unit.to_owned()));
-            let field = Field::new(name, DataType::Float64, true);
-            constants.push((field.with_metadata(unit.into_iter().collect()), number));
+            constants.push((column_of(quantity), number));
         }
         Ok(constants.into_iter().unzip())
     }
@@ -156,8 +217,6 @@ impl DeclaredMotion {
     /// The columns of a new catalog that are declared here, or else have Gaia's names.
     pub fn find(&self, schema: &Schema) -> Result<Motion> {
         self.check_forms()?;
-        let is_number =
-            |field: &Field| field.data_type().is_numeric() || field.data_type().is_null();
         let mut columns = BTreeMap::new();
         for (quantity, usual) in USUAL_NAMES {
             let is_usual = |name: &str| usual.iter().any(|usual| usual.eq_ignore_ascii_case(name));

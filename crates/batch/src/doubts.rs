@@ -15,6 +15,7 @@ use skyweave_ledger::Layout;
 use crate::frames::{STATED_FRAME, check_frame, check_implied_frame, implied_frame};
 use crate::ids::{IdSurvey, may_name_a_group};
 use crate::labels::{unit_in_name, words_in};
+use crate::motion_units::{check_errors_are_not_gaias, unsure_columns};
 use crate::stated::{CONVERTED_FROM, PositionUnit};
 use crate::units::{degrees_per_unit, unit_of};
 use crate::{ColumnNames, Purpose};
@@ -84,6 +85,8 @@ pub fn check_position(schema: &Schema, position: [&Field; 2]) -> Result<()> {
 pub(crate) struct Doubts {
     /// Why these rows may not be added to their catalog.
     refusal: Option<Error>,
+    /// The columns in which they may have only nulls, each with why.
+    unsure: Vec<(usize, Error)>,
     /// Whether the ids were guessed by a name that may as well be that of a group of rows.
     has_weak_id: bool,
     /// How far the rows reach so far, if nothing else says what unit they are in.
@@ -103,14 +106,16 @@ impl Doubts {
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
         if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
             let refusal = check_later_position(position, stored).err();
-            return Ok(Self { refusal, has_weak_id: false, extent: None });
+            let unsure = unsure_columns(given, layout);
+            return Ok(Self { refusal, unsure, has_weak_id: false, extent: None });
         }
         check_position(given, position)?;
+        check_errors_are_not_gaias(layout)?;
         let has_weak_id = matches!(purpose, Purpose::Create(_))
             && names.id.is_none()
             && may_name_a_group(layout.schema.field(layout.id).name());
         let extent = unit_of(position[0]).is_none().then(Mutex::default);
-        Ok(Self { refusal: None, has_weak_id, extent })
+        Ok(Self { refusal: None, unsure: Vec::new(), has_weak_id, extent })
     }
 
     /// Refuses a heading that may be used to repeat a batch, but not to add one.
@@ -125,6 +130,10 @@ impl Doubts {
         columns: &[ArrayRef],
         (table, first_row): (usize, u64),
     ) -> Result<()> {
+        let has_values = |values: &ArrayRef| values.logical_null_count() < values.len();
+        if let Some((_, refusal)) = self.unsure.iter().find(|(at, _)| has_values(&columns[*at])) {
+            return Err(refusal.clone());
+        }
         if let Some(extent) = &self.extent {
             let [ra, dec] = [layout.ra, layout.dec]
                 .map(|column| &columns[column].as_primitive::<Float64Type>().values()[..]);

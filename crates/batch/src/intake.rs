@@ -16,6 +16,7 @@ use crate::doubts::Doubts;
 use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
+use crate::motion_units::with_stated_units;
 use crate::types::stored_type;
 use crate::{
     ColumnNames, Columns, DeclaredMotion, Joining, Measures, Noted, Run, as_type, check_rows,
@@ -121,7 +122,9 @@ impl Intake {
         if given.fields().len() > MOST_COLUMNS {
             return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
         }
-        let sent = given.clone();
+        let (sent, stated) = (given.clone(), with_stated_units(given, names));
+        let (given, names) =
+            stated.as_ref().map_or((given, names), |(given, names)| (given, names));
         let (added, constants) = with_epoch_of_file(given, names, purpose)
             .as_ref()
             .unwrap_or(&names.motion)

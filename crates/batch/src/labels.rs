@@ -68,12 +68,21 @@ pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUn
         (ra, PositionUnit::Hours, is_in(&ra_ending, HOURS) && ra_ending != dec_ending),
         (ra, PositionUnit::Radians, is_in(&ra_ending, RADIANS)),
         (dec, PositionUnit::Radians, is_in(&dec_ending, RADIANS)),
-        (ra, PositionUnit::Hours, is_described_in(ra, &["hours"])),
-        (ra, PositionUnit::Radians, is_described_in(ra, &["radians", "radian", "rad"])),
-        (dec, PositionUnit::Radians, is_described_in(dec, &["radians", "radian", "rad"])),
     ];
-    let mut named = named.into_iter();
-    named.find(|(field, _, is_named)| *is_named && unit_of(field).is_none()).map(|of| (of.0, of.1))
+    let named = named.into_iter().find(|(field, _, is_so)| *is_so && unit_of(field).is_none());
+    let of_dec = || unit_in_description(dec).filter(|unit| *unit == PositionUnit::Radians);
+    (named.map(|(field, unit, _)| (field, unit)))
+        .or_else(|| Some((ra, unit_in_description(ra)?)))
+        .or_else(|| Some((dec, of_dec()?)))
+}
+
+/// Hours or radians, if a column has no unit and is described as if it were in those.
+pub fn unit_in_description(field: &Field) -> Option<PositionUnit> {
+    let hours = is_described_in(field, &["hours"]).then_some(PositionUnit::Hours);
+    let radians = || is_described_in(field, &["radians", "radian", "rad"]);
+    hours
+        .or_else(|| radians().then_some(PositionUnit::Radians))
+        .filter(|_| unit_of(field).is_none())
 }
 
 /// Whether a column's description has one of these words for a unit, and none for degrees.

@@ -22,6 +22,7 @@ mod labels;
 mod layout;
 mod log;
 mod measures;
+mod motion_units;
 mod names;
 mod noted;
 mod objects;
@@ -42,7 +43,9 @@ pub use audit::Audit;
 pub use beneath::convertible;
 pub use circles::Circles;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
-pub use declared::{Declared, DeclaredMotion, EPOCH_OF_FILE};
+pub use declared::{
+    Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
+};
 pub use doubts::{NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position};
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};
@@ -51,6 +54,7 @@ pub use heading::{check_heading, columns_by_name, heading_bytes};
 pub use ids::{IdSurvey, row_number_name};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
+pub use labels::unit_in_description;
 pub use layout::Joining;
 pub use log::{committed_rows, log_of};
 pub use measures::{Measures, scale_of};

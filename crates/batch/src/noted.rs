@@ -76,9 +76,7 @@ impl Noted {
         for (known, shapes) in
             catalog.into_iter().chain(load.map(|(load, _)| (load.layout, load.shapes)))
         {
-            if self.changes_a_unit(catalogs.layout_of(commit)?, known, &shapes.seen)? {
-                return Ok(Some(Arc::new(Extremes::boundless())));
-            }
+            self.check_units_stay(catalogs.layout_of(commit)?, known, &shapes.seen)?;
         }
         // A load may outlive the catalog that it began beside, and so needs a whole summary of its own.
         let known =
@@ -86,8 +84,8 @@ impl Noted {
         Ok(known.is_none_or(|known| !known.covers(extremes)).then(|| extremes.clone()))
     }
 
-    /// A column that had no unit may be given one, and its earlier values then mean something else.
-    fn changes_a_unit(&self, layout: &Layout, known: &Layout, seen: &[Seen]) -> Result<bool> {
+    /// A column that had no unit may be given one, unless its earlier values would then mean something else.
+    fn check_units_stay(&self, layout: &Layout, known: &Layout, seen: &[Seen]) -> Result<()> {
         for (&quantity, &column) in &layout.motion.columns {
             let Some(&theirs) = known.motion.columns.get(&quantity) else { continue };
             let fields = [layout.schema.field(column), known.schema.field(theirs)];
@@ -97,17 +95,13 @@ impl Noted {
             } else {
                 seen.get(theirs)
             };
-            if new == old || plain == Some(&Seen::NOTHING) {
-                continue;
-            }
-            if layout.motion.is_checked(quantity) {
+            if new != old && plain != Some(&Seen::NOTHING) {
                 return Err(invalid!(
                     "column '{}' has a unit in only some of the catalog's batches, and it is not the one that the others were taken to have; convert it, or use a new catalog",
                     fields[0].name()
                 ));
             }
-            return Ok(true);
         }
-        Ok(false)
+        Ok(())
     }
 }

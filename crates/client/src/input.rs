@@ -40,7 +40,7 @@ impl Input {
     /// The same, where what is `stated` of the positions overrules what the table says.
     pub fn stated(table: Table, names: ColumnNames, stated: Stated) -> Result<Self> {
         let Self { table, mut names } = Self::without_filing(table, names)?;
-        let table = table.with_ids_in(names.id.as_deref())?;
+        let table = table.with_ids_in(names.id.as_deref())?.with_motions_of_each_file(&names)?;
         let schema = table.schema();
         // A catalog that has its position in other columns will then refuse the batch.
         if stated.is_any() {

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use skyweave_batch::{OTHER_FRAME, clashing_units, unit_of};
+use skyweave_batch::{OTHER_FRAME, clashing_units, implied_frame, unit_in_description, unit_of};
 use skyweave_error::{Result, contain, invalid};
 
 use crate::batch::assemble;
+use crate::epochs;
 use crate::input::InputFile;
 use crate::parallel::Job;
 use crate::partitions::PartitionTypes;
@@ -22,7 +23,7 @@ pub(crate) struct FileColumns {
     file: InputFile,
     stored: SchemaRef,
     /// After [`share`], these have the table's order and types.
-    columns: Vec<Column>,
+    pub(crate) columns: Vec<Column>,
 }
 
 impl FileColumns {
@@ -118,7 +119,7 @@ impl Reading {
 }
 
 /// Refuses to convert a `column` whose unit only some of the `files` declare. By itself, each of
-/// the others would be taken for degrees.
+/// the others would be taken to have the usual unit, such as degrees or mas/yr.
 pub(crate) fn check_unit_is_shared(files: &[FileColumns], column: usize) -> Result<()> {
     let fields = files.iter().filter_map(|own| Some((&own.file, &own.columns.get(column)?.field)));
     let with = fields.clone().find_map(|(file, field)| Some((file, unit_of(field)?)));
@@ -170,6 +171,17 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
             if let Some(frame) = other.metadata().get(OTHER_FRAME) {
                 field.metadata_mut().insert(OTHER_FRAME.into(), frame.clone());
             }
+            // The table is judged by its labels, so it takes those of any file that casts a doubt.
+            let doubts = |field: &Field| {
+                (implied_frame(field).is_some(), unit_in_description(field).is_some())
+            };
+            if other.metadata() != field.metadata() && doubts(other) > doubts(field) {
+                for key in ["ucd", "description"] {
+                    field.metadata_mut().remove(key);
+                    let label = other.metadata().get(key).map(|text| (key.into(), text.clone()));
+                    field.metadata_mut().extend(label);
+                }
+            }
             let (ours, theirs) = (field.data_type(), other.data_type());
             if ours != theirs {
                 if loosened(ours) != loosened(theirs) {
@@ -183,6 +195,7 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
     for (column, field) in files.iter_mut().flat_map(|own| own.columns.iter_mut().zip(&fields)) {
         column.field.set_data_type(field.data_type().clone());
     }
+    epochs::add_hidden(files, &mut fields);
     Ok(Arc::new(Schema::new(fields)))
 }
 

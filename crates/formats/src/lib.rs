@@ -16,6 +16,7 @@ mod decimals;
 mod degrees;
 mod derived;
 mod ecsv;
+mod epochs;
 mod files;
 mod fits;
 mod fixed;

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::array::{BooleanArray, RecordBatch, RecordBatchReader};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchReader};
 use arrow::datatypes::{FieldRef, SchemaRef};
 use parking_lot::Mutex;
-use skyweave_batch::Stated;
+use skyweave_batch::{ColumnNames, Stated};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Cell;
 
 use crate::batch::{Batches, bounded};
+use crate::columns::check_unit_is_shared;
 use crate::degrees::InDegrees;
 use crate::derived::{Derived, Kept, Rule};
 use crate::hats::{HatsCatalog, cell_of_partition};
@@ -21,7 +22,7 @@ use crate::input::InputFile;
 use crate::notes::AsNoted;
 use crate::one_order::InOneOrder;
 use crate::source::{Doubt, Generated, Memory, Selection, Source, Stream};
-use crate::{Opening, files, kind, lent, spool};
+use crate::{Opening, epochs, files, kind, lent, spool};
 
 /// Rows that a caller hands over: files, batches in memory, or a stream. Cheap to clone.
 #[derive(Clone)]
@@ -84,7 +85,10 @@ impl Table {
             source.with_text_in(&[]).is_some() && !source.schema().fields().iter().any(drops_plus);
         let origin =
             Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files, has_guessed_types });
-        let table = Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) };
+        let all = source.schema();
+        let shown = (0..all.fields().len()).filter(|&at| !epochs::is_hidden(all.field(at)));
+        let selection = Selection::of(&all, shown.collect())?;
+        let table = Self { hats: hats.map(Arc::new), origin, selection, ..Self::whole(source) };
         let as_text = Vec::from_iter(opening.as_text.iter().map(String::as_str));
         table.select(&as_text)?;
         table.with_text_in(&as_text)?.with_nulls(&opening.nulls)
@@ -131,6 +135,11 @@ impl Table {
     /// Whether its rows are read from files.
     pub fn is_in_files(&self) -> bool {
         !self.origin.files.is_empty()
+    }
+
+    /// Whether its rows are read from more than one file.
+    pub fn is_in_several_files(&self) -> bool {
+        self.origin.files.len() > 1
     }
 
     /// Whether its rows are plain batches in memory, so that reading them waits for nothing.
@@ -288,6 +297,27 @@ impl Table {
         let source = Arc::new(InDegrees::new(self.source.clone(), &columns, stated)?);
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })
+    }
+
+    /// The same table, in which the motions and errors that `names` leads to mean in each file what
+    /// they would mean if it came alone. Each row gets its own file's epoch, if it needs one.
+    pub fn with_motions_of_each_file(mut self, names: &ColumnNames) -> Result<Self> {
+        let schema = self.schema();
+        if self.source.files().len() < 2 {
+            return Ok(self);
+        }
+        for column in names.motion.converted_columns(&schema) {
+            check_unit_is_shared(self.source.files(), self.selection.columns[column])?;
+        }
+        let ra = names.positions(&schema).first().map(|&column| schema.field(column));
+        let Some(hidden) = ra.and_then(epochs::hidden_column_of) else { return Ok(self) };
+        if !names.motion.lacks_epoch(&schema, None) {
+            return Ok(self);
+        }
+        let (place, field) = (schema.fields().len(), Some(skyweave_batch::column_of_epochs()));
+        self.selection.columns.push(hidden);
+        let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
+        self.deriving(vec![(Some(place), Rule { field, needs: vec![place], make })])
     }
 
     /// The same table, but if it is CSV, these columns are read as text whatever they look like.

@@ -138,9 +138,12 @@ impl Binding {
     /// Refuses a side whose rows would stay put although they plainly have proper motions.
     fn check_none_is_overlooked(&self, side: Side) -> Result<()> {
         let layout = &self.layouts[side as usize];
-        if !layout.motion.has(Quantity::PmEast)
-            && DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast)
-        {
+        if layout.motion.has(Quantity::PmEast) {
+            return Ok(());
+        }
+        DeclaredMotion::check_none_is_text(&layout.schema)
+            .map_err(|error| error.within(format_args!("the {side} side")))?;
+        if DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast) {
             return Err(invalid!(
                 "the {side} catalog has columns of proper motion, but was not created with pm, which cannot be added later; ingest its rows into a new catalog"
             ));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use skyweave_batch::NUMBERS_AND_WORDS;
+use skyweave_batch::{NUMBERS_AND_WORDS, is_named_as_motion};
 use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
@@ -127,6 +127,9 @@ impl Files {
             parts.iter().any(|part| part.sheet.layout.unit(part.positions[column]).is_some())
         };
         let data_type = |(column, fit): (usize, &Fit)| {
+            if is_named_as_motion(&names[column]) {
+                return fit.type_of_amounts();
+            }
             let are_padded_numbers =
                 || has_unit(column) || (!is_label(&names[column]) && fit.shows_numbers());
             if fit.is_padded() && !are_padded_numbers() { DataType::Utf8 } else { fit.data_type() }

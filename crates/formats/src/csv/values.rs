@@ -144,6 +144,12 @@ impl Fit {
         }
     }
 
+    /// The same for values that are known to be amounts, so that a `+` means nothing either.
+    pub(super) fn type_of_amounts(self) -> DataType {
+        let is_whole = self.every & WHOLE != 0;
+        Self { every: self.every | bit_if(is_whole, NEVER_PLUS), ..self }.data_type()
+    }
+
     /// The type if `nan` is a value, leading zeros are kept, and few placeholders are known. The
     /// names of partitions are read so, and earlier releases read all CSV so.
     pub(crate) fn literal_type(self) -> DataType {
