@@ -112,18 +112,18 @@ impl RowsByCell for Snapshot<'_> {
 }
 
 /// One deadline and one watcher for many calls.
-struct Shared(Arc<Mutex<Call>>);
+pub(crate) struct Shared(Arc<Mutex<Call>>);
 
 impl Shared {
-    fn new(call: Call) -> Self {
+    pub(crate) fn new(call: Call) -> Self {
         Self(Arc::new(Mutex::new(call)))
     }
 
-    fn rest(self) -> Call {
+    pub(crate) fn rest(self) -> Call {
         std::mem::take(&mut self.0.lock())
     }
 
-    fn part(&self) -> Result<Call> {
+    pub(crate) fn part(&self) -> Result<Call> {
         let (whole, time_left) = (self.0.clone(), self.0.lock().time_left());
         whole.lock().check()?;
         Ok(Call::default().within(time_left).watched_by(move |_| match whole.lock().check() {

@@ -38,6 +38,7 @@ mod input;
 mod once;
 mod opening;
 mod outbox;
+mod overlap;
 mod partitions;
 mod patch;
 mod pulse;

@@ -27,6 +27,7 @@ impl Sky {
         let Some(key) = self.key_of_rows(&batch.input, &mut call)? else {
             return self.ingest(batch, call);
         };
+        let call = self.check_no_file_is_stored(&batch, &key, call)?;
         let Batch { catalog, input, matches, may_evolve, replaces, associate, .. } = batch;
         let ingest = Ingest {
             matches,

@@ -52,6 +52,25 @@ fn rows_that_came_with_a_key_are_refused_without_one_until_they_are_retracted() 
 }
 
 #[test]
+fn a_folder_that_has_gained_a_file_is_not_stored_twice() {
+    for first_options in ["", "--key first"] {
+        let (folder, ingest) = (Folder::new(), "ingest stars survey --store sky");
+        scatter(&folder, "survey");
+        let first = folder.succeed(&format!("{ingest} {first_options}")).json();
+        let header = LEFT.lines().next().unwrap();
+        folder.write("survey/1b.csv", &format!("{header}\n77,1.5,1.5,1.5\n"));
+        folder.fail(ingest, 5, &["line 2 of survey/0.csv", "only the new files"]);
+        assert_eq!(count(&folder), 4);
+        folder.succeed(&format!("{ingest} --replaces {}", first["key"]));
+        for id in [78, 79] {
+            folder.write(&format!("survey/new{id}.csv"), &format!("{header}\n{id},1.5,1.5,1.5\n"));
+        }
+        folder.succeed("ingest stars 'survey/new*' --store sky");
+        assert_eq!(count(&folder), 7);
+    }
+}
+
+#[test]
 fn other_rows_under_the_same_name_are_stored() {
     let folder = Folder::new();
     let exchanged = LEFT.replace("15.5", "x").replace("18.5", "15.5").replace('x', "18.5");
