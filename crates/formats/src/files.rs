@@ -45,6 +45,11 @@ pub(crate) fn find(path: &Path) -> Result<Vec<InputFile>> {
         (_, Err(cause)) => return Err(unreadable(path, &cause)),
     };
     files.sort_by(|left, right| left.path.cmp(&right.path));
+    // An empty `done.txt` is a mark, unless the tables have that ending too.
+    let is_text = |file: &InputFile| extension(&file.path) == "txt";
+    if !files.iter().any(|file| is_text(file) && (file.size_bytes() > 0 || file.path == path)) {
+        files.retain(|file| !is_text(file));
+    }
     // An ending such as `.txt` counts only if all the files have it, for notes are named so too.
     let is_like_first = |file: &InputFile| extension(&file.path) == extension(&files[0].path);
     let are_alike = files.iter().all(|file| is_named_as_table(&file.path) && is_like_first(file));
@@ -53,6 +58,11 @@ pub(crate) fn find(path: &Path) -> Result<Vec<InputFile>> {
         return Err(invalid!(
             "{unknown} may hold rows, but its name does not end in {EXTENSIONS}; convert or rename \
              it, move it away, or name only the other files with a pattern such as '**/*.parquet'"
+        ));
+    }
+    if let Some(empty) = files.iter().find(|file| file.size_bytes() == 0) {
+        return Err(invalid!(
+            "{empty} is empty, so it has no header and may be truncated; copy or write it again"
         ));
     }
     let Some(first) = files.first() else {
@@ -201,7 +211,7 @@ fn may_hold_rows(path: &Path, size_bytes: u64) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
     let is_not_data = NOT_DATA_STARTS.split(' ').any(|start| name.starts_with(start))
         || NOT_DATA_ENDINGS.split(' ').any(|ending| ending == extension(path));
-    Format::of(path).is_ok() || (size_bytes > 0 && !is_not_data)
+    Format::of(path).is_ok() || ((size_bytes > 0 || is_named_as_table(path)) && !is_not_data)
 }
 
 /// Where `key` becomes a pattern. As on a disk, a name in brackets that exists means itself.

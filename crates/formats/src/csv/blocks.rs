@@ -120,6 +120,11 @@ impl Sheet {
                 return Ok(());
             }
             let (found, wanted) = (fields.len(), self.layout.names.len());
+            if self.layout.declared.is_none() {
+                records
+                    .check_is_one_row(wanted)
+                    .map_err(|flaw| flawed(&self.file, line(), flaw))?;
+            }
             let written = &bytes[records.record_start..records.position];
             // A spreadsheet writes `#N/A` for a missing value.
             let is_hashed = records.is_hashed && !fields.first().is_some_and(|f| is_placeholder(f));

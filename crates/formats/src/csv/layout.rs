@@ -8,12 +8,13 @@ use arrow::datatypes::{DataType, Field};
 use memchr::memchr_iter;
 use skyweave_error::{Error, Result, invalid};
 
+use super::aligned::{align_units, check_units_are_placed};
 use super::commented::{Commented, fields_in};
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{
     Line, Subheading, holds_numbers, is_number, is_usual, is_word, lines_after, unit_in,
 };
-use super::values::is_label;
+use super::values::{is_label, is_placeholder};
 use crate::ecsv;
 use crate::input::InputFile;
 use crate::positions::names_a_position;
@@ -111,7 +112,10 @@ impl Layout {
         let (mut units, mut is_ruled) = (Vec::new(), false);
         if declared.is_none() {
             let is_vizier = is_vizier(&comments);
-            let below = lines_after(records, text, names.len());
+            let mut below = lines_after(records, text, names.len());
+            if delimiter == b' ' {
+                align_units(&mut below, &text[..end], names.len());
+            }
             let subheading = Subheading::of(&below, &names, is_vizier);
             let last = below[..subheading.lines].last();
             if last.is_none() && may_be_a_row(&names, &below, &comments, delimiter) {
@@ -119,12 +123,18 @@ impl Layout {
                     remove the `#` if that line names the columns, and otherwise the whole comment";
                 return Err(flawed(file, line, flaw));
             }
+            let blame = |doubted: &Line, flaw| {
+                flawed(file, line + newlines(&rest[..doubted.end - doubted.text.len()]), flaw)
+            };
+            if let Some(units) = subheading.units {
+                check_units_are_placed(units, names.len(), delimiter)
+                    .map_err(|flaw| blame(units, flaw))?;
+            }
             // VizieR's rule leaves no doubt.
             if !(is_vizier && subheading.is_ruled)
                 && let Some((doubted, flaw)) = subheading.doubt(&below, &names)
             {
-                let line = line + newlines(&rest[..doubted.end - doubted.text.len()]);
-                return Err(flawed(file, line, flaw));
+                return Err(blame(doubted, flaw));
             }
             let unit = |field: &Cow<str>| unit_in(field, is_vizier).to_owned();
             units.extend(subheading.units.iter().flat_map(|line| &line.fields).map(unit));
@@ -226,10 +236,10 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
 }
 
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
-/// `# name,ra,dec`. That takes a comment of as many fields, and nothing to show that the line is a
-/// header: neither usual names, nor a word above a column of numbers. A row may have such a word
-/// too, as `sat` among magnitudes, so that outweighs only a comment which is a list of units. A line with
-/// a number is doubted under a comment of any width, for that may be divided otherwise than the rows.
+/// `# name,ra,dec`. A comment may be divided otherwise than the rows, so the line must itself show
+/// that it is a header: by usual names, or by a word above a column that has digits in every row.
+/// A row may have such a word too, as `sat` among magnitudes, so that does not outweigh a comment
+/// which is divided just as the rows are, unless that is a list of units.
 fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u8) -> bool {
     let has_number = first.iter().any(|field| is_number(field));
     let has_usual_name = first.iter().enumerate().any(|(position, field)| {
@@ -239,6 +249,13 @@ fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u
     });
     let has_word_above_numbers =
         zip(0.., first).any(|(position, field)| is_word(field) && holds_numbers(below, position));
+    let stands_out = zip(0.., first).any(|(position, field)| {
+        let values = below.iter().filter_map(|line| line.fields.get::<usize>(position));
+        let mut values =
+            values.filter(|value| !value.is_empty() && !is_placeholder(value)).peekable();
+        let has_digit = |text: &Cow<str>| text.contains(char::is_numeric);
+        is_word(field) && !has_digit(field) && values.peek().is_some() && values.all(has_digit)
+    });
     let may_be_header = |comment: &str| {
         let comment = comment.trim_start_matches(['#', ' ']).trim_end_matches(' ');
         let words: Vec<_> = comment.split(char::from(delimiter)).map(str::trim).collect();
@@ -252,7 +269,13 @@ fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u
             && if words.len() == first.len() {
                 has_number || !is_header
             } else {
-                has_number && !has_usual_name
+                let is_divider =
+                    |mark: char| mark == ' ' || DELIMITERS.map(char::from).contains(&mark);
+                let words =
+                    Vec::from_iter(comment.split(is_divider).filter(|word| !word.is_empty()));
+                let may_name_all = words.len() >= first.len() && words != first;
+                !has_usual_name
+                    && (has_number || (may_name_all && !has_word_above_numbers && !stands_out))
             }
     };
     comments.lines().any(may_be_header) && !names_a_position(first)

@@ -3,6 +3,7 @@
 //! Spaces around a field, blank lines, a byte-order mark, comments and rules are ignored. An empty
 //! field is null, and so is the word `null` without quotes. Files and uploads share all this code.
 
+mod aligned;
 mod blocks;
 mod commented;
 mod layout;

@@ -23,6 +23,8 @@ pub(super) struct Records<'text> {
     /// Whether that record starts with `#`. It may then be a comment, in which quotes mean nothing,
     /// so it ends with its line, and has no fields unless they are sound.
     pub(super) is_hashed: bool,
+    /// Whether a quoted value of that record goes on in another line.
+    has_line_break: bool,
 }
 
 impl<'text> Records<'text> {
@@ -34,12 +36,14 @@ impl<'text> Records<'text> {
             record_start: 0,
             reads_null_words: false,
             is_hashed: false,
+            has_line_break: false,
         }
     }
 
     /// Puts the next record in `fields`, or returns false at the end of the text.
     pub(super) fn next_into(&mut self, fields: &mut Vec<Cow<'text, str>>) -> Result<bool, Flaw> {
         fields.clear();
+        self.has_line_break = false;
         loop {
             self.record_start = self.position;
             match self.skip_padding() {
@@ -92,6 +96,32 @@ impl<'text> Records<'text> {
         Ok(())
     }
 
+    /// Refuses the record that was last read, if it has several lines and each would be a row of so
+    /// many `columns` were its quotes ordinary characters, as the sign for arcseconds is.
+    pub(super) fn check_is_one_row(&self, columns: usize) -> Result<(), Flaw> {
+        if !self.has_line_break || columns < 2 {
+            return Ok(());
+        }
+        let (mut has_lone_quote, mut has_spare_fields) = (false, false);
+        for line in self.text[self.record_start..self.position].lines() {
+            let fields = match self.delimiter {
+                _ if line.trim().is_empty() || line.starts_with('#') && !line.contains('"') => {
+                    continue;
+                }
+                b' ' => Vec::from_iter(line.split_whitespace()),
+                delimiter => line.split(char::from(delimiter)).map(str::trim).collect(),
+            };
+            if fields.len() < columns {
+                return Ok(());
+            }
+            has_lone_quote |= fields.contains(&"\"");
+            has_spare_fields |= fields.len() > columns;
+        }
+        // Whoever writes commas between fields knows of quoting, so it takes more to doubt them.
+        let may_be_rows = has_lone_quote || (self.delimiter != b',' && !has_spare_fields);
+        if may_be_rows { Err(QUOTED_ROWS) } else { Ok(()) }
+    }
+
     fn skip_padding(&mut self) -> Option<u8> {
         loop {
             let byte = *self.text.as_bytes().get(self.position)?;
@@ -116,6 +146,7 @@ impl<'text> Records<'text> {
         let end = closing_quote(self.text.as_bytes(), start).ok_or(UNCLOSED_QUOTE)?;
         self.position = end + 1;
         let field = &self.text[start..end];
+        self.has_line_break |= field.contains('\n');
         // Many writers of TSV never quote, so this is far likelier to be several rows than one value.
         if self.delimiter == b'\t' && field.contains('\n') && field.contains('\t') {
             return Err(QUOTED_ROWS);
@@ -131,7 +162,7 @@ const UNCLOSED_QUOTE: Flaw =
     "opens a quote that is never closed; close it, or copy the file again if it was cut short";
 
 const QUOTED_ROWS: Flaw = "opens a quote that takes in other rows; \
-    write a lone quote as \"\"\"\", or use CSV if one value really has both tabs and line breaks";
+    write a lone quote as \"\"\"\", or use ECSV if one value really has all those lines";
 
 /// Whether `line` is drawn with dashes or equals signs, across the table or under each column.
 /// Two dashes are too few, for that is how astropy prints a missing value.

@@ -37,7 +37,8 @@ pub(super) fn lines_after<'text>(
     while lines.len() < SAMPLE_ROWS && records.next_into(&mut fields) == Ok(true) {
         if !records.is_hashed {
             let (end, fields) = (records.position, std::mem::take(&mut fields));
-            let is_too_long = fields.len() > columns;
+            // A line of units may have spaces inside them, and its rule must still be seen.
+            let is_too_long = fields.len() > columns && lines.len() > 1;
             lines.push(Line { fields, text: &text[records.record_start..end], end });
             if is_too_long {
                 break;

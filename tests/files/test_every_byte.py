@@ -1,0 +1,77 @@
+"""No row, field or file is dropped or moved without a word."""
+
+import astropy.units as u
+import pytest
+from astropy.table import Table
+
+from skyweave import InvalidInput
+from tests.files.test_alerts import write_alerts
+from tests.files.test_text_lines import units_of
+
+STARS = Table(
+    {
+        "id": [1, 2],
+        "ra": [150.25, 30.5] * u.deg,
+        "dec": [20.5, -45.25] * u.deg,
+        "flag": [7, 8],
+        "pmra": [3.5, 12.25] * u.mas / u.yr,
+        "parallax": [3.5, 12.25] * u.mas,
+    }
+)
+
+
+@pytest.mark.parametrize(
+    "names", ["id ra dec parallax", "id ra dec flag pmra", "ra dec pmra", "ra dec flag"]
+)
+def test_the_units_of_a_printed_table_stay_with_their_columns(read, names):
+    table = STARS[names.split()]
+    found = read("a.txt", "\n".join(table.pformat()) + "\n")
+    assert found.to_pydict() == {name: table[name].tolist() for name in table.colnames}
+    assert units_of(found) == {it.name: str(it.unit) for it in table.itercols() if it.unit}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id ra dec plx\ndeg deg mas\n-----------\n1 2 3 4\n",
+        "id n ra dec pm\ndeg deg mas / yr\n1 2 3 4 5\n",
+        'a;b;ra;dec\n";";deg;rad\n---;---;---;---\n1;2;3;4\n',
+    ],
+)
+def test_units_that_cannot_be_placed_are_refused(read, text):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* which column each is for"):
+        read("a.txt", text)
+
+
+@pytest.mark.parametrize("mark", ",;| \t")
+@pytest.mark.parametrize("rows", ['1,",5\n2,s,6\n3,",7\n', '1,5,"\n2,6,"\n', '",1,5\n12",2,6\n'])
+def test_two_lone_quotes_do_not_swallow_the_rows_between_them(read, mark, rows):
+    with pytest.raises(InvalidInput, match=r"line 3 of .* takes in other rows"):
+        read("a.txt", f"a,b,c\n0,0,0\n{rows}".replace(",", mark))
+
+
+@pytest.mark.parametrize("mark", ",;| ")
+def test_a_quoted_value_may_still_have_several_lines(read, mark):
+    found = read("a.txt", 'a,b,c\n0,0,0\n1,2,"\nbright, red\n"\n'.replace(",", mark))
+    assert found["c"].to_pylist() == ["0", f"\nbright{mark} red\n"]
+
+
+@pytest.mark.parametrize("comment", ["star kind", "star;kind", "star name    spectral kind"])
+def test_a_row_of_words_is_not_the_header_under_a_comment_that_may_be(read, comment):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* may be a row"):
+        read("a.csv", f"# {comment}\nvega,A\nsirius,B\n")
+    assert len(read("a.csv", f"# {comment}\nstar,seen\nvega,2026-01-01\n")) == 1
+
+
+@pytest.mark.parametrize("ending", ["avro", "tbl", "dat", "txt"])
+def test_an_empty_table_is_not_left_out_of_its_folder(select, tmp_path, ending):
+    if ending == "avro":
+        write_alerts(tmp_path / "a.avro", range(2))
+    else:
+        form = "ascii.ipac" if ending == "tbl" else "ascii.basic"
+        STARS.write(tmp_path / f"a.{ending}", format=form)
+    (tmp_path / ("done" if ending == "txt" else "done.txt")).touch()
+    assert select(tmp_path).count() == 2
+    (tmp_path / f"b.{ending}").touch()
+    with pytest.raises(InvalidInput, match=rf"b\.{ending} is empty"):
+        select(tmp_path)
