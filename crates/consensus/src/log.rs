@@ -42,10 +42,7 @@ impl Log {
 
     /// Drops every slot, and begins again from another base.
     pub(crate) fn restore(&mut self, base: Base) {
-        (self.view, self.base) = (View::at(&base), base);
-        self.slots.clear();
-        self.names.clear();
-        self.unsaved_from = 0;
+        *self = Self { ledger: self.ledger, bytes_put: self.bytes_put, ..Self::on(0, base) };
     }
 
     pub(crate) fn slot(&self, index: u64) -> Option<&Slot> {

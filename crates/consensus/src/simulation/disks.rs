@@ -10,7 +10,7 @@ use super::schedules::{founded, member_at};
 use super::world::{PLACES, TUNING, ms};
 use crate::{Client, Disk, MemoryDisk};
 
-async fn until(what: &str, holds: impl Fn() -> bool) {
+pub(super) async fn until(what: &str, holds: impl Fn() -> bool) {
     let wait = async {
         while !holds() {
             sleep(ms(1)).await;
@@ -19,7 +19,15 @@ async fn until(what: &str, holds: impl Fn() -> bool) {
     tokio::time::timeout(ms(60_000), wait).await.expect(what);
 }
 
-async fn append(follower: &Follower, count: usize) {
+/// Three folds leave a member that has been away behind the others' base.
+pub(super) async fn fold(follower: &Follower, count: usize) {
+    for _ in 0..count {
+        follower.read(follower.append().await.unwrap()).await.unwrap();
+        follower.fold().await.unwrap();
+    }
+}
+
+pub(super) async fn append(follower: &Follower, count: usize) {
     for _ in 0..count {
         follower.append().await.unwrap();
     }
@@ -167,10 +175,7 @@ async fn a_member_that_stops_at_any_step_of_a_long_copy_can_complete_a_cold_quor
         at_every_step(async |steps| {
             let (world, mut nemesis, follower) = founded(5).await;
             world.kill(nemesis.machine(0), false);
-            for _ in 0..folds {
-                follower.read(follower.append().await.unwrap()).await.unwrap();
-                follower.fold().await.unwrap();
-            }
+            fold(&follower, folds).await;
             append(&follower, 60).await;
             let reached = stop_a_return_after(&nemesis, steps).await;
             start_cold_on_the_first_three_disks(&mut nemesis).await;

@@ -3,6 +3,7 @@
 use tokio::time::sleep;
 
 use super::clients::Follower;
+use super::disks::{fold, until};
 use super::faults::Nemesis;
 use super::schedules::{founded, member_at};
 use super::story::{heal, read_everything, until_all_vote};
@@ -16,7 +17,7 @@ pub(super) async fn heal_and_check(nemesis: &mut Nemesis) {
     assert_eq!((read, nemesis.world.state.lock().violations.clone()), (Ok(()), Vec::new()));
 }
 
-fn is_running(nemesis: &Nemesis, place: usize) -> bool {
+pub(super) fn is_running(nemesis: &Nemesis, place: usize) -> bool {
     member_at(nemesis, place).status().unwrap().running.is_some()
 }
 
@@ -111,5 +112,26 @@ async fn a_process_that_has_served_presumes_nobody_lost_again() {
     world.kill(nemesis.machine(4), false);
     sleep(ms(20_000)).await;
     assert!((0..4).all(|place| !is_running(&nemesis, place)));
+    heal_and_check(&mut nemesis).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_caught_up_from_a_checkpoint_knows_who_was_replaced_meanwhile() {
+    let (world, mut nemesis, follower) = founded(6).await;
+    world.kill(nemesis.machine(4), false);
+    let old = nemesis.replace(0, &[]).unwrap();
+    let new = nemesis.machine(0);
+    until("the replacement votes", || nemesis.is_voting(0)).await;
+    fold(&follower, 3).await;
+    heal_and_check(&mut nemesis).await;
+    sleep(ms(500)).await;
+
+    // Of equal disks the last is the newest, and its process is the one that caught up.
+    (0..4).for_each(|place| world.kill(nemesis.machine(place), false));
+    point_all_at(&mut nemesis, 0, old);
+    heal(&mut nemesis);
+    sleep(ms(20_000)).await;
+    assert!((0..4).all(|place| !is_running(&nemesis, place)));
+    point_all_at(&mut nemesis, 0, new);
     heal_and_check(&mut nemesis).await;
 }
