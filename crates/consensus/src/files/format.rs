@@ -35,18 +35,35 @@ pub(crate) struct Label {
     pub(crate) base: Base,
 }
 
-/// A label's bytes. The files with numbers below `first_file` are no part of the log.
-pub(super) fn encode_label(label: &Label, first_file: u64) -> Vec<u8> {
-    let mut bytes = encode_onto(&(label, first_file), vec![FORMAT]);
+/// The files that a label vouches for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Span {
+    /// The files with lower numbers are no part of the log.
+    pub(super) first: u64,
+    /// The log reaches at least this file, if it has any. Nothing in a later one was acknowledged.
+    pub(super) last: Option<u64>,
+}
+
+pub(super) fn encode_label(label: &Label, span: Span) -> Vec<u8> {
+    let mut bytes = encode_onto(&(label, span.first, span.last), vec![FORMAT]);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
 }
 
-pub(super) fn decode_label(bytes: &[u8]) -> io::Result<(Label, u64)> {
+pub(super) fn decode_label(bytes: &[u8]) -> io::Result<(Label, Span)> {
     let checked =
         bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
     match checked {
-        Some(([FORMAT, body @ ..], _)) => postcard::from_bytes(body).map_err(damage),
+        Some(([FORMAT, body @ ..], _)) => {
+            let ((label, first), rest): ((Label, _), _) =
+                postcard::take_from_bytes(body).map_err(damage)?;
+            let last = match rest {
+                // The labels of 5727d02d end here. A folder that has served has at least one file.
+                [] => label.tenancy.filter(|_| label.is_whole).map(|_| first),
+                _ => postcard::from_bytes(rest).map_err(damage)?,
+            };
+            Ok((label, Span { first, last }))
+        }
         Some(_) => Err(io::Error::other("a newer Skyweave wrote it; upgrade this one")),
         None => Err(damage("the label fails its checksum")),
     }

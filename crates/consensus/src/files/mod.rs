@@ -3,7 +3,8 @@
 //! The files are a chain, each of which names the one before it and where that one ends. Records are
 //! only ever added, to files that are already full of zeros, so one sync of data makes any number of
 //! slots durable. After a restart or a failed write the next record goes into a new file, so nothing
-//! that a crash left behind is ever written next to.
+//! that a crash left behind is ever written next to. The label names both ends of the chain, so no
+//! file can go missing unnoticed.
 
 mod format;
 mod recover;
@@ -17,7 +18,9 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::Instant;
 
-use self::format::{Batch, Body, LABEL, Reader, damage, encode_label, file_name, file_number};
+use self::format::{
+    Batch, Body, LABEL, Reader, Span, damage, encode_label, file_name, file_number,
+};
 pub(crate) use self::format::{Extent, Label};
 pub(crate) use self::recover::{Found, recover};
 use crate::Disk;
@@ -110,8 +113,8 @@ pub(crate) type Progress = Arc<parking_lot::Mutex<Option<Instant>>>;
 /// A member's files, as the one task that writes them knows them.
 pub(crate) struct Files {
     spares: Arc<Spares>,
-    /// The label as it is on the disk, with the number of the first file.
-    label: Option<(Label, u64)>,
+    /// The label as it is on the disk.
+    label: Option<(Label, Span)>,
     /// Each file of the log, with the highest index that it has a slot for.
     chain: VecDeque<(Extent, u64)>,
     tail: Tail,
@@ -180,7 +183,7 @@ impl Files {
         if let Some((label, first_file)) = self.mended.clone() {
             self.relabel(&label, first_file).await?;
         }
-        let mut first_file = self.label.as_ref().map_or(0, |(_, first_file)| *first_file);
+        let mut first_file = self.label.as_ref().map_or(0, |(_, span)| span.first);
         if scope != Scope::Later {
             self.tail = Tail::Closed;
             first_file = self.skip_used_numbers().await?;
@@ -227,13 +230,15 @@ impl Files {
 
     /// Writes the label if it has changed, and then lets go of the files that it has given up.
     async fn relabel(&mut self, label: &Label, first_file: u64) -> io::Result<()> {
-        if self.label.as_ref().is_some_and(|old| (&old.0, old.1) == (label, first_file)) {
+        let last = self.chain.back().map(|(extent, _)| extent.number);
+        let span = Span { first: first_file, last: last.filter(|last| *last >= first_file) };
+        if self.label.as_ref().is_some_and(|old| (&old.0, old.1) == (label, span)) {
             return Ok(());
         }
         self.allow_two_syncs();
-        self.disk().replace(LABEL, encode_label(label, first_file)).await?;
+        self.disk().replace(LABEL, encode_label(label, span)).await?;
         self.note_progress();
-        (self.label, self.mended) = (Some((label.clone(), first_file)), None);
+        (self.label, self.mended) = (Some((label.clone(), span)), None);
         self.chain.retain(|(extent, _)| extent.number >= first_file);
         self.spares.first_kept.store(first_file, Ordering::Relaxed);
         self.spares.given_up.notify_one();

@@ -47,22 +47,25 @@ async fn read(files: &mut Files, found_label: &mut Option<Label>) -> io::Result<
     if numbers.is_empty() && !names.iter().any(|name| name == LABEL) {
         return Ok(None);
     }
-    let (label, first_file) = decode_label(&files.disk().read(LABEL, usize::MAX).await?)?;
+    let (label, span) = decode_label(&files.disk().read(LABEL, usize::MAX).await?)?;
     *found_label = Some(label.clone());
     let mut parsed = BTreeMap::new();
-    for &number in numbers.iter().filter(|number| **number >= first_file) {
+    for &number in numbers.iter().filter(|number| **number >= span.first) {
         let bytes = &files.disk().read(&file_name(number), usize::MAX).await?;
         parsed.insert(number, parse(Reader { ledger: label.ledger, number, bytes })?);
     }
     // A spare that was never written to can be made again under its number.
     let last_used = parsed.iter().rfind(|(_, file)| !file.ends.is_empty() || file.is_cut_short);
-    let next_file = last_used.map_or(first_file, |(number, _)| number + 1);
+    let next_file = last_used.map_or(span.first, |(number, _)| number + 1);
     let mut wanted = match last_used {
         Some((&number, last)) if last.is_cut_short => return Err(fails(number)),
         last => last.and_then(|(&number, last)| Some(Extent { number, bytes: *last.ends.last()? })),
     };
+    if let Some(last) = span.last.filter(|last| wanted.is_none_or(|found| found.number < *last)) {
+        return Err(fails(last.max(1)));
+    }
     let mut chain = Vec::new();
-    while let Some(extent) = wanted.filter(|extent| extent.number >= first_file) {
+    while let Some(extent) = wanted.filter(|extent| extent.number >= span.first) {
         let file = parsed.remove(&extent.number).filter(|file| file.ends.contains(&extent.bytes));
         let file = file.ok_or_else(|| fails(extent.number))?;
         wanted = file.previous;
@@ -91,7 +94,7 @@ async fn read(files: &mut Files, found_label: &mut Option<Label>) -> io::Result<
     log.unsaved_from = log.last().index + 1;
     *files.spares.next.lock().await = (next_file, false);
     files.tail = if extents.is_empty() { Tail::Closed } else { Tail::Inherited };
-    (files.label, files.chain) = (Some((label, first_file)), extents.into());
+    (files.label, files.chain) = (Some((label, span)), extents.into());
     Ok(Some(log))
 }
 
@@ -111,4 +114,24 @@ fn parse(reader: Reader<'_>) -> io::Result<Parsed> {
 
 fn fails(number: u64) -> io::Error {
     damage(format!("{} is missing or fails its checksums", file_name(number)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::files::Spares;
+    use crate::{Disk, MemoryDisk};
+
+    #[tokio::test]
+    async fn a_folder_of_5727d02d_is_sound_only_with_its_log() {
+        let disk = Arc::new(MemoryDisk::default());
+        let examine = async || recover(&mut Files::new(Spares::new(disk.clone(), 4096))).await;
+        disk.replace(LABEL, include_bytes!("folder-of-5727d02d/label").into()).await.unwrap();
+        assert!(matches!(examine().await, Ok(Found::Damaged(Some(_), _))));
+        let log = include_bytes!("folder-of-5727d02d/first-file");
+        disk.replace(&file_name(1), log.into()).await.unwrap();
+        assert!(matches!(examine().await, Ok(Found::Sound(_, log)) if log.has_history()));
+    }
 }

@@ -8,6 +8,7 @@
 mod clients;
 mod disks;
 mod faults;
+mod folders;
 mod replacements;
 mod schedules;
 mod story;
