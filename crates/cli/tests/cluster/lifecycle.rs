@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -145,4 +146,21 @@ fn a_failed_up_shows_the_log_and_leaves_nothing_running() {
     let _taken = TcpListener::bind(address.as_str().unwrap()).unwrap();
     site.fail("cluster up --dir c", 6, "cannot listen at");
     assert!(processes(&site.status()).iter().all(|process| process["alive"] == false));
+}
+
+#[test]
+fn no_command_on_a_copy_of_a_clusters_folder_reaches_the_original() {
+    let mut site = Site::new();
+    site.up(SMALL);
+    // The processes' own folders are left out, because their files come and go.
+    fs::create_dir(site.path("copy")).unwrap();
+    let parts = ["c/cluster.json", "c/secrets", "c/pids", "copy"].map(|part| site.path(part));
+    assert!(Command::new("cp").arg("-a").args(parts).status().unwrap().success());
+
+    site.fail("cluster up --dir copy", 6, "only one can run at a time");
+    for command in ["status --dir copy", "start --dir copy node-0", "add --dir copy"] {
+        site.fail(&format!("cluster {command}"), 6, "a copy of it is running");
+    }
+    site.succeed("cluster down --dir copy");
+    assert!(processes(&site.status()).iter().all(|process| process["alive"] == true));
 }

@@ -38,6 +38,11 @@ pub fn voters(members: &[Member], tls: &TlsFiles) -> Result<Vec<String>> {
     those(members, tls, Status::is_voting)
 }
 
+/// The names of those of `members` that answer at all. It blocks for a second at most.
+pub(crate) fn present(members: &[Member], tls: &TlsFiles) -> Result<Vec<String>> {
+    those(members, tls, |_| true)
+}
+
 /// The name of a member that says that it leads, if one does. It blocks for a second at most.
 pub fn leader(members: &[Member], tls: &TlsFiles) -> Result<Option<String>> {
     Ok(those(members, tls, Status::is_leader)?.pop())

@@ -28,6 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::calling::present;
 pub use self::calling::{connect, leader, statuses, voters};
 use self::etcd_files::EtcdFiles;
 use self::ports::{Port, keep_accepting};

@@ -49,8 +49,10 @@ impl Folder {
         self.0.join(format!("pids/{}.json", process.name))
     }
 
+    /// A copy of a running cluster's folder names the original's processes, which are not its own.
     pub(super) fn life(&self, process: &Process) -> Option<Life> {
-        read(&self.life_file(process)).ok().flatten()
+        let life: Life = read(&self.life_file(process)).ok()??;
+        (!life.runs_outside(&self.0)).then_some(life)
     }
 
     pub(super) fn is_alive(&self, process: &Process) -> bool {

@@ -1,6 +1,8 @@
 //! One run of a process, told apart from any other that is later given the same id.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,14 @@ impl Life {
     /// A paused process is alive, and a zombie is not.
     pub(super) fn is_alive(&self) -> bool {
         observe(self.pid).is_some_and(|(life, stage)| life == *self && stage != Stage::Ended)
+    }
+
+    /// Whether it is alive, and was started in another folder than this one.
+    pub(super) fn runs_outside(&self, folder: &Path) -> bool {
+        let identity =
+            |path: &Path| fs::metadata(path).map(|found| (found.dev(), found.ino())).ok();
+        let own = identity(format!("/proc/{}/cwd", self.pid).as_ref());
+        own.is_some() && own != identity(folder) && self.is_alive()
     }
 
     /// Whether it is alive and not paused.

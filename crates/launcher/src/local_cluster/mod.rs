@@ -3,6 +3,7 @@
 //! Each process is this same program, run as `node`, `gateway` or `ledger`. Between commands the
 //! cluster's only memory is its folder, which `folder.rs` describes.
 
+mod copies;
 mod cores;
 mod folder;
 mod life;
@@ -76,6 +77,7 @@ impl LocalCluster {
         let processes = cluster.processes().iter();
         let dead: Vec<_> =
             processes.filter(|process| !cluster.is_alive(process)).cloned().collect();
+        let _right = cluster.reserve_addresses(&dead)?;
         cluster.launch(&dead).inspect_err(|_| drop(cluster.stop(&dead)))?;
         Ok(cluster)
     }
@@ -84,7 +86,10 @@ impl LocalCluster {
     pub fn open(dir: &Path) -> Result<Self> {
         let folder = Folder::at(dir)?;
         match folder::read::<Record>(&folder.record())? {
-            Some(record) if record.is_founded => Ok(Self { folder, record }),
+            Some(record) if record.is_founded => {
+                let cluster = Self { folder, record };
+                cluster.check_no_copy_runs().map(|()| cluster)
+            }
             _ => Err(Error::NotFound(format!(
                 "there is no cluster in {}; check the path, or run `skyweave cluster up`",
                 dir.display()

@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::{Range, RangeInclusive};
 
 use skyweave_error::{Error, Result};
@@ -52,6 +52,11 @@ impl Ports {
             }
         }
     }
+}
+
+/// The sole right to start the cluster that has this address, which all copies of its folder share.
+pub(super) fn right_to_start(address: SocketAddr) -> Option<UdpSocket> {
+    UdpSocket::bind((address.ip(), address.port() / BLOCK_PORTS * BLOCK_PORTS + 1)).ok()
 }
 
 fn ephemeral_range() -> Option<RangeInclusive<u16>> {

@@ -16,7 +16,7 @@ const POLL: Duration = Duration::from_millis(25);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Long enough for hundreds of processes that share a few cores.
-const START_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a restart waits for the others to take a process back, which they may be unable to do.
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
@@ -82,7 +82,8 @@ impl LocalCluster {
                     Err(Error::Unavailable(format!("{} does not answer", node.member.name)))
                 })
             })
-        })
+        })?;
+        self.check_alive(all)
     }
 
     /// Waits until `process` listens and, if the ledger is running, until it has been taken back

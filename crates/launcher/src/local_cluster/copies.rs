@@ -1,0 +1,64 @@
+//! Keeping apart the copies of one cluster's folder.
+//!
+//! They have the same addresses and secrets, so the processes of one would pass for those of another.
+//! Only one of them may therefore run at a time.
+
+use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use skyweave_error::{Error, Result};
+use skyweave_security::LedgerSecrets;
+
+use super::ports::right_to_start;
+use super::readiness::{START_TIMEOUT, wait_until};
+use super::spawn::as_member;
+use super::{LocalCluster, Process, Role};
+use crate::ledger_member::present;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ONE_AT_A_TIME: &str = "Copies of a cluster's folder have the same ports, so only one can run \
+    at a time; run `skyweave cluster down` on the other";
+
+impl LocalCluster {
+    /// Fails if anything answers where `processes` are to listen. No copy of the cluster starts
+    /// until the result is dropped.
+    pub(super) fn reserve_addresses(&self, processes: &[Process]) -> Result<Option<UdpSocket>> {
+        let parse = |address: &String| address.parse::<SocketAddr>().map_err(Error::internal);
+        let Some(first) = self.processes().first() else { return Ok(None) };
+        let (first, mut right) = (parse(&first.address)?, None);
+        wait_until(START_TIMEOUT, || {
+            right = right_to_start(first);
+            right.is_some()
+        });
+        for Process { name, address, second_address, .. } in processes {
+            for address in [address].into_iter().chain(second_address) {
+                if TcpStream::connect_timeout(&parse(address)?, CONNECT_TIMEOUT).is_ok() {
+                    return Err(Error::Unavailable(format!(
+                        "{name} cannot listen at {address}, because a process that is not this \
+                         folder's does. {ONE_AT_A_TIME}, or end whatever else has that port"
+                    )));
+                }
+            }
+        }
+        Ok(right)
+    }
+
+    /// Fails if this cluster is down, and yet its url and its token would lead somewhere.
+    pub(super) fn check_no_copy_runs(&self) -> Result<()> {
+        let is_up = || self.processes().iter().any(|process| self.is_alive(process));
+        let is_answered = || {
+            let members = Vec::from_iter(self.with_role(Role::Ledger).map(as_member));
+            let secrets = LedgerSecrets::load(&self.folder.secrets());
+            let names = secrets.and_then(|secrets| present(&members, &secrets.into()));
+            names.is_ok_and(|names| !names.is_empty())
+        };
+        // Another command may start this very cluster meanwhile.
+        if is_up() || !is_answered() || is_up() {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "the cluster in {} is down, and a copy of it is running. {ONE_AT_A_TIME}",
+            self.folder.0.display()
+        )))
+    }
+}
