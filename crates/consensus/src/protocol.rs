@@ -21,7 +21,8 @@ pub trait Link: Send + Sync {
     /// Sends a request that has no reply, or drops it. It never waits.
     fn send(&self, request: Request);
 
-    /// Makes sure that the next call goes to whatever is at the member's address now.
+    /// Has the next call go to whatever is at the member's address now. A connection that is still
+    /// being made is left alone, or else one that is slow to make would never open.
     fn reconnect(&self) {}
 }
 

@@ -93,7 +93,7 @@ impl TlsLink {
 
 impl Drop for TlsLink {
     fn drop(&mut self) {
-        self.reconnect();
+        self.current.lock().iter().for_each(|connection| connection.closed.cancel());
     }
 }
 
@@ -130,7 +130,9 @@ impl Link for TlsLink {
     }
 
     fn reconnect(&self) {
-        self.current.lock().iter().for_each(|connection| connection.closed.cancel());
+        if let Some(open) = self.current.lock().as_ref().filter(|it| it.opening.initialized()) {
+            open.closed.cancel();
+        }
     }
 }
 

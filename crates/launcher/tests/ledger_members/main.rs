@@ -10,6 +10,7 @@ mod members;
 mod old_address;
 mod replaced_machine;
 mod returning;
+mod slow_links;
 mod soak;
 mod strangers;
 mod writers;
