@@ -1,10 +1,11 @@
 //! What clients ask of members and members of each other, and the trait that carries it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::record::{Base, Content, End, Identity, Mark, Name, Roster, Slot, blob};
 use crate::tenancy::{Occupant, Tenancy};
@@ -91,6 +92,9 @@ pub(crate) enum Ask {
         from: usize,
         #[serde(with = "blob")]
         message: Bytes,
+        /// How long a commit would take if the sender led.
+        #[serde(deserialize_with = "zero_if_absent")]
+        commit_time: Duration,
     },
     /// A client's proposal, which a follower passes to its leader.
     Forwarded(Proposal),
@@ -266,6 +270,15 @@ pub struct Status {
     pub(crate) excuse: Excuse,
     /// Those of its [`Heritage`](crate::Heritage), if that is what its disk offers.
     pub(crate) digests: Vec<(u64, u64)>,
+    /// How long its disk takes over a save.
+    #[serde(deserialize_with = "zero_if_absent")]
+    pub(crate) save_time: Duration,
+}
+
+/// Reads the last field of a message. Members are upgraded one at a time, and 5727d02d sends none.
+#[allow(clippy::unnecessary_wraps, reason = "serde asks for a result")]
+fn zero_if_absent<'a, D: Deserializer<'a>>(input: D) -> Result<Duration, D::Error> {
+    Ok(Duration::deserialize(input).unwrap_or_default())
 }
 
 impl Status {

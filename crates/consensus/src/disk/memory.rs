@@ -28,6 +28,7 @@ struct Contents {
     halt: Option<(usize, bool)>,
     is_full: bool,
     is_stuck: bool,
+    is_frozen: bool,
 }
 
 #[derive(Clone, Default)]
@@ -80,6 +81,11 @@ impl MemoryDisk {
         self.0.lock().is_stuck = is_stuck;
     }
 
+    /// Makes every change wait, even one that is not synced, or go on again.
+    pub fn set_frozen(&self, is_frozen: bool) {
+        self.0.lock().is_frozen = is_frozen;
+    }
+
     /// Undoes each sector of the unsynced writes of which `is_lost` says so.
     pub fn lose_power(&self, mut is_lost: impl FnMut() -> bool) {
         for File { bytes, unsynced } in self.0.lock().files.values_mut() {
@@ -112,6 +118,9 @@ impl MemoryDisk {
     }
 
     async fn step(&self) {
+        while self.0.lock().is_frozen {
+            sleep(Duration::from_millis(100)).await;
+        }
         if let Some((steps, has_halted)) = &mut self.0.lock().halt {
             (*steps, *has_halted) = (steps.saturating_sub(1), *steps == 0);
         }

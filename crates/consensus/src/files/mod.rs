@@ -163,7 +163,9 @@ impl Files {
 
     /// Succeeds if the disk takes writes, and all that was found on it is durable. It alters nothing.
     pub(crate) async fn probe(&mut self) -> io::Result<()> {
+        self.allow_two_syncs();
         self.disk().replace(PROBE, vec![0]).await?;
+        self.note_progress();
         self.disk().remove(PROBE).await?;
         if let (Tail::Inherited, Some((last, _))) = (self.tail, self.chain.back()) {
             self.disk().write(&file_name(last.number), 0, Vec::new(), true).await?;

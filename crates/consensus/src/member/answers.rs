@@ -36,7 +36,7 @@ impl Member {
 
     /// Takes a request that has no reply, as [`Link::send`](crate::Link::send) sends it.
     pub fn receive(&self, request: Request) {
-        let Ask::Raft { ledger, epoch, from, message } = request.0 else { return };
+        let Ask::Raft { ledger, epoch, from, message, commit_time } = request.0 else { return };
         let Ok(message) = Message::parse_from_carllerche_bytes(&message) else { return };
         let core = &mut *self.core.lock();
         let most_bytes = MOST_UNSAVED_PIECES * self.settings.tuning.piece_bytes;
@@ -49,7 +49,7 @@ impl Member {
             && (running.log().ledger, running.roster.epoch) == (Some(ledger), epoch)
             && from < self.links.len()
         {
-            running.receive(from, message);
+            running.receive(from, message, commit_time);
             self.stirred.notify_one();
         }
     }

@@ -7,6 +7,7 @@
 mod answers;
 mod cold_start;
 mod following;
+mod office;
 mod running;
 mod saving;
 mod serving;
@@ -221,6 +222,7 @@ impl Member {
             may_found: self.settings.may_found,
             excuse: core.excuse.clone(),
             digests: core.disk.offered_heritage().map_or(Vec::new(), |old| old.digests.clone()),
+            save_time: core.disk.save_time(),
         })
     }
 

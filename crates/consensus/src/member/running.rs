@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -12,6 +13,7 @@ use raft::eraftpb::{
 use raft::{Config, RaftState, RawNode, SnapshotStatus, StateRole};
 use tokio::time::{Instant, sleep_until};
 
+use super::office::Office;
 use super::{Core, Member, Seat};
 use crate::log::Log;
 use crate::protocol::{Ask, Request, RunningStatus};
@@ -24,8 +26,6 @@ const QUORUM_TICKS: usize = 8;
 /// The member at the first place stands for election after this many ticks of silence, and each
 /// later one after two more. So votes are seldom split, and the library draws no random number.
 const ELECTION_TICKS: usize = 10;
-/// A leader whose disk has been behind a quorum's for this many ticks hands over to another.
-const HANDOVER_TICKS: u32 = 12;
 /// A spell of slowness that is over slows elections by at most this factor, and less with every look.
 pub(super) const MOST_REMEMBERED_PACE: u32 = 5;
 /// Bounds what waits for a stuck disk, or for a member that is paused. Raft sends again.
@@ -53,7 +53,8 @@ pub(super) struct Running {
     told_committed: (u64, u64),
     /// Raft gets one tick in so many, for elections must be slower than the network.
     pub(super) pace: u32,
-    /// How many handovers it has begun since its disk fell behind.
+    pub(super) office: Office,
+    /// How many handovers it has begun in a row.
     handovers: usize,
 }
 
@@ -107,11 +108,18 @@ impl Running {
         }
     }
 
-    pub(super) fn receive(&mut self, from: usize, message: Message) {
+    pub(super) fn receive(&mut self, from: usize, message: Message, commit_time: Duration) {
         if message.to == self.node.raft.id && self.inbox.len() < MOST_MESSAGES {
             if self.places.insert(message.from, from).is_none() {
                 // Only the latest stranger at each place is remembered.
                 self.places.retain(|identity, place| *place != from || *identity == message.from);
+            }
+            match message.msg_type {
+                MessageType::MsgHeartbeat => self.office.hear_leader(commit_time),
+                MessageType::MsgHeartbeatResponse => {
+                    self.office.hear_follower(message.from, commit_time);
+                }
+                _ => {}
             }
             self.inbox.push(message);
         }
@@ -181,29 +189,34 @@ impl Running {
         self.queued_bytes = 0;
     }
 
-    fn tick(&mut self, ticks: u32, is_disk_slow: bool) {
+    fn tick(&mut self, ticks: u32) {
         let log = &self.node.raft.raft_log;
         // The library would look for changes of voters among slots that have been cut away.
         let is_restoring = log.applied < self.log().base.mark.index;
-        let is_behind = is_disk_slow && log.committed > log.persisted;
         if ticks.is_multiple_of(self.pace) && !is_restoring {
             self.node.tick();
         }
         if self.pace > 1 && ticks.is_multiple_of(HEARTBEAT_TICKS as u32) {
             self.node.ping();
         }
-        if !is_behind || !self.is_leader() {
+    }
+
+    /// Hands over if another should lead. Says whether this was the first try.
+    fn give_way_if_outdone(&mut self) -> bool {
+        let raft = &self.node.raft;
+        let is_behind = raft.raft_log.committed > raft.raft_log.persisted;
+        let mut successors = self.office.successors(is_behind);
+        if successors.is_empty() || !self.is_leader() {
             self.handovers = 0;
-        } else if self.node.raft.lead_transferee.is_none() {
-            // The follower that has the most may be dead, so each gets its turn.
-            let others = self.node.raft.prs().iter().filter(|(of, _)| **of != self.node.raft.id);
-            let mut others = Vec::from_iter(others.map(|(of, progress)| (progress.matched, *of)));
-            others.sort_unstable_by_key(|other| Reverse(*other));
-            if let Some((_, next)) = others.get(self.handovers % others.len().max(1)) {
-                self.node.transfer_leader(*next);
-            }
-            self.handovers += 1;
+            return false;
+        } else if raft.lead_transferee.is_some() {
+            return false;
         }
+        // The follower that has the most may have just died, so each gets its turn.
+        successors.sort_by_key(|other| Reverse(raft.prs().get(*other).map(|it| it.matched)));
+        self.node.transfer_leader(successors[self.handovers % successors.len()]);
+        self.handovers += 1;
+        self.handovers == 1
     }
 
     fn apply(&mut self, entry: &Entry) {
@@ -261,6 +274,7 @@ impl Member {
             confirmed: (0, 0),
             told_committed: (0, 0),
             pace: 1,
+            office: Office::default(),
             handovers: 0,
         }));
         self.changed.notify_waiters();
@@ -278,10 +292,9 @@ impl Member {
                 () = self.stirred.notified() => {}
             }
             let core = &mut *self.core.lock();
-            let is_slow =
-                core.disk.saving_since.is_some_and(|at| at.elapsed() > tick * HANDOVER_TICKS);
-            let is_slow = is_slow || !core.disk.is_writable();
+            let save_time = core.disk.save_time();
             let Some(running) = core.running_mut() else { return };
+            running.office.save_time = save_time;
             // If this process is short of time, those that it waits for may well be too.
             let late_ticks = next_tick.deadline().elapsed().div_duration_f32(tick) as u32;
             running.pace = running.pace.max(late_ticks.min(MOST_REMEMBERED_PACE));
@@ -291,7 +304,12 @@ impl Member {
                 // After a pause there is one tick, and not all that were missed.
                 next_tick.as_mut().reset(Instant::now() + tick);
                 ticks = ticks.wrapping_add(1);
-                core.running_mut().into_iter().for_each(|running| running.tick(ticks, is_slow));
+                if let Some(running) = core.running_mut() {
+                    running.tick(ticks);
+                    if running.give_way_if_outdone() {
+                        self.warn("another member would commit much sooner; handing over to it");
+                    }
+                }
                 self.obey(core);
             }
             if core.running().is_some_and(|running| !running.roster.has(core.identity)) {
@@ -384,6 +402,7 @@ impl Member {
     fn send(&self, running: &mut Running, messages: Vec<Message>) {
         let (ledger, epoch) = (running.log().ledger.unwrap_or(0), running.roster.epoch);
         let from = self.settings.place;
+        let commit_time = running.office.commit_time(running.is_leader());
         for message in messages {
             if message.msg_type == MessageType::MsgSnapshot {
                 // It is as small as any other message, and is sent again if it is lost.
@@ -396,6 +415,7 @@ impl Member {
                     epoch,
                     from,
                     message: bytes.into(),
+                    commit_time,
                 }));
             }
         }

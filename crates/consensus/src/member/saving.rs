@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::office::NEVER;
 use super::{Core, Member};
 use crate::HeritageSummary;
 use crate::disk::is_damage;
@@ -40,7 +41,10 @@ pub(super) struct DiskState {
     pub(super) generation: u64,
     pub(super) progress: Progress,
     pub(super) saved: Saved,
-    pub(super) saving_since: Option<Instant>,
+    /// Since when the task that saves has been waiting for the disk.
+    busy_since: Option<Instant>,
+    /// How long each of the last two saves took.
+    last_saves: [Duration; 2],
     /// The label, if the disk is damaged and has not been given up yet.
     damaged: Option<Option<Label>>,
     pub(super) heritage: Option<HeritageSummary>,
@@ -61,8 +65,15 @@ pub(super) struct Saved {
 
 impl DiskState {
     pub(super) fn is_writable(&self) -> bool {
-        let stalled_since = self.saving_since.map(|at| self.progress.lock().unwrap_or(at).max(at));
+        let stalled_since = self.busy_since.map(|at| self.progress.lock().unwrap_or(at).max(at));
         !self.is_failing && stalled_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
+    }
+
+    /// How long a save would take. One that was slow and is over does not show the disk to be slow.
+    pub(super) fn save_time(&self) -> Duration {
+        let so_far = self.busy_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let lately = self.last_saves[0].min(self.last_saves[1]);
+        if self.is_writable() { so_far.max(lately) } else { NEVER }
     }
 
     pub(super) fn unsaved_bytes(&self, log: &Log) -> usize {
@@ -129,7 +140,7 @@ impl Member {
             }
             inherited = label.inherited;
         }
-        let probed = files.probe().await;
+        let (probed, _) = self.timed(files.probe()).await;
 
         let core = &mut *self.core.lock();
         if core.log().ledger.is_some() {
@@ -211,12 +222,21 @@ impl Member {
                 examined = Instant::now();
             } else if is_failing {
                 sleep(RETRY_WRITING_AFTER).await;
-                let probed = files.probe().await;
+                let (probed, _) = self.timed(files.probe()).await;
                 self.core.lock().disk.is_failing = probed.is_err();
             } else if timeout(IDLE_AFTER, self.unsaved.notified()).await.is_err() {
-                files.note_synced().await;
+                self.timed(files.note_synced()).await;
             }
         }
+    }
+
+    /// Every write of the task that saves passes through here, for any may find the disk stuck.
+    async fn timed<T>(&self, work: impl Future<Output = T>) -> (T, Duration) {
+        let began = Instant::now();
+        self.core.lock().disk.busy_since = Some(began);
+        let outcome = work.await;
+        self.core.lock().disk.busy_since = None;
+        (outcome, began.elapsed())
     }
 
     fn take_changes(&self, core: &mut Core) -> Option<(Changes, Saved)> {
@@ -246,18 +266,19 @@ impl Member {
         let end = is_whole.then(|| log.usable_end());
         let saved = Saved { generation, promised, end, bytes_put: log.bytes_put };
         log.unsaved_from = log.last().index + 1;
-        (core.disk.needs_mending, core.disk.saving_since) = (false, Some(Instant::now()));
+        core.disk.needs_mending = false;
         Some((Changes { label, slots, scope }, saved))
     }
 
     async fn save(&self, files: &mut Files, changes: Changes, saved: Saved) {
         let (ledger, scope) = (changes.label.ledger, changes.scope);
         let first = changes.slots.first().map_or(u64::MAX, |slot| slot.mark.index);
-        let outcome = files.save(changes).await;
+        let (outcome, took) = self.timed(files.save(changes)).await;
         {
             let core = &mut *self.core.lock();
             let was_failing = std::mem::replace(&mut core.disk.is_failing, outcome.is_err());
-            (core.disk.saving_since, core.disk.inventory) = (None, files.inventory());
+            core.disk.last_saves = [took, core.disk.last_saves[0]];
+            core.disk.inventory = files.inventory();
             match &outcome {
                 Ok(()) => {
                     let end = saved.end.filter(|_| core.log().ledger == Some(ledger));

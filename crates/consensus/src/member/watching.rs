@@ -7,8 +7,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::Member;
+use super::office::NEVER;
 use super::running::MOST_REMEMBERED_PACE;
 use super::waiting::PATIENCE;
+use crate::plan::Census;
 use crate::protocol::Ask;
 
 const TICKS_BETWEEN_LOOKS: u32 = 25;
@@ -32,6 +34,7 @@ impl Member {
             let answers = join_all((0..self.links.len()).map(ask)).await;
             let (statuses, waits): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
             let census = self.census_of(statuses);
+            let quorum_time = quorum_time(&census, &waits);
             let mut waits = Vec::from_iter(waits.into_iter().flatten());
             waits.sort_unstable();
             let round_trip = waits.get(census.quorum() - 1).copied().unwrap_or(Duration::ZERO);
@@ -42,6 +45,7 @@ impl Member {
                 let core = &mut *self.core.lock();
                 let identity = core.identity;
                 let Some(running) = core.running_mut() else { return };
+                running.office.look(began, quorum_time, running.is_leader());
                 let pace = 1 + round_trip.div_duration_f32(tick * TICKS_FOR_A_ROUND_TRIP) as u32;
                 // One quick round trip does not show that a crowded machine has time again.
                 let remembered = running.pace.min(MOST_REMEMBERED_PACE);
@@ -79,4 +83,14 @@ impl Member {
             .await;
         }
     }
+}
+
+/// How long a quorum would take to store an entry, given how long each member took to answer.
+fn quorum_time(census: &Census<'_>, waits: &[Option<Duration>]) -> Duration {
+    let running = census.present().filter(|(_, status)| status.running.is_some());
+    let times =
+        running.filter_map(|(place, status)| Some(waits[place]?.saturating_add(status.save_time)));
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times.get(census.quorum() - 1).copied().unwrap_or(NEVER)
 }

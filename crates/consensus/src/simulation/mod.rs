@@ -9,6 +9,7 @@ mod clients;
 mod disks;
 mod faults;
 mod folders;
+mod leaders;
 mod replacements;
 mod schedules;
 mod story;

@@ -52,6 +52,8 @@ pub(super) struct State {
     pub(super) cuts: Vec<(Instant, Vec<usize>, Vec<usize>)>,
     /// Until this time, one message in so many is lost, as many are very late, and as many double.
     pub(super) weather: Option<(Instant, u64)>,
+    /// How late every message to or from each of these machines is.
+    pub(super) delays: BTreeMap<usize, Duration>,
     /// Whether all the machines look alike to their members.
     pub(super) are_clones: bool,
     /// Whether bits flip in each entry that a returning member is given.
@@ -238,7 +240,10 @@ impl World {
 
     /// Takes as long as a message does, and says whether it arrives. Some outlast a cut, as under TCP.
     async fn travel(&self, from: usize, to: usize) -> bool {
-        sleep(if self.is_unlucky() { self.span(6000) } else { ms(self.within(0..3)) }).await;
+        let delay_of = |machine| self.state.lock().delays.get(&machine).copied();
+        let delay = delay_of(from).max(delay_of(to)).unwrap_or_default();
+        let chance = if self.is_unlucky() { self.span(6000) } else { ms(self.within(0..3)) };
+        sleep(delay + chance).await;
         loop {
             let cut = {
                 let (state, now) = (self.state.lock(), Instant::now());
