@@ -1,6 +1,7 @@
 //! The objects of a batch's rows, as its receipt has them.
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
@@ -35,6 +36,17 @@ impl Objects {
         };
         let stream = encode().map_err(Error::internal)?;
         Ok(Self { stream: (stream.len() <= Self::MOST_BYTES).then_some(stream), ..self })
+    }
+
+    /// Their table, if it came with the receipt.
+    pub fn table(&self) -> Result<Option<RecordBatch>> {
+        let Some(stream) = &self.stream else { return Ok(None) };
+        let named = |table: RecordBatch| {
+            let names = [&self.id_column[..], OBJECT_ID];
+            RecordBatch::try_from_iter(names.into_iter().zip(table.columns().to_vec()))
+        };
+        let mut tables = StreamReader::try_new(&stream[..], None).map_err(Error::internal)?;
+        tables.next().map(|table| named(table?)).transpose().map_err(Error::internal)
     }
 
     /// The query that reads them, for the batch of `catalog` that has `key`.

@@ -131,9 +131,13 @@ impl Ingest {
         let made = self.output.iter().try_for_each(|folder| {
             fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))
         });
-        let counts =
-            made.and_then(|()| receipt.matches.iter().map(deliver).collect::<Result<Vec<_>>>());
+        // A table that fails does not keep the later ones from being written.
+        let counts = made.map(|()| Vec::from_iter(receipt.matches.iter().map(deliver)));
+        let counts = counts.and_then(Result::<Vec<_>>::from_iter);
         let written = self.objects.iter().zip(&receipt.objects).try_for_each(|(path, objects)| {
+            if let Some(table) = objects.table()? {
+                return write_file(path, table.schema(), [Ok(table)].into_iter()).map(drop);
+            }
             let query = objects.query(&self.catalog, &receipt.key);
             sky.query(query, Vec::new(), watch.call())?.write(path, watch.call()).map(drop)
         });
