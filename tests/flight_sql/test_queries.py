@@ -11,9 +11,10 @@ import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import DatabaseOptions, dbapi
 from adbc_driver_manager import AdbcStatusCode as Code
+from pyarrow import flight
 
 from tests import brute_force
-from tests.flight_sql.conftest import INFRARED, OPTICAL, PAIRS, bearing, connect
+from tests.flight_sql.conftest import INFRARED, OPTICAL, PAIRS, addresses, bearing, connect
 from tests.skies import all_sky
 
 BRIGHTEST_FIRST = OPTICAL.sort_by("mag")["id"].to_pylist()
@@ -140,3 +141,27 @@ def test_writing_is_refused_with_the_way_to_write(cursor):
 def test_a_transaction_is_refused(connection):
     with pytest.raises(dbapi.NotSupportedError):
         connection.adbc_connection.set_autocommit(False)
+
+
+def test_a_prepared_statement_declares_no_type_that_a_parameter_could_change(cursor):
+    table = "(VALUES (1)) t (id)"
+    cursor.execute(text := f"SELECT id FROM {table} WHERE id < ?", [1.5])
+    assert cursor.fetch_arrow_table().schema == cursor.adbc_execute_schema(text, [1.5])
+    cursor.execute(text := f"SELECT id * ? AS x FROM {table}", [1.5])
+    assert cursor.fetchall() == [(1.5,)]
+    with pytest.raises(dbapi.Error, match="schema"):
+        cursor.adbc_execute_schema(text, [1.5])
+
+
+def test_arrows_own_flight_client_can_run_a_query(cluster):
+    def field(number, value):
+        return bytes([number << 3 | 2, len(value)]) + value
+
+    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
+    query = flight.FlightDescriptor.for_command(field(1, kind) + field(2, field(1, b"SELECT 1 x")))
+    bearer = f"Bearer {cluster.description['token']}".encode()
+    login = flight.FlightCallOptions(headers=[(b"authorization", bearer)])
+    authority = (cluster.folder / "secrets/authority.pem").read_bytes()
+    with flight.connect(addresses(cluster)[0], tls_root_certs=authority) as client:
+        [endpoint] = client.get_flight_info(query, login).endpoints
+        assert client.do_get(endpoint.ticket, login).read_all().to_pydict() == {"x": [1]}

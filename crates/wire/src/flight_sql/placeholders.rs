@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use skyweave_error::{Result, invalid};
 use skyweave_sql::{check_length, tokens};
@@ -40,6 +41,28 @@ impl<'a> Template<'a> {
 
     pub(super) fn parameters(&self) -> usize {
         self.holes.iter().map(|(_, parameter)| parameter + 1).max().unwrap_or(0)
+    }
+
+    /// Whether the parameters can only choose rows, so that the answer's types do not depend on them.
+    /// That is so if each follows the `WHERE`, `HAVING` or `LIMIT` of an outermost `SELECT`.
+    pub(super) fn has_fixed_columns(&self) -> Result<bool> {
+        let (mut depth, mut is_choosing_rows) = (0, false);
+        for token in tokens(self.text)? {
+            match token.token {
+                Token::LParen => depth += 1,
+                Token::RParen => depth -= 1,
+                Token::Placeholder(_) if !is_choosing_rows => return Ok(false),
+                Token::Word(word) if depth == 0 => match word.keyword {
+                    Keyword::WHERE | Keyword::HAVING | Keyword::LIMIT => is_choosing_rows = true,
+                    Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT => {
+                        is_choosing_rows = false
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+        }
+        Ok(true)
     }
 
     /// Each literal goes between spaces, so that it cannot become one token with a neighbour.

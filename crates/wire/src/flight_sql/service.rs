@@ -57,12 +57,13 @@ impl FlightService for FlightSql {
                 let (schema, statement_handle) = pinned.map_err(status)?;
                 (schema, TicketStatementQuery { statement_handle }.as_any().encode_to_vec().into())
             }
-            None => (metadata::answer(command, &[])?.schema(), descriptor.cmd),
+            None => (metadata::answer(command, &[])?.schema(), descriptor.cmd.clone()),
         };
         // An endpoint that names no location is read from the gateway that was asked.
         let endpoint = FlightEndpoint::new().with_ticket(Ticket { ticket });
         let schema = rows::describe(&schema).map_err(status)?;
-        Ok(Response::new(FlightInfo { schema, ..FlightInfo::new().with_endpoint(endpoint) }))
+        let flight = FlightInfo::new().with_descriptor(descriptor).with_endpoint(endpoint);
+        Ok(Response::new(FlightInfo { schema, ..flight }))
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {

@@ -44,7 +44,8 @@ pub(super) async fn prepare(
     let template = Template::new(&text)?;
     let count = template.parameters();
     let columns = match check(gateway, template.fill(&vec!["NULL".into(); count])?, caller).await {
-        Ok(prepared) => describe(&prepared.schema)?,
+        Ok(prepared) if template.has_fixed_columns()? => describe(&prepared.schema)?,
+        Ok(_) => Bytes::new(),
         // Nulls only stand in for the parameters, and may be what is wrong.
         Err(Error::InvalidInput(_)) if count > 0 => Bytes::new(),
         Err(error) => return Err(error),

@@ -1,0 +1,13 @@
+# A prepared statement declared other types than its rows had
+
+**Found by** an independent tester of the connectors.
+
+**How it showed.** `SELECT id * ?` was declared as an integer, and with 1.5 gave doubles.
+
+**Cause.** The statement is planned with a null for each parameter, and that schema was always given out.
+
+**Fix.** It is given out only if every parameter stands where it can only choose rows. Otherwise it is left unknown, as Flight SQL allows.
+
+**Test.** `test_a_prepared_statement_declares_no_type_that_a_parameter_could_change`, in `tests/flight_sql/test_queries.py`. It fails on 5727d02d.
+
+**Cost.** The schema is unknown before the statement runs if a parameter is in a join's `ON`, too.
