@@ -45,6 +45,11 @@ STATEMENTS = [
     "SELECT DISTINCT name FROM a ORDER BY name NULLS LAST",
     "SELECT skewed, count(*) AS n, max(name) AS m FROM a GROUP BY skewed ORDER BY skewed",
     "SELECT k, array_agg(id ORDER BY id DESC) AS ids FROM a GROUP BY k ORDER BY k NULLS LAST",
+    f"SELECT {SUMS}, max(a.name) AS one, max(b.name) AS other FROM a"
+    " FULL JOIN b ON CASE WHEN a.id < 9000 THEN a.k END = b.k",
+    "SELECT id % 300 AS g, count(DISTINCT name) AS d, count(*) AS n FROM a GROUP BY g ORDER BY g",
+    f"SELECT id % 999 AS g, array_agg(id ORDER BY id) AS ids FROM {MANY} WHERE id < 150000"
+    " GROUP BY g ORDER BY g",
     f"SELECT {SUMS} FROM a JOIN b ON a.name = b.name AND a.mag < b.mag",
     f"SELECT {SUMS} FROM a JOIN b ON a.skewed = b.skewed",
     f"SELECT {SUMS} FROM a JOIN {MANY} b ON a.k = b.k",

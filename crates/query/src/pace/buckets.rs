@@ -13,8 +13,8 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use datafusion::common::Result;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
+use datafusion::common::{NullEquality, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::PhysicalExpr;
@@ -163,23 +163,34 @@ pub(super) async fn divide(
 pub(super) async fn divide_by_hash(
     rows: Batches,
     schema: SchemaRef,
-    keys: Vec<Arc<dyn PhysicalExpr>>,
+    (keys, nulls): (Vec<Arc<dyn PhysicalExpr>>, NullEquality),
     (count, divisions): (usize, u32),
     context: &Arc<TaskContext>,
 ) -> Result<Vec<Bucket>> {
     let bucket = move |hash: u64| (((hash << (16 * divisions) >> 48) * count as u64) >> 16) as u8;
-    let choose =
-        move |rows: &RecordBatch, _| Ok(hashes(&keys, rows)?.into_iter().map(bucket).collect());
+    let choose = move |rows: &RecordBatch, _| {
+        Ok(hashes(&keys, nulls, rows)?.into_iter().map(bucket).collect())
+    };
     divide(rows, schema, count, choose, context).await
 }
 
 /// A hash of each row's `keys`, whose high bits say nothing of its place in an operator's own table.
-pub(super) fn hashes(keys: &[Arc<dyn PhysicalExpr>], rows: &RecordBatch) -> Result<Vec<u64>> {
+/// If `nulls` equal nothing, rows that have one need not be together, and get different hashes.
+pub(super) fn hashes(
+    keys: &[Arc<dyn PhysicalExpr>],
+    nulls: NullEquality,
+    rows: &RecordBatch,
+) -> Result<Vec<u64>> {
     let step = computed(keys, &Widths::of(rows)).rows_per_slice().map_err(carry)?;
     let mut hashes = vec![0; rows.num_rows()];
     for (start, hashes) in (0..).step_by(step).zip(hashes.chunks_mut(step)) {
         let keys = evaluate_expressions_to_arrays(keys, &rows.slice(start, hashes.len()))?;
         create_hashes(&keys, &RandomState::default(), hashes)?;
+        if nulls == NullEquality::NullEqualsNothing {
+            for valid in keys.iter().filter_map(|key| key.logical_nulls()) {
+                (!valid.inner()).set_indices().for_each(|row| hashes[row] = (start + row) as u64);
+            }
+        }
         hashes.iter_mut().for_each(|hash| *hash = hash.wrapping_mul(GOLDEN_RATIO));
     }
     Ok(hashes)

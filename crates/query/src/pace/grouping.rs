@@ -3,10 +3,14 @@
 //! One table of millions of groups misses the cache at every row, and DataFusion spills it by
 //! sorting. But if few groups come again and again, one table holds far less than buckets of all
 //! their rows would. So the rows wait in memory until a sample of their keys shows which it is.
+//! States that are lists, as of a `median` or a `DISTINCT`, do not shrink when they are merged. Many
+//! of those are divided however few their groups are.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::NullEquality::NullEqualsNull;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -24,6 +28,9 @@ use super::{Plan, over};
 
 /// About what a table takes for each group, besides its key and its state.
 const TABLE_BYTES_PER_GROUP: usize = 32;
+
+/// DataFusion holds each item of some such lists as a value of its own, which is so much larger.
+const GROWTH_OF_LISTS: usize = 20;
 
 /// One key in so many is watched, with all of its rows.
 const KEYS_PER_SAMPLE: u64 = 256;
@@ -47,7 +54,9 @@ pub(super) fn in_buckets(
         return None;
     }
     let (operator, input, context) = (Arc::new(merge.clone()), input.clone(), context.clone());
-    let merger = Arc::new(Merger { operator, input, keys, context });
+    let is_list = |state: &FieldRef| matches!(state.data_type(), DataType::List(_));
+    let has_lists = input.schema().fields().iter().skip(keys.len()).any(is_list);
+    let merger = Arc::new(Merger { operator, input, keys, has_lists, context });
     Some(source(merge.properties().clone(), move |partition| {
         let rows = merger.input.execute(partition, merger.context.clone())?;
         Ok(merger.clone().merged(rows.boxed(), 0))
@@ -58,6 +67,7 @@ struct Merger {
     operator: Plan,
     input: Plan,
     keys: Vec<Arc<dyn PhysicalExpr>>,
+    has_lists: bool,
     context: Arc<TaskContext>,
 }
 
@@ -73,7 +83,7 @@ impl Merger {
                 let whole = over(self.operator.clone(), vec![begun(&self.input, rows)])?;
                 return Ok(whole.execute(0, self.context.clone())?.boxed());
             }
-            let (schema, keys) = (self.input.schema(), self.keys.clone());
+            let (schema, keys) = (self.input.schema(), (self.keys.clone(), NullEqualsNull));
             let count = most_buckets(schema.fields().len(), &self.context);
             let buckets =
                 divide_by_hash(rows, schema, keys, (count, divisions), &self.context).await?;
@@ -89,6 +99,7 @@ impl Merger {
     }
 
     fn is_small(&self, rows: usize, bytes: usize) -> bool {
+        let bytes = if self.has_lists { bytes * GROWTH_OF_LISTS } else { bytes };
         bytes + rows * TABLE_BYTES_PER_GROUP <= 3 * chunk_bytes(&self.context)
     }
 
@@ -100,7 +111,7 @@ impl Merger {
         let mut sampled_keys = HashSet::new();
         let are_many = loop {
             let Some(batch) = rest.try_next().await? else { break !self.is_small(rows, bytes) };
-            let hashes = hashes(&self.keys, &batch)?.into_iter();
+            let hashes = hashes(&self.keys, NullEqualsNull, &batch)?.into_iter();
             sampled_keys.extend(hashes.filter(|hash| hash % KEYS_PER_SAMPLE == 0));
             let more_bytes = held_bytes(&batch);
             let has_room = hold_if_spare(&held, more_bytes, &self.context);
@@ -108,7 +119,7 @@ impl Merger {
             waiting.push((batch, if has_room { more_bytes } else { 0 }));
             let groups = sampled_keys.len() * KEYS_PER_SAMPLE as usize;
             if !self.is_small(rows, bytes) && (!has_room || rows > groups * ROWS_PER_GROUP) {
-                break rows <= groups * ROWS_PER_GROUP_TO_SPARE_THE_DISK;
+                break self.has_lists || rows <= groups * ROWS_PER_GROUP_TO_SPARE_THE_DISK;
             }
         };
         let release = move |(batch, bytes)| {

@@ -71,7 +71,8 @@ pub(super) async fn divide(
     let (left_schema, right_schema) = (join.left().schema(), join.right().schema());
     let columns = left_schema.fields().len().max(right_schema.fields().len());
     let how = (most_buckets(columns, context), divisions);
-    let left = divide_by_hash(left, left_schema, left_keys, how, context).await?;
+    let left =
+        divide_by_hash(left, left_schema, (left_keys, join.null_equality()), how, context).await?;
 
     let left_bytes: usize = left.iter().map(|bucket| bucket.bytes).sum();
     let round_bytes = match may_take_rounds(join) {
@@ -85,7 +86,8 @@ pub(super) async fn divide(
         let (shared, schema, keys) = (shared.clone(), right_schema.clone(), right_keys.clone());
         async move {
             let (join, left, context) = &*shared;
-            let right = divide_by_hash(right, schema, keys, how, context).await?;
+            let right =
+                divide_by_hash(right, schema, (keys, join.null_equality()), how, context).await?;
             join_buckets(join, left.iter().cloned().zip(right), divisions + 1, context)
         }
     };
