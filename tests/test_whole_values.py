@@ -69,3 +69,35 @@ def test_rounding_keeps_a_long_id_and_the_fraction_of_a_later_quotient(sky, func
     inner = f"SELECT {function}(id) AS id, {function}(n) AS n FROM t"
     rows = {"id": pa.array([LONG_ID], kind), "n": pa.array([3], kind)}
     assert first_row(sky, f"SELECT id, n / 2 FROM ({inner})", t=rows) == [LONG_ID, 1.5]
+
+
+def test_cutting_a_double_off_at_its_own_places_changes_nothing(sky):
+    mags = np.arange(-2500, 2500) / 100
+    rows = {"mag": mags, "below": np.nextafter(mags, 0)}
+    text = "SELECT trunc(mag, 2), trunc(below, 2), trunc(mag, -1) FROM t ORDER BY mag"
+    own, below, tens = sky.sql(text, tables={"t": rows}).to_arrow().columns
+    assert own.to_pylist() == list(mags)
+    assert below.to_pylist() == list((np.arange(-2500, 2500) - np.sign(mags)) / 100)
+    assert tens.to_pylist() == list(np.trunc(mags / 10) * 10)
+
+
+@pytest.mark.parametrize("kind", [pa.uint64(), pa.decimal128(10, 0)])
+def test_an_angle_is_not_cut_to_four_places_by_a_division(sky, kind):
+    text, rows = "SELECT distance(0, 0, 0, 0.00025) < r / 3600{} FROM t", {"r": pa.array([1], kind)}
+    with pytest.raises(skyweave.InvalidInput, match="with a point"):
+        first_row(sky, text.format(""), t=rows)
+    assert first_row(sky, text.format(".0"), t=rows) == [True]
+
+
+def test_astropy_gets_every_digit_of_a_time_of_day(sky):
+    table = sky.sql("SELECT TIME '02:57:46.666569612' AS clock").to_astropy()
+    assert table["clock"].tolist() == ["02:57:46.666569612"]
+
+
+@pytest.mark.parametrize("zone", [None, "America/Santiago"])
+@pytest.mark.parametrize("unit", ["s", "us"])
+def test_a_time_is_compared_with_a_constant_of_any_year_and_any_digits(sky, unit, zone):
+    rows = {"t": pa.array([0], pa.timestamp(unit, zone)), "clock": pa.array([1], pa.time32("s"))}
+    tests = """t < '9999-12-31', t BETWEEN '1600-01-01' AND '1970-01-01', clock < '00:00:01.5',
+               t = '1970-01-01T01:00:00+01:00', t < '1970-01-01 00:00:00.000000001'"""
+    assert first_row(sky, f"SELECT {tests} FROM t", t=rows) == [True] * 5

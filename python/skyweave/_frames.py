@@ -70,6 +70,12 @@ def _filled(values: pa.ChunkedArray) -> tuple[numpy.ndarray, numpy.ndarray]:
         import numpy as np
 
         return np.fromiter(_objects(values), object, len(values)), is_null
+    if values.type == pa.time64("ns"):
+        import pyarrow.compute as pc
+
+        # Python's times of day end at microseconds, and text keeps every digit.
+        if pc.max(pc.nanosecond(values)).as_py():
+            values = values.cast(pa.string())
     if pa.types.is_string(values.type):
         return values.fill_null("").to_numpy().astype(str), is_null
     if pa.types.is_integer(values.type) or pa.types.is_boolean(values.type):

@@ -56,7 +56,7 @@ pub use backlog::{Assignment, Backlog};
 pub use carried::{Carried, MOST_SPREAD_BYTES};
 pub use coercion::{
     coerce, coerce_with, give_comparable_types, take_constants_for_dates, types_to_compare_in,
-    types_to_mix_in, unpacked,
+    types_to_mix_in, unit_for_time, unpacked,
 };
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};

@@ -38,7 +38,7 @@ use crate::fields::FIELD;
 use crate::fractions::nans_as_nulls;
 use crate::intervals::{self, WIDE_INTERVAL};
 use crate::sort_keys::{from_keys, needs_sort_key, to_keys};
-use crate::whole::{remainders, rounded, shifted};
+use crate::whole::{cut_off, remainders, rounded, shifted};
 
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -540,6 +540,9 @@ impl ScalarUDFImpl for Callable {
         let second = || arguments[1].to_array(call.number_rows);
         let result: Result<_> = match self.function {
             NumberFunction::Round => each(&|numbers| rounded(numbers, &second()?, true)),
+            NumberFunction::Truncate if wanted.is_floating() => {
+                each(&|numbers| cut_off(numbers, &second()?))
+            }
             NumberFunction::Truncate => each(&|numbers| rounded(numbers, &second()?, false)),
             NumberFunction::Modulo => each(&|numbers| remainders(numbers, &second()?)),
             NumberFunction::ShiftLeft => each(&|numbers| shifted(numbers, &second()?, true)),

@@ -22,7 +22,8 @@ pub fn is_long(of: &DataType) -> bool {
     matches!(unpacked(of), DataType::Int64 | DataType::UInt64 | DataType::Decimal128(16.., 0))
 }
 
-/// Makes `operation` exact, if it rounds a long integer. The result then has that integer's type.
+/// Makes `operation` exact, if it rounds a long integer or cuts a double off at some places. The
+/// result then has that number's type.
 pub fn round_exactly(operation: Expr, schema: &DFSchema) -> Result<Expr> {
     let Expr::ScalarFunction(call) = &operation else { return Ok(operation) };
     let (function, number, places) = match (call.name(), &call.args[..]) {
@@ -33,7 +34,10 @@ pub fn round_exactly(operation: Expr, schema: &DFSchema) -> Result<Expr> {
         ("trunc", [number, places]) => (NumberFunction::Truncate, number, places),
         _ => return Ok(operation),
     };
-    if is_long(&number.get_type(schema)?) && places.get_type(schema)?.is_integer() {
+    let given = number.get_type(schema)?;
+    let cuts_a_double =
+        call.name() == "trunc" && call.args.len() == 2 && given == DataType::Float64;
+    if (is_long(&given) || cuts_a_double) && places.get_type(schema)?.is_integer() {
         return Ok(function.call([number.clone(), places.clone()]));
     }
     Ok(operation)
@@ -54,6 +58,25 @@ pub(crate) fn rounded(
         Ok(number - rest + if goes_up { number.signum() * unit } else { 0 })
     };
     computed_widely(numbers, places, round)
+}
+
+/// Doubles that are cut off at so many `places`. The double that is nearest to 16.06 counts as
+/// 16.06, though it is a little less, and so is its product with 100.
+pub(crate) fn cut_off(numbers: &ArrayRef, places: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let cut = |number: f64, places: i64| {
+        let unit = 10_f64.powi(places.unsigned_abs().min(f64::MAX_10_EXP as u64) as i32);
+        let scaled = if places < 0 { number / unit } else { number * unit };
+        let unscaled = |whole: f64| if places < 0 { whole * unit } else { whole / unit };
+        match unscaled(scaled.round()) {
+            _ if scaled.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64 => number,
+            nearest if nearest.abs() <= number.abs() => nearest,
+            _ => unscaled(scaled.round() - number.signum()),
+        }
+    };
+    let places = cast(places, &DataType::Int64)?;
+    let results: Float64Array =
+        binary(numbers.as_primitive::<Float64Type>(), places.as_primitive::<Int64Type>(), cut)?;
+    Ok(Arc::new(results))
 }
 
 /// Integers with their bits moved by `counts` places. It is an error if one is lost at the top.

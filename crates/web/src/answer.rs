@@ -4,13 +4,13 @@ use std::iter::{once, zip};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::cast;
+use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::votable::Pieces;
 use skyweave_store::batch_bytes;
 
@@ -64,17 +64,21 @@ impl Answer {
         let schema = Arc::new(Schema::new(fields));
         let wanted = schema.clone();
         let select = move |batch: RecordBatch| {
-            let chosen = batch.project(&places)?;
-            let columns = zip(chosen.columns(), wanted.fields());
-            let columns = columns.map(|(column, field)| cast(column, field.data_type()));
+            let strictly = CastOptions { safe: false, ..CastOptions::default() };
+            let columns = zip(&places, wanted.fields()).map(|(&place, field)| {
+                cast_with_options(batch.column(place), field.data_type(), &strictly).map_err(|cause| {
+                    invalid!("column '{}' has a value that does not fit its type ({cause}); correct either", field.name())
+                })
+            });
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             RecordBatch::try_new_with_options(
                 wanted.clone(),
-                columns.collect::<Result<_, _>>()?,
+                columns.collect::<Result<_>>()?,
                 &rows,
             )
+            .map_err(Error::internal)
         };
-        let batches = self.batches.map(move |batch| select(batch?).map_err(Error::internal));
+        let batches = self.batches.map(move |batch| select(batch?));
         Self { schema, batches: batches.boxed() }
     }
 

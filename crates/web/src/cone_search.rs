@@ -15,6 +15,7 @@ use skyweave_query::{Query, Source};
 use skyweave_sky::{Angle, Position, Region};
 
 use crate::encoders::{Format, XML};
+use crate::layouts::Layouts;
 use crate::{Answer, Caller, Parameters, Refusal};
 
 /// Exactly one column must have each of these, which are in the old vocabulary.
@@ -30,11 +31,26 @@ pub(crate) async fn page(
 
 async fn search(caller: Caller, catalog: String, request: Request) -> Result<Response> {
     let given = Parameters::read(request).await?;
+    let most_rows = given.get("MAXREC")?;
+    let mut layouts = Layouts::default();
+    loop {
+        let asked = ask(&caller, &catalog, &given, &mut layouts).await;
+        if layouts.still_hold(&caller).await? {
+            return Format::VoTable.respond(asked?, most_rows).await;
+        }
+    }
+}
+
+async fn ask(
+    caller: &Caller,
+    catalog: &str,
+    given: &Parameters,
+    layouts: &mut Layouts,
+) -> Result<Answer> {
     let centre = Position::new(given.require("RA")?, given.require("DEC")?)?;
     let radius_deg = given.require("SR")?;
     let region = Region::cone(centre, Angle::up_to_degrees(radius_deg))?;
-    let most_rows = given.get("MAXREC")?;
-    let layout = caller.layout(&catalog).await?;
+    let layout = layouts.of(caller, catalog).await?;
     let columns = match given.get("VERB")?.unwrap_or(2) {
         1 => vec![layout.id, layout.ra, layout.dec],
         2 | 3 => (0..layout.schema.fields().len()).collect(),
@@ -47,11 +63,11 @@ async fn search(caller: Caller, catalog: String, request: Request) -> Result<Res
         Answer { schema, batches: stream::empty().boxed() }
     } else {
         let columns = columns.iter().map(|&column| layout.schema.field(column).name().clone());
-        let search = Query::search(Source::Catalog(catalog));
+        let search = Query::search(Source::Catalog(catalog.into()));
         let search = Query { region: Some(region), columns: columns.collect(), ..search };
         caller.ask(search, Vec::new()).await?
     };
-    Format::VoTable.respond(answer.select(declared.enumerate().collect()), most_rows).await
+    Ok(answer.select(declared.enumerate().collect()))
 }
 
 /// The standard has ids as text, and positions in degrees.

@@ -9,6 +9,7 @@ mod cone_search;
 mod console;
 mod encoders;
 mod floats;
+mod layouts;
 mod metrics;
 mod origin;
 mod parameters;

@@ -48,8 +48,8 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
     let each = each.collect::<Result<Vec<_>>>()?;
     let mut known = each.concat();
     let schema = LazyCell::new(|| merge_schema(&inputs));
-    let is_integer = |value: &Expr| value.get_type(&*schema).is_ok_and(|of| of.is_integer());
-    let scope = Scope { known: &known, around, is_integer: &is_integer, language };
+    let type_of = |value: &Expr| value.get_type(&*schema).unwrap_or(DataType::Null);
+    let scope = Scope { known: &known, around, type_of: &type_of, language };
     let mut origins = Vec::new();
     plan.apply_expressions(|whole| {
         origins.push(scope.trace(whole)?);
@@ -95,7 +95,7 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
 struct Scope<'a> {
     known: &'a [(Column, Origin)],
     around: &'a [(Column, Origin)],
-    is_integer: &'a dyn Fn(&Expr) -> bool,
+    type_of: &'a dyn Fn(&Expr) -> DataType,
     language: Language,
 }
 
@@ -130,11 +130,14 @@ impl Scope<'_> {
             }
             _ => merge(ingredients(value, &operands)),
         };
-        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = value
-            && (self.is_integer)(right)
-        {
-            problem(left, right, false, self.language).map_or(Ok(()), |it| Err(carry(it)))?;
-            objection = objection.or_else(|| problem(left, right, true, self.language));
+        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = value {
+            let divisor = (self.type_of)(right);
+            if divisor.is_integer() {
+                problem(left, right, false, self.language).map_or(Ok(()), |it| Err(carry(it)))?;
+                objection = objection.or_else(|| problem(left, right, true, self.language));
+            } else if divisor.is_decimal() {
+                objection = objection.or_else(|| Some(cuts_its_fraction()));
+            }
         }
         let units = units_after(value, units);
         Ok(Origin { is_distance: gives_distance(value, is_distance), objection, units })
@@ -166,11 +169,7 @@ fn merge<'a>(origins: impl IntoIterator<Item = &'a Origin>) -> Origin {
 fn problem(left: &Expr, right: &Expr, is_in_angle: bool, language: Language) -> Option<Error> {
     let Some((dividend, divisor)) = constant(right).and_then(|by| Some((constant(left)?, by)))
     else {
-        return is_in_angle.then(|| {
-            invalid!(
-                "an angle is computed by dividing two integers, which drops the fraction; write one of them with a point, as in 'radius / 3600.0', or CAST it to DOUBLE"
-            )
-        });
+        return is_in_angle.then(cuts_its_fraction);
     };
     let (quotient, rest) = (dividend.checked_div(divisor)?, dividend.checked_rem(divisor)?);
     // Minutes and seconds are turned into degrees elsewhere too, as in a WITH table of settings.
@@ -180,6 +179,12 @@ fn problem(left: &Expr, right: &Expr, is_in_angle: bool, language: Language) -> 
             "{dividend} / {divisor} is {quotient}, because both are integers; write {dividend}.0 / {divisor}"
         )
     })
+}
+
+fn cuts_its_fraction() -> Error {
+    invalid!(
+        "an angle is computed by dividing two integers, which drops the fraction or cuts it short; write one of them with a point, as in 'radius / 3600.0', or CAST it to DOUBLE"
+    )
 }
 
 /// The value of an integer that is computed from constants alone.

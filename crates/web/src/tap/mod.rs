@@ -9,6 +9,7 @@ mod outputs;
 mod query;
 mod tables;
 mod tap_schema;
+mod times;
 mod uws;
 mod vosi;
 

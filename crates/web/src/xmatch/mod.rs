@@ -18,7 +18,8 @@ use skyweave_sky::{Angle, Position, Radius, Region};
 
 use self::side::Table;
 use crate::encoders::{Format, XML, query_status};
-use crate::{Caller, Parameters, Refusal};
+use crate::layouts::Layouts;
+use crate::{Answer, Caller, Parameters, Refusal};
 
 /// A match gives the two ids, then the separation, and then the columns that were asked for.
 const SEPARATION: usize = 2;
@@ -36,6 +37,23 @@ async fn cross_match(caller: Caller, request: Request) -> Result<Response> {
     if !given.require::<String>("REQUEST")?.eq_ignore_ascii_case("xmatch") {
         return Err(invalid!("REQUEST is not xmatch; give that"));
     }
+    let (format, most_rows) = (given.get::<Format>("RESPONSEFORMAT")?, given.get("MAXREC")?);
+    let mut layouts = Layouts::default();
+    loop {
+        let asked = ask(&caller, &given, &mut layouts).await;
+        if layouts.still_hold(&caller).await? {
+            let (answer, sides) = asked?;
+            let response = format.unwrap_or_default().respond(answer, most_rows).await;
+            return response.map_err(|error| locate(error, &sides));
+        }
+    }
+}
+
+async fn ask(
+    caller: &Caller,
+    given: &Parameters,
+    layouts: &mut Layouts,
+) -> Result<(Answer, [Table; 2])> {
     let radius = Radius::from_arcsec(given.require("distMaxArcsec")?)?;
     let find = match given.get::<String>("selection")?.as_deref() {
         None | Some("all") => Find::All,
@@ -43,11 +61,10 @@ async fn cross_match(caller: Caller, request: Request) -> Result<Response> {
         Some(_) => return Err(invalid!("selection is not all or best; choose one of those")),
     };
     let region = area(&given)?;
-    let (format, most_rows) = (given.get::<Format>("RESPONSEFORMAT")?, given.get("MAXREC")?);
 
     let mut uploads = Vec::new();
-    let left = Table::open(&caller, &given, Side::Left, &mut uploads).await?;
-    let right = Table::open(&caller, &given, Side::Right, &mut uploads).await?;
+    let left = Table::open(caller, given, Side::Left, &mut uploads, layouts).await?;
+    let right = Table::open(caller, given, Side::Right, &mut uploads, layouts).await?;
     let (mut asked, mut sent) = (Vec::new(), vec![(SEPARATION, separation())]);
     for (side, table) in [(Side::Left, &left), (Side::Right, &right)] {
         for (stored_name, field) in &table.columns {
@@ -63,14 +80,16 @@ async fn cross_match(caller: Caller, request: Request) -> Result<Response> {
     let join = Some(Join { right: right.source.clone(), radius, find, keep: Keep::Matched });
     let width = SEPARATION + 1 + asked.len();
     let query = Query { join, region, columns: asked, ..Query::search(left.source.clone()) };
-    let locate = |error: Error| {
-        error.locate_row(|upload, row| left.locate(upload, row).or(right.locate(upload, row)))
-    };
-    let answer = caller.ask(query, uploads).await.map_err(locate)?;
+    let sides = [left, right];
+    let answer = caller.ask(query, uploads).await.map_err(|error| locate(error, &sides))?;
     if answer.schema.fields().len() != width {
         return Err(invalid!("a column's name is ambiguous; leave it out with cols1 or cols2"));
     }
-    format.unwrap_or_default().respond(answer.select(sent), most_rows).await.map_err(locate)
+    Ok((answer.select(sent), sides))
+}
+
+fn locate(error: Error, sides: &[Table; 2]) -> Error {
+    error.locate_row(|upload, row| sides.iter().find_map(|side| side.locate(upload, row)))
 }
 
 /// It selects rows of `cat1` only.

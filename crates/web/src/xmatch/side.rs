@@ -13,6 +13,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Heading, Rows};
 use skyweave_query::{Side, Source};
 
+use crate::layouts::Layouts;
 use crate::{Answer, Caller, Parameters};
 
 pub(super) struct Table {
@@ -34,6 +35,7 @@ impl Table {
         given: &Parameters,
         side: Side,
         uploads: &mut Vec<Rows>,
+        layouts: &mut Layouts,
     ) -> Result<Self> {
         let [table, ra, dec, columns] =
             ["cat", "colRA", "colDec", "cols"].map(|name| format!("{name}{}", side as usize + 1));
@@ -41,7 +43,7 @@ impl Table {
         let passed = Arc::new(Mutex::new(BooleanBufferBuilder::new(0)));
         let Some(file) = given.file(&table)? else {
             let name = catalog_name(&given.require::<String>(&table)?)?.to_owned();
-            let layout = caller.layout(&name).await?;
+            let layout = layouts.of(caller, &name).await?;
             // Clients name a position for every table, so a name that is no column's means nothing.
             for (parameter, own) in [(&ra, layout.ra), (&dec, layout.dec)] {
                 let named = given.get::<String>(parameter)?;
