@@ -60,7 +60,7 @@ async fn ask(
         Some("best") => Find::Nearest(NonZeroU16::MIN),
         Some(_) => return Err(invalid!("selection is not all or best; choose one of those")),
     };
-    let region = area(&given)?;
+    let region = area(given)?;
 
     let mut uploads = Vec::new();
     let left = Table::open(caller, given, Side::Left, &mut uploads, layouts).await?;
