@@ -135,3 +135,12 @@ def test_a_damaged_file_is_named(refusal, tmp_path, damage):
 
 def test_a_missing_file_is_named(refusal, tmp_path):
     assert "nowhere.parquet" in refusal(tmp_path / "nowhere.parquet")
+
+
+@pytest.mark.parametrize(("column", "value"), [("flux\0\0", 3), ("candidate", [{"flux\0": 3}])])
+def test_a_name_with_a_nul_is_refused(sky, name, tmp_path, column, value):
+    pq.write_table(GOOD[:1].append_column(column, [[value]]), path := tmp_path / "visit.parquet")
+    for _ in "as a new catalog", "as a new column":
+        with pytest.raises(InvalidInput, match="NUL character"):
+            sky.ingest(name, path, evolve=True)
+        sky.ingest(name, GOOD[:1])

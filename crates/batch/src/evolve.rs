@@ -17,7 +17,7 @@ use crate::units::{
     clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
 };
 use crate::widen::wider;
-use crate::{check_heading, columns_by_name, fixed_bytes, is_placeholder};
+use crate::{columns_by_name, fixed_bytes, is_placeholder};
 
 /// A query gives each older row a null in a new column, and a null of a fixed size takes all of it.
 const MOST_ADDED_BYTES_PER_ROW: usize = 4 << 10;
@@ -227,7 +227,7 @@ pub(crate) fn with_fields(layout: &Arc<Layout>, fields: Vec<FieldRef>) -> Result
         return Err(invalid!("the catalog would have over {MOST_COLUMNS} columns; leave some out"));
     }
     let schema = Arc::new(Schema::new(fields));
-    check_heading(&schema)?;
+    crate::heading::check_changed_heading(old, &schema)?;
     Ok(Arc::new(Layout { schema, ..Layout::clone(layout) }))
 }
 

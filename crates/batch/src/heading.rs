@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use skyweave_error::{Result, invalid};
 
 const LONGEST_NAME_BYTES: usize = 1 << 10;
@@ -20,10 +20,21 @@ const LARGEST_HEADING_BYTES: usize = 2 << 20;
 /// About what a field, or one entry of its metadata, takes besides its text.
 const OVERHEAD_BYTES: usize = 32;
 
-/// Refuses columns whose names or descriptions are too long.
+/// Refuses columns whose names or descriptions are too long, or whose names no reader could take.
 pub fn check_heading(schema: &Schema) -> Result<()> {
-    for field in schema.fields() {
+    check_changed_heading(&[], schema)
+}
+
+/// The same for a catalog that has some columns `stored` already, which cannot be renamed.
+pub(crate) fn check_changed_heading(stored: &[FieldRef], schema: &Schema) -> Result<()> {
+    for (column, field) in schema.fields().iter().enumerate() {
         let name = field.name();
+        if has_nul(field) && !stored.get(column).is_some_and(has_nul) {
+            return Err(invalid!(
+                "column '{:.80}' has a NUL character in its name or its type; rename it, or take the NUL bytes out of its file's header",
+                name.escape_debug().to_string()
+            ));
+        }
         if name.len() > LONGEST_NAME_BYTES {
             return Err(invalid!(
                 "the name of column '{name:.40}...' is over {LONGEST_NAME_BYTES} bytes long; rename it"
@@ -57,6 +68,41 @@ pub fn heading_bytes(schema: &Schema) -> usize {
 pub fn columns_by_name(schema: &Schema) -> HashMap<&str, usize> {
     let fields = schema.fields().iter().enumerate().rev();
     fields.map(|(column, field)| (field.name().as_str(), column)).collect()
+}
+
+fn has_nul(field: &FieldRef) -> bool {
+    without_nul(field) != *field
+}
+
+/// `field` with U+FFFD for each NUL in its names, at which Arrow's C interface would end them.
+/// Earlier releases stored such names.
+pub fn without_nul(field: &FieldRef) -> FieldRef {
+    fn text(text: &str) -> String {
+        text.replace('\0', "\u{fffd}")
+    }
+    fn of_type(kind: &DataType) -> DataType {
+        use DataType as T;
+        match kind {
+            T::Struct(fields) => T::Struct(fields.iter().map(without_nul).collect()),
+            T::List(item) => T::List(without_nul(item)),
+            T::LargeList(item) => T::LargeList(without_nul(item)),
+            T::ListView(item) => T::ListView(without_nul(item)),
+            T::LargeListView(item) => T::LargeListView(without_nul(item)),
+            T::FixedSizeList(item, size) => T::FixedSizeList(without_nul(item), *size),
+            T::Map(entry, is_sorted) => T::Map(without_nul(entry), *is_sorted),
+            T::RunEndEncoded(ends, values) => {
+                T::RunEndEncoded(without_nul(ends), without_nul(values))
+            }
+            T::Dictionary(keys, values) => T::Dictionary(keys.clone(), of_type(values).into()),
+            T::Timestamp(unit, Some(zone)) => T::Timestamp(*unit, Some(text(zone).into())),
+            other => other.clone(),
+        }
+    }
+    let kind = of_type(field.data_type());
+    if kind == *field.data_type() && !field.name().contains('\0') {
+        return field.clone();
+    }
+    Field::clone(field).with_name(text(field.name())).with_data_type(kind).into()
 }
 
 fn field_bytes(field: &Field) -> usize {

@@ -50,7 +50,7 @@ pub use doubts::{NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};
 pub use frames::{OTHER_FRAME, check_frame, check_implied_frame, implied_frame, says_icrs};
-pub use heading::{check_heading, columns_by_name, heading_bytes};
+pub use heading::{check_heading, columns_by_name, heading_bytes, without_nul};
 pub use ids::{IdSurvey, row_number_name};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};

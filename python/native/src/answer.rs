@@ -2,14 +2,13 @@
 
 use std::path::PathBuf;
 
-use arrow::array::RecordBatch;
-use arrow_pyarrow::{PyArrowType, ToPyArrow};
+use arrow_pyarrow::ToPyArrow;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use skyweave_client::{self as client, Key};
 
 use crate::call::Waiter;
-use crate::table::export;
+use crate::table::{export, export_batch, exportable};
 
 /// A query at a pinned version.
 #[pyclass(frozen, module = "skyweave._native")]
@@ -26,7 +25,7 @@ impl Answer {
     }
 
     fn schema<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        self.0.schema().to_pyarrow(python)
+        exportable(&self.0.schema()).to_pyarrow(python)
     }
 
     fn missing(&self) -> Vec<(Key, Key)> {
@@ -72,8 +71,8 @@ impl Rows {
         this
     }
 
-    fn __next__(&self, python: Python<'_>) -> PyResult<Option<PyArrowType<RecordBatch>>> {
+    fn __next__<'py>(&self, python: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let batch = self.waiter.wait(python, || self.rows.lock().next().transpose())?;
-        Ok(batch.map(PyArrowType))
+        batch.map(|batch| export_batch(python, batch)).transpose()
     }
 }

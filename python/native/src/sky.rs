@@ -449,7 +449,7 @@ fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound
     }
     fields.set_item("saved", layout.is_saved())?;
     fields.set_item("name", catalog.name)?;
-    fields.set_item("schema", layout.schema.to_pyarrow(python)?)?;
+    fields.set_item("schema", crate::table::exportable(&layout.schema).to_pyarrow(python)?)?;
     fields.set_item("version", catalog.version.0)?;
     fields.set_item("batches", catalog.batches)?;
     fields.set_item("rows", catalog.rows)?;

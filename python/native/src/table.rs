@@ -306,13 +306,32 @@ fn positions(schema: &Schema, names: &ColumnNames) -> PyResult<[String; 2]> {
     Ok([layout.ra, layout.dec].map(|column| layout.schema.field(column).name().clone()))
 }
 
+/// `schema` as pyarrow can take it.
+pub(crate) fn exportable(schema: &Schema) -> Schema {
+    let fields = Vec::from_iter(schema.fields().iter().map(skyweave_batch::without_nul));
+    Schema::new_with_metadata(fields, schema.metadata().clone())
+}
+
 /// A `pyarrow.Table`.
 pub(crate) fn export(
     python: Python<'_>,
     schema: SchemaRef,
     batches: Vec<RecordBatch>,
 ) -> PyResult<Bound<'_, PyAny>> {
+    reader(python, &schema, batches)?.call_method0("read_all")
+}
+
+/// A `pyarrow.RecordBatch`.
+pub(crate) fn export_batch(python: Python<'_>, batch: RecordBatch) -> PyResult<Bound<'_, PyAny>> {
+    reader(python, &batch.schema(), vec![batch])?.call_method0("read_next_batch")
+}
+
+fn reader<'py>(
+    python: Python<'py>,
+    schema: &Schema,
+    batches: Vec<RecordBatch>,
+) -> PyResult<Bound<'py, PyAny>> {
     let reader: Box<dyn RecordBatchReader + Send> =
-        Box::new(RecordBatchIterator::new(batches.into_iter().map(Ok), schema));
-    reader.into_pyarrow(python)?.call_method0("read_all")
+        Box::new(RecordBatchIterator::new(batches.into_iter().map(Ok), exportable(schema).into()));
+    reader.into_pyarrow(python)
 }
