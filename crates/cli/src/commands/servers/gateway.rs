@@ -73,13 +73,15 @@ impl Gateway {
 
         let (calls, pages) = (listen(self.listen).await?, listen(self.http).await?);
         tracing::info!(address = %self.listen, http = %self.http, tls, "gateway listening");
-        tokio::spawn(gateway.clone().keep_watch());
+        // After a panic there, it would go on answering, but follow, flush and repair nothing.
+        let watch = tokio::spawn(gateway.clone().keep_watch());
         tokio::spawn(gateway.clone().report_waits());
         tokio::spawn(gateway.clone().keep_within_budget());
         let tls_config = tls.then(|| secrets.server_tls()).transpose()?;
         let served = tokio::try_join!(
             serve_gateway(calls, gateway.clone(), tokens, tls_config.clone()),
             serve_web(pages, gateway, readers, tls_config),
+            async { watch.await.map_err(skyweave_error::Error::internal) },
         );
         served.map(drop)
     }
