@@ -222,3 +222,16 @@ def test_a_batch_can_be_searched_after_its_version_has_expired_and_it_has_been_m
         assert rows(sky.search("night", batch="6")) == VISITS[2].sort_by("id")
         with pytest.raises(skyweave.NotFound, match="have expired"):
             sky.search("night", batch="0")
+
+
+def test_a_follower_keeps_to_its_catalog_when_an_older_table_takes_the_name(sky, stored, name):
+    saved = sky.search(stored(VISITS[0])).save(f"{name}_vetted")
+    first, second = (sky.ingest(name, visit) for visit in VISITS[:2])
+    dropped = sky.drop(name)
+    sky.rename(f"{name}_vetted", name)
+    changes = follow(sky, name, since=first.version)
+    assert next(changes) == arrival(second)
+    with pytest.raises(skyweave.NotFound, match=f"dropped at version {dropped}"):
+        next(changes)
+    with pytest.raises(skyweave.NotFound, match="renamed"):
+        next(follow(sky, f"{name}_vetted", since=saved))

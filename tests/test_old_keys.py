@@ -136,3 +136,15 @@ def test_a_clusters_copy_cannot_take_its_back_ups_once_their_version_has_expired
             sky.expire(sent[-1].version)
         assert "another store" in refusal(CONFLICT, cluster, "backup", vault)
         run(cluster, "backup", tmp_path / "own")
+
+
+def test_a_filed_key_of_a_dropped_catalog_is_found_when_an_older_table_has_its_name(tmp_path):
+    with skyweave.open(tmp_path / "store") as sky:
+        sky.ingest("optical", VISITS[0])
+        sky.search("optical").save("vetted")
+        sky.ingest("stars", VISITS[1], key="first")
+        fill(sky)
+        assert "first" not in unfiled_keys(tmp_path / "store", tmp_path / "vault")
+        last = sky.drop("stars") - 1
+        sky.rename("vetted", "stars")
+        assert sky.search("stars", batch="first", at=last).count() == len(VISITS[1])

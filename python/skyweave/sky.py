@@ -297,25 +297,31 @@ class Sky:
         sky = Sky(native, self._place, self._progress, self._timeout)
         digest, queries = fields.pop("digest"), fields.pop("queries")
 
-        def read(right: str) -> pa.Table:
-            pairs = sky._ask(
-                f"{catalog} x {right}", queries[right].in_catalog(catalog), [], False, timeout, None
-            )
-            if digest is not None and pairs._answer.digest() not in (digest, None):
+        def check_is_same(other_digest: int | None) -> None:
+            if digest is not None and other_digest not in (digest, None):
                 raise NotFound(
                     "this receipt is of another store, or of another copy of this one, which had "
                     "other rows; send the batch again"
                 )
+
+        def read(right: str) -> pa.Table:
+            pairs = sky._ask(
+                f"{catalog} x {right}", queries[right].in_catalog(catalog), [], False, timeout, None
+            )
+            check_is_same(pairs._answer.digest())
             return pairs.to_arrow()
 
         def read_objects(id_column: str, stream: bytes | None) -> pa.Table:
             if stream is not None:
                 return pa.ipc.open_stream(stream).read_all()
             columns, key = [id_column, "object_id"], fields["key"]
+            stored = fields["version"], fields["rows"]
             rows = sky.search(catalog, columns=columns, batch=key, timeout=timeout)
-            if rows.version != fields["version"]:
+            if rows.version == fields["version"]:
+                check_is_same(rows._answer.digest())
+            else:
                 latest = sky.receipt(catalog, key, timeout=timeout)
-                if latest is None or latest.version != fields["version"]:
+                if latest is None or (latest.version, latest.rows) != stored:
                     raise NotFound(
                         f"batch '{key}' went when '{catalog}' was dropped; send it again"
                     )

@@ -66,6 +66,16 @@ def test_a_receipt_does_not_read_its_pairs_from_a_store_that_has_other_rows(tmp_
             receipts[0].matches["pile"]
 
 
+def test_a_receipt_does_not_read_its_objects_from_a_store_that_has_other_rows(tmp_path):
+    with restored_behind_a_relay(tmp_path) as (relay, notebook, restored, address):
+        for sky, number in (notebook, 2), (restored, 3):
+            sky.ingest("night", STAR | {"id": [number]}, key="visit", associate=1)
+        receipt = notebook.receipt("night", "visit")
+        relay.redirect(address)
+        with pytest.raises(skyweave.Error, match="receipt is of another store"):
+            len(receipt.objects)
+
+
 def test_a_flight_sql_ticket_is_refused_by_a_copy_that_has_gone_its_own_way(tmp_path):
     with restored_behind_a_relay(tmp_path, by_copying=True) as (relay, notebook, copy, address):
         notebook.ingest("stars", STAR | {"id": [2]})

@@ -97,6 +97,18 @@ def test_unfinished_loads_are_refused_before_their_columns_fill_the_gateway(tmp_
         assert sky.search("wide").count() == 4
 
 
+def test_batches_with_objects_are_refused_before_their_new_columns_fill_the_gateway(tmp_path):
+    plain, wide = plain_and_wide()
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("wide", wide.drop_columns("c0"), associate=1)
+        with pytest.raises(skyweave.InvalidInput, match="the columns of all catalogs"):
+            for number in range(40):
+                grown = plain.append_column(f"new{number}", [[1]])
+                sky.ingest("wide", grown, evolve=True, associate=1)
+        assert number > 10
+        sky.ingest("wide", plain, evolve=True, associate=1)
+
+
 def test_new_catalogs_are_refused_before_their_columns_fill_the_gateway(tmp_path):
     plain, wide = plain_and_wide()
 

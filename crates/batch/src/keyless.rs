@@ -8,7 +8,7 @@ use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Layout, Segment};
 use skyweave_sky::{keys_of, rows_in};
 
-use crate::{check_rows, check_unpacked, convertible, unpacked_bytes};
+use crate::{Measures, check_rows, check_unpacked, convertible, unpacked_bytes};
 
 /// A segment's rows, less the column that follows from their positions.
 pub fn without_keys(mut rows: RecordBatch, layout: &Layout) -> RecordBatch {
@@ -43,6 +43,11 @@ pub fn with_keys(rows: &RecordBatch, layout: &Layout, segment: &Segment) -> Resu
     columns.insert(layout.key(), Arc::new(UInt64Array::from(keys)));
     let whole = RecordBatch::try_new(layout.segment_schema(), columns);
     let whole = whole.map_err(|_| refuse("has other columns than its catalog"))?;
+    let is_checked = |quantity| layout.motion.is_checked(quantity);
+    let measures = Measures::read(layout, is_checked, |column| Ok(whole.column(column).clone()))?;
+    if measures.first_fault(layout, true, None).is_some() {
+        return Err(refuse("has an epoch, a motion or an error that its catalog does not take"));
+    }
     let mut bytes: usize = 0;
     for column in whole.columns() {
         bytes = bytes.saturating_add(unpacked_bytes(&convertible(column)?, column.data_type()));

@@ -219,11 +219,17 @@ impl Answer {
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
     pub fn save(&self, name: &str, call: Call) -> Result<Version> {
-        self.saved_as.save(name, || self.try_to_save(name, call))
+        self.saved_as.save(name, |doubt, earlier| self.try_to_save(name, (doubt, earlier), call))
     }
 
-    fn try_to_save(&self, name: &str, mut call: Call) -> Result<Version> {
-        let (progress, deadline, doubt) = (call.progress.clone(), call.deadline, Doubt::default());
+    fn try_to_save(
+        &self,
+        name: &str,
+        doubts @ (doubt, _): (&Doubt, &[Doubt]),
+        mut call: Call,
+    ) -> Result<Version> {
+        let (progress, deadline, session) =
+            (call.progress.clone(), call.deadline, &self.sky.0.session);
         let run = |gateway, save| {
             self.send(
                 &gateway,
@@ -231,9 +237,9 @@ impl Answer {
                 &progress,
             )
         };
-        let saving = self.sky.0.session.save(name, &self.key, &doubt, call.time_left(), run);
-        let saved = locate(self.sky.0.runtime.wait(&mut call, saving), &self.uploads);
-        saved.map_err(|error| doubt.conclude_change(error))
+        let save = async || session.save(name, &self.key, doubt, time_left(deadline), run).await;
+        let saving = session.save_again(doubts, || time_left(deadline), save);
+        locate(self.sky.0.runtime.wait(&mut call, saving), &self.uploads)
     }
 
     /// All the replies, as one. A stripe whose gateway fails begins again on another.

@@ -2,6 +2,9 @@
 //!
 //! A gateway commits only a table that it has seen end. So an attempt is in doubt from the moment
 //! that the end is let through until the gateway gives a verdict, and at no other time.
+//!
+//! A verdict speaks only for its own attempt. If it would end a call that has another in doubt, the
+//! call is [settled](crate::Session::settle) first.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -10,11 +13,7 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Receipt, Rows};
-use tokio::time::{Duration, Instant, sleep};
-
-const WAIT_FOR_VERDICTS: Duration = Duration::from_secs(5);
-const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(20);
+use skyweave_protocol::{Moment, Receipt, Rows};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Attempt {
@@ -28,6 +27,7 @@ enum Attempt {
 #[derive(Clone, Default)]
 pub struct Doubt {
     attempts: Arc<Mutex<Vec<Attempt>>>,
+    call: Arc<Mutex<Option<(u64, Moment)>>>,
     /// A receipt without its pairs, once a gateway has said that the batch is stored.
     acknowledged: Arc<Mutex<Option<Receipt>>>,
     /// Set if the batch was never sent, and its key was found unused while it waited.
@@ -99,16 +99,25 @@ impl Doubt {
         result
     }
 
-    /// Holds back a refusal of bad input while another attempt is in doubt. That one is usually at
-    /// a slow gateway, and will be refused too. To drop it would leave the outcome unknown.
-    pub(crate) async fn await_verdicts<T>(&self, sent: Result<Result<T>>) -> Result<Result<T>> {
-        if let Err(Error::InvalidInput(_)) | Ok(Err(Error::InvalidInput(_))) = sent {
-            let deadline = Instant::now() + WAIT_FOR_VERDICTS;
-            while self.attempts.lock().contains(&Attempt::InDoubt) && Instant::now() < deadline {
-                sleep(TIME_BETWEEN_LOOKS).await;
-            }
-        }
-        sent
+    /// Notes the number of the call that the next attempt is of, and what it is made as of.
+    /// All the attempts that are in doubt at one time share these.
+    pub(crate) fn note_call(&self, call: u64, as_of: Moment) {
+        *self.call.lock() = Some((call, as_of));
+    }
+
+    /// Stops every attempt that can still be stopped, and gives the call if any is left in doubt.
+    pub(crate) fn unsettled_call(&self) -> Option<(u64, Moment)> {
+        self.stop_sending().then(|| *self.call.lock()).flatten()
+    }
+
+    /// Lets no more tables end, and says whether any attempt is in doubt.
+    fn stop_sending(&self) -> bool {
+        let mut attempts = self.attempts.lock();
+        attempts
+            .iter_mut()
+            .filter(|attempt| **attempt == Attempt::Sending)
+            .for_each(|attempt| *attempt = Attempt::Dead);
+        attempts.contains(&Attempt::InDoubt)
     }
 
     /// Notes that no attempt can have taken effect, or will. What they still answer is ignored.
@@ -144,14 +153,10 @@ impl Doubt {
 
     /// The same, with another way to word a doubt.
     pub(crate) fn conclude_with(&self, error: Error, doubt: impl FnOnce(&Error) -> Error) -> Error {
-        let mut attempts = self.attempts.lock();
-        attempts
-            .iter_mut()
-            .filter(|attempt| **attempt == Attempt::Sending)
-            .for_each(|attempt| *attempt = Attempt::Dead);
+        let is_in_doubt = self.stop_sending();
         match error {
             Error::Conflict(_) => error,
-            _ if attempts.contains(&Attempt::InDoubt) => doubt(&error),
+            _ if is_in_doubt => doubt(&error),
             Error::OutcomeUnknown(problem) => Error::Unavailable(problem),
             _ => error,
         }
@@ -224,23 +229,6 @@ mod tests {
                 late
             });
             assert!(matches!(attempt.now_or_never(), Some(Err(Error::Unavailable(_)))));
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_refusal_waits_for_a_slow_gateways_verdict_but_not_for_ever() {
-        let bad = || Error::InvalidInput("a declination of 91".into());
-        for (slow_seconds, is_known) in [(2, true), (60, false)] {
-            let doubt = Doubt::default();
-            let attempt = async |seconds| {
-                let refusal = sleep(Duration::from_secs(seconds)).map(|()| Err(bad()));
-                doubt.await_verdicts::<()>(doubt.attempt_change(refusal).await).await
-            };
-            let sent = tokio::select! {
-                sent = attempt(slow_seconds) => sent,
-                sent = attempt(1) => sent,
-            };
-            assert_eq!(doubt.conclude(sent.unwrap_err(), "a") == bad(), is_known);
         }
     }
 }

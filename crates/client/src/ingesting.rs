@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::key_taken_meanwhile;
+use skyweave_ledger::{columns_changed, key_taken_meanwhile};
 use skyweave_protocol::{Ingest, Receipt};
 use tokio::task::spawn_blocking;
 
@@ -108,8 +108,11 @@ impl<'a> Ingesting<'a> {
         let send = || self.send(ingest, doubt, as_text.as_ref().unwrap_or(&input));
         let mut sent = send().await;
         // An embedded store is given only one attempt at a time.
-        let is_taken = |error: &Error| *error == key_taken_meanwhile(&ingest.catalog, &ingest.key);
-        if sent.as_ref().is_err_and(is_taken) && input.table.is_repeatable() {
+        let is_raced = |error: &Error| {
+            *error == key_taken_meanwhile(&ingest.catalog, &ingest.key)
+                || *error == columns_changed(&ingest.catalog)
+        };
+        if sent.as_ref().is_err_and(is_raced) && doubt.is_clear() && input.table.is_repeatable() {
             sent = send().await;
         }
         if !sent.as_ref().is_err_and(is_refusal) {

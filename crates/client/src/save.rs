@@ -9,42 +9,89 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Version;
+use skyweave_ledger::{CallOutcome, Version};
 use skyweave_protocol::{Moment, Reply, Save};
 use tokio::time::Instant;
 
 use crate::gateways::GatewayPeer;
+use crate::session::{new_call, until_refused};
 use crate::{Doubt, Session};
 
-/// The names under which one answer has been saved or may have been, each with how many calls did so.
+/// The names under which one answer has been saved or may have been.
 #[derive(Clone, Default)]
-pub(crate) struct Names(Arc<Mutex<HashMap<String, usize>>>);
+pub(crate) struct Names(Arc<Mutex<HashMap<String, Saves>>>);
+
+/// The calls that have tried to save one answer under one name.
+#[derive(Default)]
+struct Saves {
+    /// How many are under way, or have saved it, or may have.
+    count: usize,
+    /// Those that ended in doubt, and have not been settled since.
+    unsettled: Vec<Doubt>,
+}
 
 impl Names {
-    /// The outcome of `save`. That this call did nothing is no news of a table that another made.
+    /// The outcome of `save`, which is given a doubt of its own and those of earlier calls.
+    /// That this call did nothing is no news of a table that another made.
     pub(crate) fn save(
         &self,
         name: &str,
-        save: impl FnOnce() -> Result<Version>,
+        save: impl FnOnce(&Doubt, &[Doubt]) -> Result<Version>,
     ) -> Result<Version> {
-        *self.0.lock().entry(name.to_owned()).or_default() += 1;
-        let error = match save() {
-            outcome @ (Ok(_) | Err(Error::OutcomeUnknown(_))) => return outcome,
-            Err(error) => error,
-        };
-        let mut names = self.0.lock();
-        let calls = names.entry(name.to_owned()).or_insert(1);
-        *calls -= 1;
-        Err(match error {
-            Error::Unavailable(_) | Error::Cancelled(_) if *calls > 0 => Error::OutcomeUnknown(
-                format!("another call may have saved it ({error}); ask again"),
-            ),
-            _ => error,
+        let earlier = self.with(name, |saves| {
+            saves.count += 1;
+            saves.unsettled.clone()
+        });
+        let doubt = Doubt::default();
+        let saved = save(&doubt, &earlier).map_err(|error| doubt.conclude_change(error));
+        saved.map_err(|error| {
+            self.with(name, |saves| {
+                if let Error::OutcomeUnknown(_) = error {
+                    saves.unsettled.push(doubt);
+                    return error;
+                }
+                saves.count -= 1 + saves.unsettled.extract_if(.., |other| other.is_clear()).count();
+                match error {
+                    Error::Unavailable(_) | Error::Cancelled(_) if saves.count > 0 => {
+                        Error::OutcomeUnknown(format!(
+                            "another call may have saved it ({error}); ask again"
+                        ))
+                    }
+                    _ => error,
+                }
+            })
         })
+    }
+
+    fn with<T>(&self, name: &str, work: impl FnOnce(&mut Saves) -> T) -> T {
+        work(self.0.lock().entry(name.to_owned()).or_default())
     }
 }
 
 impl Session {
+    /// The outcome of `save`, which repeats some `earlier` calls that ended in doubt. A refusal says
+    /// that the table is not there and will not be, so those are settled before it is given.
+    pub(crate) async fn save_again(
+        &self,
+        (doubt, earlier): (&Doubt, &[Doubt]),
+        time_left: impl Fn() -> Option<Duration>,
+        save: impl AsyncFn() -> Result<Version>,
+    ) -> Result<Version> {
+        let refusal = match save().await {
+            Err(refusal) if !refusal.may_pass() && !matches!(refusal, Error::Cancelled(_)) => {
+                refusal
+            }
+            outcome => return outcome,
+        };
+        for other in earlier {
+            let settled = self.settle(other, time_left()).await;
+            settled.map_err(|_| Error::Unavailable(refusal.to_string()))?;
+        }
+        // One of them may have landed since the refusal.
+        let may_be_there = doubt.is_clear() && !earlier.iter().all(Doubt::is_clear);
+        if may_be_there { save().await } else { Err(refusal) }
+    }
+
     /// Has one gateway after another `run` a query to save it. Only [`Doubt::conclude_change`]
     /// makes an error true.
     pub async fn save(
@@ -59,27 +106,26 @@ impl Session {
         let began = Instant::now();
         let Moment { version: as_of, era } =
             self.insist(time_left, |gateway| gateway.far.clone().now()).await?;
-        let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
-        let save = Save { name: name.to_owned(), key: key.to_owned(), as_of, era };
+        let time_left = || time_left.map(|left| left.saturating_sub(began.elapsed()));
+        let call = new_call();
+        doubt.note_call(call, Moment { version: as_of, era });
+        let save =
+            Save { name: name.to_owned(), key: key.to_owned(), as_of, era, call: Some(call) };
         let attempt = |gateway| {
             let mut saved = run(gateway, save.clone()).try_filter_map(|of| ready(Ok(of.saved)));
             let unsaid =
                 || Error::OutcomeUnknown("the gateway did not say that it is saved".into());
-            let saved =
-                doubt.attempt_change(async move { saved.try_next().await?.ok_or_else(unsaid) });
-            // Once the name has been dropped, every further attempt would be refused too.
-            saved.map(|saved| match saved {
-                Err(error) if error.is_outdated() => {
-                    doubt.dispel();
-                    Ok(Err(error))
-                }
-                Err(error) if !error.is_overtaken() => Err(error),
-                last => Ok(last),
-            })
+            doubt
+                .attempt_change(async move { saved.try_next().await?.ok_or_else(unsaid) })
+                .map(until_refused)
         };
-        self.insist(time_left, attempt)
-            .await?
-            .inspect(|&version| self.hear_of(Moment { version, era }))
+        let mut saved = self.insist(time_left(), attempt).await?;
+        if saved.is_err()
+            && let Ok(CallOutcome::Committed(version)) = self.settle(doubt, time_left()).await
+        {
+            saved = Ok(version);
+        }
+        saved.inspect(|&version| self.hear_of(Moment { version, era }))
     }
 }
 

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
@@ -30,7 +28,6 @@ pub(crate) struct Sending<'a, Read> {
     /// The version that attempts are made as of. Without one, the next asks its gateway.
     as_of: Mutex<Option<Moment>>,
     began: Instant,
-    is_unread: Arc<AtomicBool>,
     /// Each attempt has a clone of this until it ends.
     under_way: Arc<()>,
     /// When an attempt as of each version was first found to have been overtaken by a drop.
@@ -47,13 +44,8 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         began: Instant,
     ) -> Self {
         let (staged, as_of) = (Mutex::new(staged.map(Arc::new)), Mutex::new(as_of));
-        let (is_unread, under_way, overtaken) = Default::default();
-        Self { ingest, doubt, rows, staged, as_of, began, is_unread, under_way, overtaken }
-    }
-
-    /// Whether the table itself has given any attempt an error.
-    pub(crate) fn has_failed_to_read(&self) -> bool {
-        self.is_unread.load(Relaxed)
+        let (under_way, overtaken) = Default::default();
+        Self { ingest, doubt, rows, staged, as_of, began, under_way, overtaken }
     }
 
     /// The version that the next attempt would be made as of, unless it would ask for one.
@@ -76,6 +68,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
             waited: self.began.elapsed(),
             ..self.ingest.clone()
         };
+        ingest.call.iter().for_each(|&call| doubt.note_call(call, known));
         let staged = self.staged.lock().clone();
         let sent = match staged {
             None => self.relay(gateway, ingest).await,
@@ -106,9 +99,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
     }
 
     async fn relay(&self, gateway: Arc<dyn Service>, ingest: Ingest) -> Result<Receipt> {
-        let (Rows { heading, batches }, is_unread) = ((self.rows)(), self.is_unread.clone());
-        let batches = batches.inspect_err(move |_| is_unread.store(true, Relaxed));
-        let rows = Rows { heading, batches: batches.boxed() };
+        let rows = (self.rows)();
         self.gather(self.doubt.attempt(rows, |rows| gateway.ingest(ingest, rows)).await?).await
     }
 
@@ -136,7 +127,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
 mod tests {
     use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
     use futures::channel::oneshot;
-    use futures::{FutureExt, stream};
+    use futures::{FutureExt, StreamExt, stream};
     use skyweave_ledger::{Change, Part};
     use skyweave_protocol::{Heading, Peer};
     use skyweave_sky::TilingPolicy;

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{maybe_done, pending, select};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{CallOutcome, Change, Version};
 use skyweave_protocol::{
     Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Rows, Service,
 };
@@ -184,7 +184,7 @@ impl Session {
         row_count: Option<u64>,
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
-        let ingest = &Ingest { call: Some(fresh_id().as_u128() as u64), ..ingest.clone() };
+        let ingest = &Ingest { call: Some(new_call()), ..ingest.clone() };
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
         let heard = || self.heard.lock().filter(|_| ingest.part.is_none());
         let (as_of, began) = (heard(), Instant::now());
@@ -219,9 +219,7 @@ impl Session {
         let as_of = as_of.or_else(heard);
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
         let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
-        let attempt = |gateway| {
-            sending.attempt(gateway).inspect(note).then(|sent| doubt.await_verdicts(sent))
-        };
+        let attempt = |gateway| sending.attempt(gateway).inspect(note);
         let sent = self
             .gateways
             .call_for(patch, turn.as_ref(), urgency, persistence, attempt)
@@ -231,11 +229,42 @@ impl Session {
         if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
             *self.heard.lock() = sending.as_of();
         }
-        // Unless a file is what is missing, a matched catalog is, and no attempt can use a later one.
-        if matches!(sent, Err(Error::NotFound(_))) && !sending.has_failed_to_read() {
-            doubt.dispel();
+        if sent.as_ref().err().is_none_or(Error::may_pass) {
+            return sent;
         }
-        sent
+        let time_left = || time_left.map(|left| left.saturating_sub(began.elapsed()));
+        let Ok(CallOutcome::Committed(_)) = Box::pin(self.settle(doubt, time_left())).await else {
+            return sent;
+        };
+        // The gateway that refused had not heard of that yet, and the next attempt gets the receipt.
+        let again = |gateway| {
+            sending.attempt(gateway).map(|sent| match sent {
+                Err(refusal) if !refusal.may_pass() => {
+                    Ok(Err(Error::OutcomeUnknown(refusal.to_string())))
+                }
+                sent => sent,
+            })
+        };
+        Box::pin(self.insist(time_left(), again)).await.flatten()
+    }
+
+    /// Ends a call, and finds out what its attempts have done. If any is in doubt, the ledger voids
+    /// those that linger, and its record says whether one was applied before.
+    pub(crate) async fn settle(
+        &self,
+        doubt: &Doubt,
+        time_left: Option<Duration>,
+    ) -> Result<CallOutcome> {
+        let Some((call, as_of)) = doubt.unsettled_call() else { return Ok(CallOutcome::Nothing) };
+        let outcome =
+            self.insist(time_left, |gateway| gateway.far.clone().settle(call, as_of)).await?;
+        match outcome {
+            CallOutcome::Committed(_) => {}
+            CallOutcome::Nothing => doubt.dispel(),
+            // The next call must not be as of so old a version too.
+            CallOutcome::Forgotten => *self.heard.lock() = None,
+        }
+        Ok(outcome)
     }
 
     /// A small batch's turn to be sent, if that comes early enough in the `time` that it has.
@@ -318,31 +347,28 @@ impl Session {
     ) -> Result<Version> {
         let began = Instant::now();
         let time_left = || time_left.map(|left| left.saturating_sub(began.elapsed()));
+        // The ledger keeps no record of a call that makes no version.
+        let is_recorded =
+            !matches!(change, Change::Expire(_) | Change::Drain(_) | Change::Serve(_));
         let changed = loop {
+            let number = || doubt.unsettled_call().map_or_else(new_call, |(call, _)| call);
+            let call = is_recorded.then(number).inspect(|&call| doubt.note_call(call, as_of));
             let attempt = |gateway: GatewayPeer| {
-                let changed = gateway.far.clone().change(change.clone(), as_of);
-                doubt.attempt_change(changed).map(|changed| match changed {
-                    Err(error) if !error.is_overtaken() && !error.is_outdated() => Err(error),
-                    last => Ok(last),
-                })
+                let changed = gateway.far.clone().change_in_call(change.clone(), as_of, call);
+                doubt.attempt_change(changed).map(until_refused)
             };
-            let changed = self.insist(time_left(), attempt).await.flatten();
-            // An attempt in doubt may have landed and then been undone, as a share is by an unshare.
-            // To ask afresh would do it a second time.
-            let may_be_undone =
-                matches!(change, Change::Share { .. } | Change::Transfer(..) | Change::Quota(..));
-            let may_ask_afresh = !may_be_undone || doubt.is_clear();
-            if !(may_ask_afresh && changed.as_ref().is_err_and(Error::is_outdated)) {
-                break changed;
+            let refusal = match self.insist(time_left(), attempt).await? {
+                Ok(version) => break Ok(version),
+                Err(refusal) => refusal,
+            };
+            match self.settle(doubt, time_left()).await {
+                Ok(CallOutcome::Committed(version)) => break Ok(version),
+                // What it was meant for has changed, as when a load that was to be given up is whole.
+                _ if refusal.is_outdated() && doubt.is_clear() => {}
+                _ => break Err(refusal),
             }
-            // The load that was to be given up has become a batch, so that is retracted instead.
-            doubt.dispel();
             as_of = self.rehearse(change, time_left()).await?;
         };
-        // Had an earlier attempt at a retraction landed, this one would have been given its version.
-        if matches!((change, &changed), (Change::Retract { .. }, Err(Error::NotFound(_)))) {
-            doubt.dispel();
-        }
         changed.inspect(|&version| self.hear_of(Moment { version, ..as_of }))
     }
 
@@ -373,6 +399,21 @@ impl Session {
             self.ask(move |gateway| gateway.far.clone().are_unused(catalog.clone(), keys.clone()))
         };
         looks.include((catalog, key), gap, ask).await
+    }
+}
+
+/// The number that all the attempts of a new call are to carry.
+pub(crate) fn new_call() -> u64 {
+    fresh_id().as_u128() as u64
+}
+
+/// Makes an inner error of a refusal that every further attempt as of the same version would get too.
+pub(crate) fn until_refused<T>(outcome: Result<T>) -> Result<Result<T>> {
+    match outcome {
+        Err(error) if error.may_pass() && !error.is_overtaken() && !error.is_outdated() => {
+            Err(error)
+        }
+        last => Ok(last),
     }
 }
 

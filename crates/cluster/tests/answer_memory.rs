@@ -72,8 +72,13 @@ async fn a_join_never_waits_for_the_memory_of_its_own_unread_side() {
     let gateway = cramped_gateway(&folder);
     let ingest = Ingest::new("stars", "all");
     gateway.clone().ingest(ingest, stars()).await.unwrap();
-    let save =
-        Save { name: "copy".into(), key: "once".into(), as_of: Default::default(), era: None };
+    let save = Save {
+        name: "copy".into(),
+        key: "once".into(),
+        as_of: Default::default(),
+        era: None,
+        call: None,
+    };
     assert_eq!(count(&gateway, "SELECT * FROM stars", Some(save)).await, Ok(STARS));
 
     // A saved result has no cells, so both sides come to the gateway, and both begin at once.

@@ -173,7 +173,13 @@ async fn a_batch_that_waited_on_disk_keeps_each_text_with_its_row() {
 #[tokio::test]
 async fn a_saved_piece_has_the_rows_of_all_its_turns() {
     let (gateway, _folder) = site(stars(ROWS), HUGE_COST).await;
-    let save = Some(Save { name: "ids".into(), key: "once".into(), as_of: Version(1), era: None });
+    let save = Some(Save {
+        name: "ids".into(),
+        key: "once".into(),
+        as_of: Version(1),
+        era: None,
+        call: None,
+    });
     let run = Run { save, ..Run::new(search("stars", &["id"]), Want::Rows) };
     pieces(&gateway, run, Vec::new()).await;
     assert_each_id_once(&rows_of(&gateway, search("ids", &[])).await);

@@ -33,6 +33,7 @@ async fn a_save_can_be_ended_for_as_long_as_it_waits_for_its_reader() {
     gateway.clone().ingest(ingest, pile()).await.unwrap();
 
     let save = Some(Save {
+        call: None,
         name: "copy".into(),
         key: "once".into(),
         as_of: Default::default(),

@@ -8,9 +8,10 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
+use crate::old_rules::Rules;
 use crate::{
-    Batch, Catalog, Contents, Fingerprint, Layout, Origin, OwnerId, Ownership, Part, Principal,
-    Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
+    Batch, Catalog, Contents, Fingerprint, Layout, Named, Origin, OwnerId, Ownership, Part,
+    Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -30,6 +31,9 @@ pub struct Catalogs {
     /// Set only in a copy that answers one user's query.
     #[serde(skip)]
     pub(crate) viewer: Option<Arc<Principal>>,
+    /// These are today's, except while an entry of an earlier format is being applied.
+    #[serde(skip)]
+    pub(crate) rules: Rules,
 }
 
 /// A bulk load of which only some parts are in.
@@ -170,12 +174,22 @@ impl Catalogs {
         }
     }
 
+    /// Whether an unfinished load of `name` that had `key` was retracted after `version`.
+    pub fn was_given_up(&self, name: &str, key: &str, version: Version) -> bool {
+        self.check_not_given_up(name, key, version).is_err()
+    }
+
+    /// The catalog that has what was sent to `name` and stored at `version`. A part is older than
+    /// the catalog that its load goes on to create, unless a drop has ended that load first.
+    pub fn destination_of(&self, name: &str, version: Version) -> Option<&Catalog> {
+        let later = || self.get(name).filter(|_| self.check_not_dropped(name, version).is_ok());
+        self.called(name, version).or_else(later)
+    }
+
     /// Whether an attempt that knew of `as_of` may have put `key` in a catalog that is still remembered.
     /// None gets in after a drop, so of those called `name`, only the first since then can have it.
     pub(crate) fn has_taken(&self, name: &str, key: &str, as_of: Version) -> bool {
-        let mut named = self.by_creation.values().filter(|catalog| catalog.name == name);
-        let first = named.find(|catalog| catalog.dropped.is_none_or(|dropped| dropped > as_of));
-        first.is_some_and(|catalog| match catalog.batch(key) {
+        self.named_from(name, as_of).is_some_and(|Named { catalog, .. }| match catalog.batch(key) {
             Ok(batch) => batch.is_some_and(|batch| batch.version > as_of),
             Err(_) => catalog.filed.through() > as_of,
         })
@@ -363,13 +377,23 @@ impl Catalogs {
     /// Refuses a drop of an unfinished load whose name a catalog has taken since `as_of`. The drop
     /// may not touch that catalog, so it could give no version that is without the name.
     ///
+    /// Nor may it touch a load that has begun since, or leave that behind with the grants of what it
+    /// drops. Its caller asks afresh.
+    ///
     /// A repeat of a drop that has been made passes, for it changes nothing.
     pub(crate) fn check_drop_frees(&self, name: &str, as_of: Version) -> Result<()> {
+        let has_loads = self.loads_of(name).any(|(_, load)| load.created <= as_of);
         let Some(newer) = self.get(name).filter(|catalog| catalog.created > as_of) else {
+            if self.rules == Rules::Current
+                && (has_loads || self.get(name).is_some())
+                && self.loads_of(name).any(|(_, load)| load.created > as_of)
+            {
+                return Err(Error::outdated(format!(
+                    "nothing was dropped, for a load of catalog '{name}' has begun meanwhile; ask again"
+                )));
+            }
             return Ok(());
         };
-        let has_loads =
-            self.loads.iter().any(|((of, _), load)| of == name && load.created <= as_of);
         if !has_loads && self.last_dropped.get(name).is_some_and(|last| *last > as_of) {
             return Ok(());
         }

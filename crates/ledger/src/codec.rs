@@ -11,7 +11,7 @@ use crate::old_formats::{OLDEST_FORMAT, Upgrade};
 
 /// Followers must agree on what every entry does, so this rises with any change to that, too.
 /// Before it does, [`old_formats`](crate::old_formats) must learn to read what this one wrote.
-const FORMAT: u8 = 11;
+const FORMAT: u8 = 12;
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;

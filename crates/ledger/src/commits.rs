@@ -4,11 +4,12 @@
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_sky::{Cell, Extremes};
+use skyweave_sky::Extremes;
 
 use crate::catalog::footprint;
 use crate::catalogs::taken;
-use crate::quota::least_bytes_of_table;
+use crate::groups::InLog;
+use crate::table_weight::least_bytes_of_table;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Record, Segment, Shape,
     Target, Version, Versions,
@@ -29,7 +30,7 @@ impl Catalogs {
     }
 
     /// Whether the columns of what is called `name` may differ from what they were at `version`.
-    fn have_columns_changed(&self, name: &str, key: &str, version: Version) -> bool {
+    pub fn have_columns_changed(&self, name: &str, key: &str, version: Version) -> bool {
         let loads = self.loads_of(name).map(|(_, load)| [&load.created, &load.shapes.amended]);
         let catalog = self.get(name).map(|catalog| [&catalog.created, &catalog.shapes.amended]);
         let amended = loads.chain(catalog).flatten();
@@ -137,18 +138,19 @@ impl Catalogs {
     pub(crate) fn commit(
         &mut self,
         commit: Commit,
-        logged_in: Option<Vec<Cell>>,
+        logged_in: Option<InLog>,
         heeds_loads: bool,
     ) -> Result<Version> {
         let cut = self.layout_of(&commit)?.clone();
         self.check_columns(&commit, &cut, heeds_loads)?;
         let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
         self.check_author(commit.author.as_ref(), &name)?;
-        // The batches of a group are small, and their gateway has looked for room.
         let is_new = matches!(commit.target, Target::Like(_)) && self.ownership(&name).is_none();
-        if logged_in.is_none() || is_new {
+        let least = if is_new { least_bytes_of_table(&cut) } else { 0 };
+        if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
+            space.check_room(least.max(*bytes) + object_bytes)?;
+        } else if logged_in.is_none() || is_new {
             let bytes: u64 = segments.iter().map(|segment| segment.bytes).sum();
-            let least = if is_new { least_bytes_of_table(&cut) } else { 0 };
             self.check_room(commit.author.as_ref(), &name, bytes.max(least))?;
         }
         for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
@@ -203,7 +205,7 @@ impl Catalogs {
             parts: Vec::new(),
             shapes: load.parts.values().map(|&(.., shape)| renumbered(shape)).collect(),
             matches,
-            footprint: logged_in.unwrap_or_else(|| footprint(&segments)),
+            footprint: logged_in.map_or_else(|| footprint(&segments), |log| log.footprint),
         };
         if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
             batch.shapes = Vec::new();

@@ -70,6 +70,13 @@ pub enum Entry {
     AskTurn(Turn),
     /// Takes the turn with this id out of that queue.
     EndTurn(u128),
+    /// An entry of format 11 or earlier, which is judged by [the rules of that time](crate::old_rules).
+    /// Nothing proposes one: this is put around it as it is read.
+    OfFormat11(Box<Entry>),
+    /// A change, with the number of the call that asks for it, and who does.
+    Asked(Option<u64>, Option<Author>, Box<Entry>),
+    /// Voids all further attempts of the call with this number, which was made as of this version.
+    Close(u64, Version),
 }
 
 impl Entry {
@@ -79,9 +86,15 @@ impl Entry {
         Self::Since(position, Box::new(self))
     }
 
-    /// What it proposes, without saying when its copies were confirmed or what was looked up.
+    /// What it proposes, without saying who asks, when its copies were confirmed or what was looked up.
     pub fn bare(&self) -> &Self {
-        if let Self::Since(_, entry) | Self::LookedUp(_, entry) = self { entry } else { self }
+        match self {
+            Self::Since(_, entry)
+            | Self::LookedUp(_, entry)
+            | Self::OfFormat11(entry)
+            | Self::Asked(.., entry) => entry.bare(),
+            bare => bare,
+        }
     }
 }
 

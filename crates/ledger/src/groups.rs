@@ -8,8 +8,11 @@ use skyweave_error::Result;
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
+use crate::old_rules::Rules;
+use crate::quota::share;
 use crate::{
-    Commit, Logged, Numbering, ObjectNumbers, Position, Segment, State, Version, Versions,
+    Catalogs, Commit, Logged, Numbering, ObjectNumbers, Position, Segment, Space, State, Version,
+    Versions,
 };
 
 /// A proposer asks for its verdicts at once, unless it was paused, and then it is left in doubt.
@@ -74,6 +77,49 @@ pub struct Verdicts {
 /// The verdicts on the latest groups that this process has applied, by their log segments.
 pub(crate) type LatestVerdicts = Vector<(SegmentId, Arc<Verdicts>)>;
 
+/// What stands in for the segments of a batch whose rows are in a log segment.
+#[derive(Default)]
+pub(crate) struct InLog {
+    pub(crate) footprint: Vec<Cell>,
+    /// The space that it must fit in, as the earlier batches of its group have left it.
+    pub(crate) space: Option<Space>,
+    /// Its share of the log segment.
+    pub(crate) bytes: u64,
+    /// What the objects that its group founds count for.
+    pub(crate) object_bytes: u64,
+}
+
+/// The room that the batches of one log segment take in a private space. That segment joins its
+/// catalog only after the last of them, and to add up a space for each would be slow.
+#[derive(Default)]
+pub(crate) struct Room {
+    log_bytes: u64,
+    log_rows: u64,
+    object_bytes: u64,
+    /// The space before the group, once a batch has needed it.
+    space: Option<Space>,
+    taken_bytes: u64,
+}
+
+impl Room {
+    pub(crate) fn new(log: &Segment, object_bytes: u64) -> Self {
+        let (log_bytes, log_rows) = (log.bytes, log.home_rows.into());
+        Self { log_bytes, log_rows, object_bytes, ..Self::default() }
+    }
+
+    fn for_next(&mut self, catalogs: &Catalogs, commit: &Commit, footprint: Vec<Cell>) -> InLog {
+        let is_limited = catalogs.rules == Rules::Current
+            && commit.author.as_ref().is_some_and(|author| !author.is_operator);
+        if is_limited && self.space.is_none() {
+            self.space = catalogs.limiting_space(commit.author.as_ref(), &commit.catalog);
+        }
+        let so_far = |of: Space| Space { used_bytes: of.used_bytes + self.taken_bytes, ..of };
+        let space = self.space.clone().filter(|_| is_limited).map(so_far);
+        let bytes = share(self.log_bytes, commit.fingerprint.rows, self.log_rows);
+        InLog { footprint, space, bytes, object_bytes: self.object_bytes }
+    }
+}
+
 /// What has become of the batches of one log segment so far.
 pub(crate) struct Progress {
     verdicts: Verdicts,
@@ -122,9 +168,9 @@ impl State {
         since: Position,
     ) -> Result<()> {
         self.check_safe([&log], since)?;
-        let mut progress = Progress::new(None);
+        let (mut progress, mut room) = (Progress::new(None), Room::new(&log, 0));
         for member in commits {
-            self.commit_next(&mut progress, member, since);
+            self.commit_next(&mut progress, &mut room, member, since);
         }
         self.finish_group(progress, log);
         Ok(())
@@ -134,15 +180,18 @@ impl State {
     pub(crate) fn commit_next(
         &mut self,
         progress: &mut Progress,
+        room: &mut Room,
         (commit, footprint): (Commit, Vec<Cell>),
         since: Position,
     ) {
         let (before, rows) = (self.version(), commit.fingerprint.rows as u32);
         let name = progress.a_batch.is_none().then(|| (commit.catalog.clone(), commit.key.clone()));
         let Verdicts { each, numbering } = &mut progress.verdicts;
-        let verdict =
-            self.commit(commit, Some(footprint), Some(since), numbering.objects.is_some());
+        let in_log = room.for_next(&self.catalogs, &commit, footprint);
+        let bytes = in_log.bytes;
+        let verdict = self.commit(commit, Some(in_log), Some(since), numbering.objects.is_some());
         if self.version() > before {
+            room.taken_bytes += bytes;
             return progress.note_committed(self.version(), name);
         }
         numbering.void.push(each.len() as u64);

@@ -42,7 +42,10 @@ impl Ledger {
     /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
     pub async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
         let known = self.state.read().position;
-        let position = self.log.append(encode(entry).map_err(WriteError::Refused)?).await?;
+        let bytes = encode(entry).map_err(WriteError::Refused)?;
+        // Every follower would stop for good at an entry that it cannot read.
+        decode::<Entry>(&bytes, "a new entry").map_err(WriteError::Refused)?;
+        let position = self.log.append(bytes).await?;
         if position <= known {
             let cause = format!("the ledger has gone back from position {known}");
             return Err(WriteError::InDoubt(Error::Unavailable(cause)));

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::{Cell, Radius};
 
-use crate::groups::Progress;
+use crate::groups::{InLog, Progress, Room};
+use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, OwnerId, Position, Segment,
     Spots, State, Version,
@@ -199,7 +200,7 @@ impl State {
     pub fn foregone_verdict(&self, commit: &Commit) -> Option<Result<Version>> {
         let (mut next, commit) =
             (self.clone(), Commit { epoch: self.calendar.now, ..commit.clone() });
-        let verdict = next.commit(commit, Some(Vec::new()), Some(self.position), true);
+        let verdict = next.commit(commit, Some(InLog::default()), Some(self.position), true);
         (next.version() == self.version()).then_some(verdict)
     }
 
@@ -238,10 +239,13 @@ impl State {
         self.check_safe(founded.iter().chain([&group.log]), since)?;
         let [mut of_objects, mut of_batches] =
             [0, column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
+        let least = if companion.is_none() { LEAST_TABLE_BYTES } else { 0 };
+        let object_bytes = founded.as_ref().map_or(0, |log| log.bytes.max(least));
+        let mut room = Room::new(&group.log, object_bytes);
         let (mut next, mut counts) = (self.clone(), founded_counts.into_iter());
         for (commit, footprint) in group.commits {
             let hash = commit.fingerprint.hash;
-            next.commit_next(&mut of_batches, (commit, footprint.clone()), since);
+            next.commit_next(&mut of_batches, &mut room, (commit, footprint.clone()), since);
             if let Some(verdict) = of_batches.first_void() {
                 return if is_alone { verdict } else { Err(group_is_divided()) };
             }

@@ -1,4 +1,4 @@
-//! Reading what earlier releases stored: entries and checkpoints of formats 9 and 10, and the
+//! Reading what earlier releases stored: entries and checkpoints of formats 9 to 11, and the
 //! contents of back-ups of format 1.
 //!
 //! The types here are those of format 10, and must never change. Each is converted to today's type
@@ -7,6 +7,7 @@
 //!
 //! Format 10 only added variants at the end of an enum, and fields at the end of the state. So
 //! format 9 is read as if zeros followed it, which makes each such field `None`, 0 or empty.
+//! Format 12 did the same to format 11, which is therefore read with today's types.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,18 +40,22 @@ pub(crate) trait Upgrade: Sized {
 
 impl Upgrade for today::Entry {
     fn upgrade(format: u8, body: &[u8]) -> Result<Self> {
-        Ok(match read(body)? {
-            Entry::Change(Change::Drop(name), as_of) if format == 9 => {
-                Self::DropOfFormat9(name, as_of)
-            }
-            entry => entry.into(),
-        })
+        let entry = match format {
+            11 => read(body)?,
+            _ => match read(body)? {
+                Entry::Change(Change::Drop(name), as_of) if format == 9 => {
+                    Self::DropOfFormat9(name, as_of)
+                }
+                entry => entry.into(),
+            },
+        };
+        Ok(Self::OfFormat11(Box::new(entry)))
     }
 }
 
 impl Upgrade for today::State {
-    fn upgrade(_: u8, body: &[u8]) -> Result<Self> {
-        read::<State>(body).map(Self::from)
+    fn upgrade(format: u8, body: &[u8]) -> Result<Self> {
+        if format == 11 { read(body) } else { read::<State>(body).map(Self::from) }
     }
 }
 
@@ -199,6 +204,7 @@ impl From<State> for today::State {
     fn from(old: State) -> Self {
         Self {
             calls: Default::default(),
+            closed_calls: Default::default(),
             foundings: Default::default(),
             turns: Default::default(),
             position: old.position,

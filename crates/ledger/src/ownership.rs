@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
+use crate::old_rules::Rules;
 use crate::principal::{governing_name, space_of};
-use crate::{Author, Catalog, Catalogs, Principal, Right, State, Version};
+use crate::{Author, Catalog, Catalogs, Change, Principal, Right, State, Version};
 
 /// Stands for all users in a grant. No token can have this name, for it has a space.
 pub const EVERYONE: &str = "all users";
@@ -108,17 +109,36 @@ impl Catalogs {
         if who.needs_grant(name) {
             self.find(Some(who), name, self.version)?;
         }
+        match wanted {
+            Use::Manage => self.check_manager(&who.author(), name),
+            // A name that is taken is a conflict, whoever has it.
+            Use::Save => Ok(()),
+            _ => self.check_author(Some(&who.author()), name),
+        }
+    }
+
+    /// Succeeds if the `author` of a change still has the grant or the ownership that it takes.
+    pub(crate) fn check_may_ask(&self, author: &Author, change: &Change) -> Result<()> {
+        match change {
+            Change::Retract { catalog, .. } => self.check_author(Some(author), catalog),
+            Change::Drop(catalog)
+            | Change::Transfer(catalog, _)
+            | Change::Rename(catalog, _)
+            | Change::Share { catalog, .. } => self.check_manager(author, catalog),
+            Change::Expire(_) | Change::Drain(_) | Change::Serve(_) | Change::Quota(..) => Ok(()),
+        }
+    }
+
+    fn check_manager(&self, author: &Author, name: &str) -> Result<()> {
         match self.ownership(name).as_ref().map(|of| of.owner.as_deref()) {
-            Some(owner) if wanted == Use::Manage && owner != Some(&who.user) => {
+            Some(owner) if !author.is_operator && owner != Some(&author.user) => {
                 let whom = owner.unwrap_or("the operator");
                 Err(Error::Denied(format!(
                     "that takes the admin right, or the owner of '{name}', and the token of {} is neither; ask {whom}",
-                    who.user
+                    author.user
                 )))
             }
-            // A name that is taken is a conflict, whoever has it.
-            _ if wanted == Use::Save => Ok(()),
-            _ => self.check_author(Some(&who.author()), name),
+            _ => self.check_author(Some(author), name),
         }
     }
 
@@ -138,9 +158,18 @@ impl Catalogs {
     }
 
     /// That of the catalog called `name` or, while there is none, of an unfinished load of it.
+    /// A load has an owner but no grants, for those end with the catalog that it began beside.
     pub fn ownership(&self, name: &str) -> Option<Arc<Ownership>> {
         let name = governing_name(name);
-        let of_load = || Some(self.loads_of(name).next()?.1.ownership.clone());
+        let of_load = || {
+            let copied = &self.loads_of(name).next()?.1.ownership;
+            Some(match self.rules {
+                Rules::Current => {
+                    Ownership { owner: copied.owner.clone(), ..Default::default() }.into()
+                }
+                Rules::OfFormat11 => copied.clone(),
+            })
+        };
         self.get(name).map(|catalog| catalog.ownership.clone()).or_else(of_load)
     }
 
@@ -155,7 +184,8 @@ impl Catalogs {
             || self.called(name, version).is_some_and(|of| self.shows(Some(who), of))
     }
 
-    fn called(&self, name: &str, version: Version) -> Option<&Catalog> {
+    /// The catalog that was called `name` at `version`, whoever may see it.
+    pub fn called(&self, name: &str, version: Version) -> Option<&Catalog> {
         self.kept().find(|catalog| catalog.is_in(version) && catalog.name_at(version) == name)
     }
 

@@ -3,15 +3,12 @@
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
+use crate::old_rules::Rules;
 use crate::principal::space_of;
-use crate::{Author, Catalogs, EVERYONE, Layout, Owner, Version, check_user_name};
+use crate::table_weight::least_bytes_of_table;
+use crate::{Author, Catalog, Catalogs, EVERYONE, Owner, Version, Versions, check_user_name};
 
 const USUAL_QUOTA_BYTES: u64 = 1 << 30;
-
-/// Every gateway keeps the columns of every table. So a table counts for this many times what its
-/// columns take, and for so much at least, and no user can fill the gateways with empty ones.
-const BYTES_PER_BYTE_OF_COLUMNS: u64 = 1000;
-const LEAST_TABLE_BYTES: u64 = 4 << 20;
 
 /// What is dropped or retracted stays on the disks until its versions expire. That may come to this
 /// many quotas.
@@ -50,19 +47,41 @@ impl Space {
     }
 }
 
-pub(crate) fn least_bytes_of_table(layout: &Layout) -> u64 {
-    (layout.schema.fields().size() as u64 * BYTES_PER_BYTE_OF_COLUMNS).max(LEAST_TABLE_BYTES)
+impl Catalog {
+    fn bytes_shown(&self) -> u64 {
+        let retracted = self.stretches_retracted_by(self.last_changed());
+        // The bytes and the rows of the segments that have no retracted rows, and of those that may have some.
+        let (mut whole, mut mixed) = ((0, 0), (0, 0));
+        for segment in self.segments.iter() {
+            let Versions { oldest, newest } = segment.versions;
+            let sums = match retracted.last_from(newest) {
+                Some(gone) if gone.contains(oldest) && gone.contains(newest) => continue,
+                Some(gone) if gone.newest >= oldest => &mut mixed,
+                _ => &mut whole,
+            };
+            let rows = u64::from(segment.committed_rows());
+            let void = u64::from(segment.home_rows) - rows;
+            let bytes = segment.bytes - share(segment.bytes, void, segment.home_rows.into());
+            *sums = (sums.0 + bytes, sums.1 + rows);
+        }
+        let shown = self.rows_shown(self.totals(), self.last_changed());
+        whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1)
+    }
+}
+
+/// The part of some `bytes` that falls to so many `rows` of `all_rows`.
+pub(crate) fn share(bytes: u64, rows: u64, all_rows: u64) -> u64 {
+    (u128::from(bytes) * u128::from(rows.min(all_rows)) / u128::from(all_rows.max(1))) as u64
 }
 
 impl Owner<'_> {
     /// What it counts for at the latest version, and what only older versions have besides.
+    ///
+    /// The ledger knows the size of each segment, but not of each batch. So where a segment has both
+    /// retracted rows and others, they are taken to be equally wide.
     pub fn counted_bytes(&self) -> (u64, u64) {
-        let (bytes, rows) = self.segments.iter().fold((0, 0), |(bytes, rows), segment| {
-            (bytes + segment.bytes, rows + u64::from(segment.home_rows))
-        });
-        let shown = self.catalog.map_or(rows, |of| of.rows_shown(of.totals(), of.last_changed()));
-        let live =
-            (u128::from(bytes) * u128::from(shown.min(rows)) / u128::from(rows.max(1))) as u64;
+        let bytes = self.segments.iter().map(|segment| segment.bytes).sum();
+        let live = self.catalog.map_or(bytes, Catalog::bytes_shown);
         let least = least_bytes_of_table(self.layout);
         if self.name.is_some() { (live.max(least), bytes - live) } else { (0, bytes.max(least)) }
     }
@@ -75,7 +94,11 @@ impl Catalogs {
         let catalogs = self.kept().map(|catalog| (&catalog.name, catalog.as_owner()));
         let loads = self.loads.iter().map(|((name, _), load)| (name, load.as_owner(name)));
         let theirs = catalogs.chain(loads).filter(|(name, _)| space_of(name) == Some(user));
-        let (used_bytes, old_bytes) = (theirs.map(|(_, table)| table.counted_bytes()))
+        let count = match self.rules {
+            Rules::Current => Owner::counted_bytes,
+            Rules::OfFormat11 => Owner::counted_evenly,
+        };
+        let (used_bytes, old_bytes) = (theirs.map(|(_, table)| count(&table)))
             .fold((0, 0), |(used, old), table| (used + table.0, old + table.1));
         let quota_bytes = quota.copied().unwrap_or(USUAL_QUOTA_BYTES);
         Space { user: user.into(), used_bytes, old_bytes, quota_bytes }

@@ -7,7 +7,29 @@ use skyweave_error::{Error, Result, invalid};
 use crate::principal::space_of;
 use crate::{Catalog, Catalogs, Version};
 
+/// A stretch of versions in which a catalog had some name.
+#[derive(Clone, Copy)]
+pub struct Named<'a> {
+    /// The catalog, which may be called otherwise by now.
+    pub catalog: &'a Catalog,
+    /// The version that created it or renamed it so.
+    pub from: Version,
+    /// The version that dropped it or gave it another name, if any has.
+    pub until: Option<Version>,
+}
+
 impl Catalog {
+    fn times_named<'a>(&'a self, name: &str) -> impl Iterator<Item = Named<'a>> {
+        let former = self.former_names.iter().map(|(name, until)| (name, Some(*until)));
+        let starts = [self.created].into_iter().chain(self.former_names.iter().map(|(_, at)| *at));
+        let all = former.chain([(&self.name, self.dropped)]).zip(starts);
+        all.filter(move |((then, _), _)| *then == name).map(|((_, until), from)| Named {
+            catalog: self,
+            from,
+            until,
+        })
+    }
+
     /// The name that it had at `version`. Before it was created, this is its first.
     pub fn name_at(&self, version: Version) -> &String {
         let then = self.former_names.iter().find(|(_, until)| version < *until);
@@ -30,6 +52,13 @@ impl Catalog {
 }
 
 impl Catalogs {
+    /// The catalog that had `name` at `version`, or else the first to take it afterwards.
+    pub fn named_from(&self, name: &str, version: Version) -> Option<Named<'_>> {
+        let all = self.kept().flat_map(|catalog| catalog.times_named(name));
+        all.filter(|named| named.until.is_none_or(|until| until > version))
+            .min_by_key(|named| named.from)
+    }
+
     /// Renames what was called `name` at `as_of`, and gives the first version that has the `new` name.
     pub(crate) fn rename(&mut self, name: &str, new: String, as_of: Version) -> Result<Version> {
         /// Every gateway keeps them.

@@ -8,9 +8,10 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
-use crate::calls::LatestCalls;
-use crate::groups::LatestVerdicts;
+use crate::calls::{ClosedCalls, LatestCalls, subject_of};
+use crate::groups::{InLog, LatestVerdicts};
 use crate::objects::{Foundings, check_not_companion};
+use crate::old_rules::Rules;
 use crate::proofs::Proofs;
 use crate::teams::Teams;
 use crate::{
@@ -56,6 +57,8 @@ pub struct State {
     pub(crate) foundings: Foundings,
     /// Who is waiting to found more.
     pub turns: Turns,
+    /// The calls whose attempts can no longer take effect.
+    pub(crate) closed_calls: ClosedCalls,
 }
 
 /// One process's time as steward.
@@ -157,6 +160,7 @@ impl State {
     /// is void, this says why, and changes nothing but the position.
     pub fn apply(&mut self, position: Position, entry: Entry) -> Result<Version> {
         self.position = position;
+        self.calls.begin_by(self.version());
         self.take(entry, None)
     }
 
@@ -165,6 +169,27 @@ impl State {
         let position = self.position;
         match entry {
             Entry::Since(since, entry) => return self.take(*entry, Some(since)),
+            Entry::OfFormat11(entry) => {
+                self.catalogs.rules = Rules::OfFormat11;
+                let verdict = self.take(*entry, since);
+                self.catalogs.rules = Rules::Current;
+                return verdict;
+            }
+            Entry::Asked(call, author, entry) => {
+                if let Entry::Change(change, as_of) = entry.bare() {
+                    self.closed_calls.check_open(call, *as_of)?;
+                    author.iter().try_for_each(|of| self.catalogs.check_may_ask(of, change))?;
+                }
+                let (before, version) = (self.version(), self.take(*entry, since)?);
+                if self.version() > before {
+                    self.calls.note(call, None, version, 0);
+                }
+                return Ok(version);
+            }
+            Entry::Close(call, as_of) => {
+                self.check_has_reached(as_of)?;
+                self.closed_calls.close(call, as_of, self.version(), self.calendar.now)?
+            }
             Entry::Doubt(doubts) => {
                 doubts.into_iter().for_each(|of| self.proofs.doubt(of, position))
             }
@@ -233,17 +258,16 @@ impl State {
         outcome
     }
 
-    /// A batch that has no segments of its own comes with its `footprint`.
+    /// A batch that has no segments of its own says how it is `in_log`.
     pub(crate) fn commit(
         &mut self,
         mut commit: Commit,
-        footprint: Option<Vec<Cell>>,
+        in_log: Option<InLog>,
         since: Option<Position>,
         has_objects: bool,
     ) -> Result<Version> {
         if let Some(lookup) = commit.fit.as_mut().and_then(|fit| fit.lookup.take()) {
-            return self
-                .knowing(lookup, |state| state.commit(commit, footprint, since, has_objects));
+            return self.knowing(lookup, |state| state.commit(commit, in_log, since, has_objects));
         }
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         // Entries of older formats have no fit, and must still do just what they did.
@@ -274,6 +298,7 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
+        self.closed_calls.check_open(commit.call, *as_of)?;
         if !has_objects && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
             self.catalogs.check_association(catalog, false)?;
         }
@@ -285,8 +310,9 @@ impl State {
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at, call) = (commit.fingerprint.rows, self.calendar.now, commit.call);
-        let version = self.catalogs.commit(commit, footprint, since.is_some())?;
-        self.calls.note(call, version, rows);
+        let subject = subject_of(catalog, key, *part);
+        let version = self.catalogs.commit(commit, in_log, since.is_some())?;
+        self.calls.note(call, Some(subject), version, rows);
         if let Some((catalog, key)) = name {
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }

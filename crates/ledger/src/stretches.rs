@@ -30,8 +30,12 @@ impl Stretches {
 
     /// The one that has `version`.
     pub(crate) fn around(&self, version: Version) -> Option<Versions> {
-        let (&oldest, &newest) = self.0.get_prev(&version)?;
-        (version <= newest).then_some(Versions { oldest, newest })
+        self.last_from(version).filter(|stretch| version <= stretch.newest)
+    }
+
+    /// The last that begins no later than `version`.
+    pub(crate) fn last_from(&self, version: Version) -> Option<Versions> {
+        self.0.get_prev(&version).map(|(&oldest, &newest)| Versions { oldest, newest })
     }
 
     /// Adds `batch`, and joins it to the stretches of the catalog's batches on either side.

@@ -4,12 +4,12 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Amendment, Association, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit,
-    Footprint, Group, Holder, Holders, Layout, Match, Member, Move, NodeId, OwnerId, Part,
-    Position, Replacement, Seen, Segment, Spots, State, Status, Target, Version, Versions,
+    Amendment, Association, Beat, Change, Commit, Decision, Doubt, EmbeddedLog, Entry, Fingerprint,
+    Fit, Footprint, Group, Holder, Holders, Layout, Ledger, Match, Member, Move, NodeId, OwnerId,
+    Part, Position, Replacement, Seen, Segment, Spots, State, Status, Target, Version, Versions,
     columns_changed, group_is_divided, objects_changed,
 };
 use skyweave_sky::{Cell, Radius};
@@ -731,4 +731,27 @@ fn an_association_founds_nothing_unless_all_its_batches_are_new() {
     assert_eq!(cluster.apply(association(&cluster, &["b", "a"], 0)), Err(group_is_divided()));
     assert!(cluster.apply(Entry::Commit(cluster.staged("without objects"))).is_err());
     assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 2));
+}
+
+#[test]
+fn a_closed_call_stays_void_after_a_checkpoint() {
+    let mut cluster = Cluster::new();
+    cluster.apply(Entry::Close(7, Version(0))).unwrap();
+    cluster.0 = postcard::from_bytes(&postcard::to_stdvec(&cluster.0).unwrap()).unwrap();
+    let is_taken = [7, 8].map(|call| {
+        cluster.apply(Entry::Commit(Commit { call: Some(call), ..cluster.staged("a") })).is_ok()
+    });
+    assert_eq!(is_taken, [false, true]);
+}
+
+#[tokio::test]
+async fn an_entry_that_no_follower_could_read_is_not_appended() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap()));
+    let deep = (0..100).fold(DataType::Int64, |item, _| DataType::new_list(item, true));
+    let mut commit = Cluster::new().staged("a");
+    let Target::Like(layout) = &mut commit.target else { unreachable!() };
+    Arc::make_mut(layout).schema = Schema::new(vec![Field::new("deep", deep, true)]).into();
+    assert!(ledger.propose(&Entry::Commit(commit)).await.is_err());
+    assert_eq!(ledger.latest().await.unwrap().position, Position(0));
 }

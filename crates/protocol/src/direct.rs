@@ -21,7 +21,7 @@ use skyweave_query::{Binding, Unit};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, DiskId, Epoch, StagingId};
 
-use crate::{Acknowledgement, Era, Node, Peer, Sealable, Sealed, Timings};
+use crate::{Acknowledgement, Era, Ingest, Node, Peer, Sealable, Sealed, Timings};
 
 /// What a sender needs to cut a catalog's visits, and to reach the nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -249,8 +249,16 @@ pub struct Handover {
     pub waited: Duration,
     /// The era in which the sender heard of `as_of`.
     pub era: Option<Era>,
-    /// As in [`Ingest`](crate::Ingest).
+    /// As in [`Ingest`].
     pub call: Option<u64>,
+}
+
+impl Handover {
+    /// What its sender would ask for if it relayed the same `visit`.
+    pub fn as_ingest(&self, visit: &Visit) -> Ingest {
+        let (&Self { as_of, era, waited, call, .. }, matches) = (self, visit.matches.clone());
+        Ingest { matches, as_of, era, waited, call, ..Ingest::new(&visit.catalog, &visit.key) }
+    }
 }
 
 /// A receipt that lacks the pairs which its sender has already.

@@ -48,7 +48,7 @@ pub enum Start {
 pub struct Cursor {
     /// Every event up to this version has been given, and no later one.
     pub version: Version,
-    /// When the catalog was created, unless it is still awaited.
+    /// When the catalog got the name that is followed, unless it is still awaited.
     pub created: Option<Version>,
     /// The same version, with the store or cluster that has it.
     pub origin: Option<Origin>,

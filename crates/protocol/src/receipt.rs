@@ -5,6 +5,7 @@
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
@@ -39,7 +40,7 @@ pub struct Receipt {
     pub timings: Timings,
     /// The era in which the batch was acknowledged. A receipt that is looked up has none.
     pub era: Option<Era>,
-    /// That of its version, if it has matches. Pairs that are read later must come from the same.
+    /// That of its version, if it has matches or objects. Those that are read later must come from the same.
     pub digest: Option<Digest>,
     /// The object of each of its rows, if its catalog has objects.
     pub objects: Option<crate::Objects>,
@@ -102,6 +103,28 @@ impl Acknowledgement {
     /// For a receipt that is complete as it is.
     pub fn alone(receipt: Receipt) -> Self {
         Self { receipt, rest: stream::empty().boxed() }
+    }
+
+    /// The same, with only the tables that pass `is_kept`, and only their pairs.
+    #[must_use]
+    pub fn with_only(mut self, is_kept: impl Fn(&Matches) -> bool) -> Self {
+        if self.receipt.matches.iter().all(&is_kept) {
+            return self;
+        }
+        let all = std::mem::take(&mut self.receipt.matches).into_iter().enumerate();
+        let kept: Vec<usize>;
+        (kept, self.receipt.matches) = all.filter(|(_, table)| is_kept(table)).unzip();
+        let rest = self.rest.try_filter_map(move |sequel| {
+            let renumbered = |number| kept.binary_search(&number).ok();
+            ready(Ok(match sequel {
+                Sequel::Pairs(number, pairs) => {
+                    renumbered(number).map(|new| Sequel::Pairs(new, pairs))
+                }
+                Sequel::Unanswerable(number) => renumbered(number).map(Sequel::Unanswerable),
+                Sequel::Timings(_) => Some(sequel),
+            }))
+        });
+        Self { receipt: self.receipt, rest: rest.boxed() }
     }
 
     /// The receipt with all its pairs or, if they are too many to hold, with none.

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
-    Author, Change, Digest, Layout, Mark, MatchList, Origin, Ownership, Part, Principal, Space,
-    Version, schema_bytes,
+    Author, CallOutcome, Change, Digest, Layout, Mark, MatchList, Origin, Ownership, Part,
+    Principal, Space, Version, schema_bytes,
 };
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key};
@@ -94,7 +94,21 @@ pub trait Service: Ping {
     async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment>;
 
     /// Changes what there was `as_of` then, and gives the first version that shows it.
-    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version>;
+    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
+        self.change_in_call(change, as_of, None).await
+    }
+
+    /// The same, as one of the attempts of the `call` that has this random number.
+    async fn change_in_call(
+        self: Arc<Self>,
+        change: Change,
+        as_of: Moment,
+        call: Option<u64>,
+    ) -> Result<Version>;
+
+    /// Voids every further attempt of a `call` that was made `as_of` then, and says what the earlier
+    /// ones did. This is for an ingest, a save, or a change that makes a version.
+    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome>;
 
     /// Pins the latest version and ships those of its segments that are `wanted`, which the caller
     /// may choose once it has seen the contents. They are kept for as long as the shipment lasts.
@@ -310,6 +324,8 @@ pub struct Save {
     pub as_of: Version,
     /// The era in which `as_of` was heard of.
     pub era: Option<Era>,
+    /// A random number that all the attempts of one call share.
+    pub call: Option<u64>,
 }
 
 impl Run {

@@ -65,6 +65,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         Entry::Claim(name, _) => trace.note("terms", name),
         Entry::Change(change, _) => trace.note("changes", format_args!("{change:?}, {version}")),
         Entry::Drain(node, _) => trace.note("changes", format_args!("Drain({node:?}), {version}")),
+        Entry::Close(..) => trace.note("calls closed", position),
         Entry::Hold(_) => trace.count("holds", 1),
         Entry::Join(members) => trace.note("joins", format_args!("{members:?}")),
         Entry::Decide(_, Decision::Beat(_)) => {
@@ -86,6 +87,8 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::Waits(_)
         | Entry::DropOfFormat9(..)
         | Entry::LookedUp(..)
+        | Entry::OfFormat11(_)
+        | Entry::Asked(..)
         | Entry::Since(..) => {}
     }
 }

@@ -20,7 +20,7 @@ use crate::plain;
 pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
 
 /// The first byte of every note. Two processes that differ in it refuse each other.
-const PROTOCOL: u8 = 20;
+const PROTOCOL: u8 = 21;
 
 /// Arrow's usual 64 would add about 600 bytes to every segment, however few its rows.
 const ALIGNMENT_BYTES: usize = 8;

@@ -234,10 +234,12 @@ impl Staged {
 
     /// The whole receipt: what the gateway sent, and those of the nodes' pairs that still stand.
     pub(crate) fn complete(&self, mut receipt: Receipt, standing: &[bool]) -> Result<Receipt> {
-        let matched = self.brief.read()?.matched;
-        let matched = receipt.matches.iter_mut().zip(matched).filter(|(_, of)| of.is_some());
-        for (task, (matches, _)) in matched.enumerate() {
-            let Some(batches) = &mut matches.batches else { continue };
+        let Brief { visit, matched, .. } = self.brief.read()?;
+        let matched = visit.matches.iter().zip(matched).filter(|(_, of)| of.is_some());
+        for (task, (wanted, _)) in matched.enumerate() {
+            // A table is left out if its sender may no longer see it.
+            let table = receipt.matches.iter_mut().find(|table| table.wanted.name == wanted.name);
+            let Some(batches) = table.and_then(|table| table.batches.as_mut()) else { continue };
             for (of_order, _) in self.matches.iter().zip(standing).filter(|(_, stands)| **stands) {
                 let pairs =
                     of_order.get(task).ok_or_else(|| Error::internal("pairs went astray"))?;

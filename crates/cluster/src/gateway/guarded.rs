@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::stream::{BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Change, EVERYONE, Mark, Match, Principal, Right, Space, State, Use, Version, split_name,
-    without_suggestions,
+    CallOutcome, Change, EVERYONE, Mark, Match, Principal, Right, Space, State, Use, Version,
+    split_name, without_suggestions,
 };
 use skyweave_protocol::{
-    Acknowledgement, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest, Matches,
-    Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route, Rows,
-    Run, Running, Service, Shipment, User,
+    Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
+    Matches, Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply,
+    Route, Rows, Run, Running, Service, Shipment, User,
 };
 use skyweave_query::{Question, Source};
 use skyweave_store::{DiskCondition, SegmentId, batch_bytes};
@@ -25,6 +26,12 @@ use crate::{Density, Overview};
 
 /// Rows take less room once they are stored, but a batch of this many quotas will not fit.
 const MOST_QUOTAS_SENT: u64 = 8;
+
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+fn is_far_too_much(sent_bytes: u64, space: &Space) -> bool {
+    sent_bytes / MOST_QUOTAS_SENT > space.quota_bytes.max(space.used_bytes)
+}
 
 /// A gateway, and who is asking it.
 #[derive(Clone)]
@@ -89,6 +96,17 @@ impl Guarded {
             self.check(&wanted.catalog, Use::Read(None)).await?;
         }
         Ok(())
+    }
+
+    /// A call that has stored its batch is owed the receipt, whatever its sender may do by now.
+    async fn refuse_unless_stored(
+        &self,
+        ingest: &Ingest,
+        refusal: Error,
+    ) -> Result<Acknowledgement> {
+        Box::pin(self.gateway.refuse_unless_stored(ingest, refusal))
+            .await
+            .map(|sent| self.readable(sent))
     }
 
     /// A change touches only what there was `as_of` some version, so nothing that is created after
@@ -164,28 +182,35 @@ impl Guarded {
 
     /// A key that is sent again gets the matches that its first sender asked for, at that version.
     fn readable(&self, sent: Acknowledgement) -> Acknowledgement {
-        let Receipt { matches, version, .. } = &sent.receipt;
-        if matches.iter().all(|table| self.may_read_table(table, *version)) {
-            return sent;
-        }
-        Acknowledgement::alone(Receipt { matches: Vec::new(), ..sent.receipt })
+        let version = sent.receipt.version;
+        sent.with_only(|table| self.may_read_table(table, version))
     }
 
     /// Ends a batch that is far too large for its private space, before it has filled any disk.
+    /// Only the latest state can say so, for the quota may just have been raised.
     fn within_quota(&self, ingest: &Ingest, rows: Rows) -> Rows {
         let space = split_name(&ingest.catalog).0.and_then(|_| {
             let known = self.gateway.roster.ledger.known();
             known.catalogs.limiting_space(ingest.author.as_ref(), &ingest.catalog)
         });
         let Some(space) = space else { return rows };
-        let mut sent = 0;
-        let batches = rows.batches.map(move |batch| {
-            sent += batch.as_ref().map_or(0, batch_bytes) as u64;
-            if sent / MOST_QUOTAS_SENT > space.quota_bytes.max(space.used_bytes) {
+        let next = |(mut batches, gateway, mut space, sent): (
+            Batches,
+            Arc<Gateway>,
+            Space,
+            u64,
+        )| async move {
+            let Some(batch) = batches.try_next().await? else { return Ok(None) };
+            let sent = sent + batch_bytes(&batch) as u64;
+            if is_far_too_much(sent, &space) {
+                space = gateway.latest().await?.catalogs.space(&space.user);
+            }
+            if is_far_too_much(sent, &space) {
                 space.check_room(sent)?;
             }
-            batch
-        });
+            Ok(Some((batch, (batches, gateway, space, sent))))
+        };
+        let batches = stream::try_unfold((rows.batches, self.gateway.clone(), space, 0), next);
         Rows { batches: batches.boxed(), ..rows }
     }
 
@@ -222,7 +247,9 @@ impl Ping for Guarded {
 #[async_trait]
 impl Service for Guarded {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
-        self.check_batch(&ingest.catalog, &ingest.matches).await?;
+        if let Err(refusal) = self.check_batch(&ingest.catalog, &ingest.matches).await {
+            return self.refuse_unless_stored(&ingest, refusal).await;
+        }
         let ingest = Ingest { author: Some(self.who.author()), ..ingest };
         let rows = self.within_quota(&ingest, rows);
         let matches = ingest.matches.clone();
@@ -244,8 +271,12 @@ impl Service for Guarded {
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
         self.who.require(Right::Ingest)?;
         // A brief that makes no sense, or says otherwise than it was sealed with, is refused later.
-        if let Ok(brief) = handover.brief.read() {
-            self.check_batch(&brief.visit.catalog, &brief.visit.matches).await?;
+        if let Ok(Brief { visit, .. }) = handover.brief.read()
+            && let Err(refusal) = self.check_batch(&visit.catalog, &visit.matches).await
+        {
+            let acknowledgement =
+                self.refuse_unless_stored(&handover.as_ingest(&visit), refusal).await?;
+            return Ok(Remainder { acknowledgement, standing: Vec::new() });
         }
         let taken = self.gateway.take_over(handover, Some(self.who.author())).await;
         let taken = taken.map_err(|error| self.discreet(error))?;
@@ -266,7 +297,14 @@ impl Service for Guarded {
         self.check(&name, Use::Read(None)).await?;
         let page = self.gateway.clone().history(poll).await.map_err(|of| self.discreet(of))?;
         // It may be of an earlier catalog of the name, and a grant may have ended during the wait.
-        self.check(&name, Use::Read(page.cursor.created)).await.map(|()| page)
+        self.check(&name, Use::Read(page.cursor.created)).await?;
+        // A public name may have been that of a table which is private by now.
+        let state = self.gateway.roster.ledger.known().seen_by(Some(&self.who));
+        page.cursor
+            .created
+            .iter()
+            .try_for_each(|&then| state.catalogs.at(&name, then).map(drop))?;
+        Ok(page)
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
@@ -298,9 +336,19 @@ impl Service for Guarded {
         self.gateway.clone().rehearse(change).await.map_err(|error| self.discreet(error))
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
+    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
+        self.gateway.clone().settle(call, as_of).await
+    }
+
+    async fn change_in_call(
+        self: Arc<Self>,
+        change: Change,
+        as_of: Moment,
+        call: Option<u64>,
+    ) -> Result<Version> {
         self.check_change(&change, as_of.version).await?;
-        self.gateway.clone().change(change, as_of).await.map_err(|error| self.discreet(error))
+        let changed = self.gateway.make_change(change, as_of, call, Some(self.who.author()));
+        changed.await.map_err(|error| self.discreet(error))
     }
 
     async fn back_up(
@@ -340,7 +388,15 @@ impl Service for Guarded {
         run: Run,
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
-        let replies = self.gateway.clone().run(self.own(run).await?, uploads);
+        let run = match (run.save.clone(), self.own(run).await) {
+            // A table that has been saved is owed its version, even if its sources are hidden by now.
+            (Some(save), Err(refusal @ Error::NotFound(_))) => {
+                self.check(&save.name, Use::Save).await?;
+                return self.gateway.saved_earlier(&save).await?.ok_or(refusal);
+            }
+            (_, run) => run?,
+        };
+        let replies = self.gateway.clone().run(run, uploads);
         replies.await.map_err(|error| self.discreet(error))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, State, Version};
+use skyweave_ledger::{Named, State, Version};
 use skyweave_protocol::{Cursor, Page, Poll, Start};
 use tokio::time::{Instant, sleep};
 
@@ -62,24 +62,28 @@ impl Gateway {
         {
             state = self.keys.recall_totals(state, version).await?;
         }
-        let (catalog, after) = locate(&state, &poll.catalog, poll.start)?;
+        let (named, after) = locate(&state, &poll.catalog, poll.start)?;
         let (mut events, mut is_last) = (Vec::new(), true);
-        if let Some(catalog) = catalog {
+        if let Some(Named { catalog, until, .. }) = named {
             let most = poll.most_events.clamp(1, Poll::MOST_EVENTS);
             let filed =
                 self.keys.records_after(&state, catalog, after, usize::from(most) + 1).await?;
             let versions;
-            (versions, is_last) = whole_versions(catalog.events_after(after, &filed), most);
+            let has_name = |(version, _): &(Version, _)| until.is_none_or(|until| *version < until);
+            (versions, is_last) =
+                whole_versions(catalog.events_after(after, &filed).take_while(has_name), most);
             events = self.keys.events(&state, catalog, &versions, filed).await?;
         }
-        let version = match (events.last(), catalog.and_then(|catalog| catalog.dropped)) {
-            (None, Some(dropped)) => {
+        let version = match (events.last(), named.and_then(|named| named.until)) {
+            (None, Some(ended)) => {
+                let is_dropped = named.is_some_and(|named| named.catalog.dropped == Some(ended));
+                let how = if is_dropped { "dropped" } else { "renamed" };
                 return Err(Error::NotFound(format!(
-                    "catalog '{}' was dropped at version {dropped}; to follow the next catalog of that name, follow since {dropped}",
+                    "catalog '{}' was {how} at version {ended}; to follow the next catalog of that name, follow since {ended}",
                     poll.catalog
                 )));
             }
-            (Some(last), dropped) if !is_last || dropped.is_some() => last.version,
+            (Some(last), ended) if !is_last || ended.is_some() => last.version,
             _ => state.version(),
         };
         let digest = match version >= horizon {
@@ -90,7 +94,7 @@ impl Gateway {
         };
         let cursor = Cursor {
             version,
-            created: catalog.map(|catalog| catalog.created),
+            created: named.map(|named| named.from),
             origin: state.origin_at(version),
             digest,
         };
@@ -115,37 +119,34 @@ fn whole_versions<T>(
 }
 
 /// The catalog that a page is of, unless it is yet to be created, and the version that it follows.
-fn locate<'a>(
-    state: &'a State,
-    name: &str,
-    start: Start,
-) -> Result<(Option<&'a Catalog>, Version)> {
-    let mut named = state.catalogs.kept().filter(|catalog| catalog.name == name);
+fn locate<'a>(state: &'a State, name: &str, start: Start) -> Result<(Option<Named<'a>>, Version)> {
+    let named_from = |version| state.catalogs.named_from(name, version);
     match start {
-        Start::Beginning => Ok((state.catalogs.get(name), Version(0))),
+        Start::Beginning => Ok((named_from(state.version()), Version(0))),
         Start::Listing(since) => {
             state.check_version(since.max(state.calendar.horizon))?;
-            Ok((Some(state.catalogs.at(name, state.version())?), since))
+            state.catalogs.at(name, state.version())?;
+            Ok((named_from(state.version()), since))
         }
         Start::Since(since) => {
             // Before the horizon, a whole catalog may have come and gone and been forgotten.
             state.check_version(since).map_err(|error| {
                 Error::NotFound(format!("{error}. List the catalog's batches to catch up"))
             })?;
-            Ok((named.find(|catalog| catalog.dropped.is_none_or(|at| at > since)), since))
+            Ok((named_from(since), since))
         }
         Start::After(cursor) => {
             check_continues(state, cursor)?;
             let Some(created) = cursor.created else {
                 return locate(state, name, Start::Since(cursor.version));
             };
-            let catalog = named.find(|catalog| catalog.created == created).ok_or_else(|| {
+            let named = named_from(created).filter(|named| named.from == created).ok_or_else(|| {
                 Error::NotFound(format!(
                     "catalog '{name}' was dropped after version {}, and has expired since; follow it anew",
                     cursor.version
                 ))
             })?;
-            Ok((Some(catalog), cursor.version))
+            Ok((Some(named), cursor.version))
         }
     }
 }

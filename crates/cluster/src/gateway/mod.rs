@@ -18,7 +18,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Change, Entry, Ledger, Mark, Space, State, Version, not_looked_up};
+use skyweave_ledger::{
+    Author, CallOutcome, Change, Entry, Ledger, Mark, Space, State, Version, not_looked_up,
+};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
     Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows,
@@ -176,9 +178,35 @@ impl Gateway {
         })
     }
 
-    async fn try_change(&self, change: &Change, as_of: Version) -> Result<Version> {
+    async fn make_change(
+        &self,
+        change: Change,
+        Moment { version: as_of, era }: Moment,
+        call: Option<u64>,
+        author: Option<Author>,
+    ) -> Result<Version> {
+        self.check_era(as_of, era).await?;
+        loop {
+            match (&change, self.try_change(&change, as_of, call, author.clone()).await) {
+                // The steward has just filed some keys, which it does only now and then.
+                (Change::Retract { catalog, .. }, Err(why)) if why == not_looked_up(catalog) => {}
+                (_, changed) => return changed,
+            }
+        }
+    }
+
+    async fn try_change(
+        &self,
+        change: &Change,
+        as_of: Version,
+        call: Option<u64>,
+        author: Option<Author>,
+    ) -> Result<Version> {
         let state = self.latest().await?;
         state.check_has_reached(as_of)?;
+        if let Some(CallOutcome::Committed(version)) = call.map(|of| state.outcome_of(of, as_of)) {
+            return Ok(version);
+        }
         let (state, lookup) = self.keys.recall_change(state, change, as_of).await?;
         self.check_change(state, change, as_of)?;
         let entry = match (change, lookup) {
@@ -189,7 +217,7 @@ impl Gateway {
             }
             _ => Entry::Change(change.clone(), as_of),
         };
-        let (version, _) = self.roster.propose(&entry).await?;
+        let (version, _) = self.roster.propose(&Entry::Asked(call, author, entry.into())).await?;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }
@@ -271,16 +299,17 @@ impl Service for Gateway {
         self.check_change(state, &change, now.version).map(|()| now)
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
-        let Moment { version: as_of, era } = as_of;
-        self.check_era(as_of, era).await?;
-        loop {
-            match (&change, self.try_change(&change, as_of).await) {
-                // The steward has just filed some keys, which it does only now and then.
-                (Change::Retract { catalog, .. }, Err(why)) if why == not_looked_up(catalog) => {}
-                (_, changed) => return changed,
-            }
-        }
+    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
+        self.close_call(call, as_of).await
+    }
+
+    async fn change_in_call(
+        self: Arc<Self>,
+        change: Change,
+        as_of: Moment,
+        call: Option<u64>,
+    ) -> Result<Version> {
+        self.make_change(change, as_of, call, None).await
     }
 
     async fn back_up(

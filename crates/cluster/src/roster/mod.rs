@@ -165,12 +165,17 @@ impl Roster {
 
     /// A state that is a second or so old at most, for work that the ledger will check anyway.
     pub(crate) async fn recent(&self) -> Result<State> {
+        match self.known_if_recent() {
+            Some(known) => Ok(known),
+            None => self.latest().await,
+        }
+    }
+
+    /// The same, if that takes no word from the ledger.
+    pub(crate) fn known_if_recent(&self) -> Option<State> {
         let known = self.ledger.known();
         let is_fresh = self.last_followed.lock().is_some_and(|at| at.elapsed() < 3 * FOLLOW_EVERY);
-        if is_fresh && known.position >= *self.highest_position.lock() {
-            return Ok(known);
-        }
-        self.latest().await
+        (is_fresh && known.position >= *self.highest_position.lock()).then_some(known)
     }
 
     /// Appends an entry, unless the ledger has lost some, or may have. One more would hide that for

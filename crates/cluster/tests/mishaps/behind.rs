@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
+use futures::{StreamExt, TryStreamExt, stream};
 use skyweave_cluster::Gateway;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Principal, Right, Version};
-use skyweave_protocol::{Entrance, Run, Service, Want};
+use skyweave_ledger::{Change, Grant, Match, Principal, Right, Version};
+use skyweave_protocol::{Entrance, Heading, Ingest, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
+use skyweave_sky::Radius;
 
 use crate::site::{ROWS, Site, stars};
 
@@ -65,4 +67,79 @@ async fn a_table_that_has_just_become_private_is_hidden_in_its_old_versions() {
     assert_eq!(count(ada.clone(), search("copy", 2)).await, Ok(ROWS));
     change(&site, Change::Rename("copy".into(), "vera~copy".into())).await;
     assert!(matches!(count(ada, search("copy", 2)).await, Err(Error::NotFound(_))));
+}
+
+/// One star that has `value` in one more column.
+fn star_with(column: &str, value: ArrayRef) -> Rows {
+    let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
+    let columns = [("id", integer(1)), ("ra", degrees.clone()), ("dec", degrees), (column, value)];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let heading = Heading { schema: batch.schema(), names: Default::default() };
+    Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
+}
+
+fn integer(value: i64) -> ArrayRef {
+    Arc::new(Int64Array::from(vec![value]))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_match_may_ask_for_a_column_that_has_just_been_added() {
+    let site = Site::with_stars().await;
+    site.gateway().ingest(Ingest::new("night", "first"), stars()).await.unwrap();
+    let behind = falling_behind(&site).await;
+    let release = Ingest { may_evolve: true, ..Ingest::new("stars", "second") };
+    site.gateway().ingest(release, star_with("rv", integer(12))).await.unwrap();
+    let mut wanted = Match::all_pairs("stars", Radius::USUAL_MARGIN);
+    wanted.columns = vec!["right_rv".into()];
+    let visit =
+        Ingest { matches: [wanted].into(), as_of: Version(2), ..Ingest::new("night", "second") };
+    let receipt = behind.ingest(visit, stars()).await.unwrap().receipt;
+    assert!(receipt.matches[0].schema.field_with_name("right_rv").is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn values_that_only_a_dropped_catalog_would_refuse_are_asked_for_again() {
+    let site = Site::new();
+    let float = star_with("gaia_id", Arc::new(Float64Array::from(vec![1.0])));
+    site.ingest("first", float).await.unwrap();
+    let behind = falling_behind(&site).await;
+    change(&site, Change::Drop("stars".into())).await;
+    let send = async || {
+        let ingest = Ingest { as_of: Version(2), ..Ingest::new("stars", "second") };
+        let sent = behind.clone().ingest(ingest, star_with("gaia_id", integer(i64::MAX))).await;
+        sent.map(|sent| sent.receipt.version)
+    };
+    assert!(send().await.unwrap_err().may_pass());
+    assert_eq!(send().await, Ok(Version(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_not_cut_short_for_a_quota_that_has_just_been_raised() {
+    let site = Site::new();
+    let send = async |gateway, key, bytes| {
+        let rows = star_with("note", Arc::new(StringArray::from(vec!["x".repeat(bytes)])));
+        let copies = rows.batches.flat_map(|row| stream::repeat(row).take(50)).boxed();
+        let rows = Rows { batches: copies, ..rows };
+        as_user(gateway, "vera").ingest(Ingest::new("vera~notes", key), rows).await.map(drop)
+    };
+    change(&site, Change::Quota("vera".into(), 5 << 20)).await;
+    send(site.gateway(), "first", 1).await.unwrap();
+    let behind = falling_behind(&site).await;
+    change(&site, Change::Quota("vera".into(), 1 << 30)).await;
+    assert_eq!(send(behind, "large", 1_000_000).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retraction_that_an_unshare_overtakes_on_its_way_to_the_log_is_void() {
+    let (site, catalog) = (Site::new(), || "vera~stars".to_owned());
+    site.gateway().ingest(Ingest::new(catalog(), "slow"), stars()).await.unwrap();
+    let share = |grant| Change::Share { catalog: catalog(), user: "ada".into(), grant };
+    change(&site, share(Some(Grant::Write))).await;
+    let retraction = Change::Retract { catalog: catalog(), key: "slow".into() };
+    let retracted = as_user(site.gateway(), "ada").change(retraction, Version(2).into());
+    let unshared = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        change(&site, share(None)).await;
+    };
+    assert!(matches!(tokio::join!(retracted, unshared).0, Err(Error::Denied(_))));
 }

@@ -71,7 +71,8 @@ impl Log for UnreliableLog {
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        if let Entry::Change(Change::Retract { key, .. }, _) = Entry::decode(Position(0), &entry)?
+        if let Entry::Change(Change::Retract { key, .. }, _) =
+            Entry::decode(Position(0), &entry)?.bare()
             && key == "slow"
         {
             tokio::time::sleep(Duration::from_secs(10)).await;
@@ -283,7 +284,8 @@ impl Site {
     /// Begins to save "stars" as "copy".
     pub(crate) async fn save(&self) -> BoxStream<'static, Result<Reply>> {
         let as_of = self.state().await.version();
-        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of, era: None });
+        let save =
+            Some(Save { name: "copy".into(), key: "once".into(), as_of, era: None, call: None });
         self.gateway().run(Run { save, ..search("stars") }, Vec::new()).await.unwrap()
     }
 

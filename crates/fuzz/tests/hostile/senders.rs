@@ -179,7 +179,7 @@ fn assert_nothing_is_done(distort: impl Fn(Moment) -> Moment, why: &str) {
         assert_refused(admin.clone().ingest(relayed, rows(stars(40))).await, why);
         let drop = Change::Drop("night".into());
         assert_refused(admin.clone().change(drop, distort(now)).await, why);
-        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of, era });
+        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of, era, call: None });
         let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
         let replies = stream::once(admin.clone().run(Run { save, ..search }, Vec::new()));
         assert_refused(replies.try_flatten().try_collect::<Vec<_>>().await, why);

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Session};
 use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Mark, Version};
+use skyweave_ledger::{CallOutcome, Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Cursor, Handover, Heading, Health, Ingest,
     Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route,
@@ -221,8 +221,20 @@ impl Service for Link {
         self.call(move |gateway| gateway.rehearse(change)).await
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
-        self.call_or(Error::OutcomeUnknown, move |gateway| gateway.change(change, as_of)).await
+    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
+        self.call(move |gateway| gateway.settle(call, as_of)).await
+    }
+
+    async fn change_in_call(
+        self: Arc<Self>,
+        change: Change,
+        as_of: Moment,
+        call: Option<u64>,
+    ) -> Result<Version> {
+        self.call_or(Error::OutcomeUnknown, move |gateway| {
+            gateway.change_in_call(change, as_of, call)
+        })
+        .await
     }
 
     async fn back_up(

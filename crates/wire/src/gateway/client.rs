@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Mark, Version};
+use skyweave_ledger::{CallOutcome, Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
     Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running,
@@ -129,8 +129,17 @@ impl Service for RemoteGateway {
         self.ask(Request::Rehearse(change), Vec::new()).await?.note().await
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
-        self.ask(Request::Change(change, as_of), Vec::new()).await?.note().await
+    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
+        self.ask(Request::Settle(call, as_of), Vec::new()).await?.note().await
+    }
+
+    async fn change_in_call(
+        self: Arc<Self>,
+        change: Change,
+        as_of: Moment,
+        call: Option<u64>,
+    ) -> Result<Version> {
+        self.ask(Request::Change(change, as_of, call), Vec::new()).await?.note().await
     }
 
     async fn back_up(

@@ -37,7 +37,7 @@ enum Request {
     Prepare(Run, Vec<Heading>),
     Run(Run, Vec<Heading>),
     Version,
-    Change(Change, Moment),
+    Change(Change, Moment, Option<u64>),
     Join(String),
     BackUp,
     Restore,
@@ -52,6 +52,7 @@ enum Request {
     History(Poll),
     Space(Option<String>),
     AreUnused(String, #[serde(deserialize_with = "skyweave_ledger::lists::bounded")] Vec<String>),
+    Settle(u64, Moment),
 }
 
 impl Request {
@@ -74,7 +75,7 @@ impl Request {
             Self::Ingest(ingest, ..) if ingest.part.is_none() => Priority::High,
             Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => Priority::High,
             // Without an answer, the sender of a refused batch is left in doubt.
-            Self::AreUnused(..) => Priority::High,
+            Self::AreUnused(..) | Self::Settle(..) => Priority::High,
             // An operator must get through to a cluster that is flooded.
             Self::Ping
             | Self::Version

@@ -168,7 +168,10 @@ impl Port {
             Request::Space(user) => single(&gateway.space(user).await?, &[]),
             Request::Version => single(&gateway.now().await?, &[]),
             Request::Rehearse(change) => single(&gateway.rehearse(change).await?, &[]),
-            Request::Change(change, as_of) => single(&gateway.change(change, as_of).await?, &[]),
+            Request::Change(change, as_of, call) => {
+                single(&gateway.change_in_call(change, as_of, call).await?, &[])
+            }
+            Request::Settle(call, as_of) => single(&gateway.settle(call, as_of).await?, &[]),
             Request::Join(address) => single(&gateway.join(address).await?, &[]),
             Request::BackUp => {
                 let wanted = receive_series(inbox).map_ok(|(id, _)| id);

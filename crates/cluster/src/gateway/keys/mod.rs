@@ -63,8 +63,7 @@ impl<K: Ord, V: Copy> Latest<K, V> {
 
 /// The catalog that had `name` at `version`, or else the one that has it now.
 fn meant<'a>(state: &'a State, (name, version): (&str, Version)) -> Option<&'a Catalog> {
-    let then = state.catalogs.kept().find(|of| of.name == name && of.is_in(version));
-    then.or_else(|| state.catalogs.get(name))
+    state.catalogs.called(name, version).or_else(|| state.catalogs.get(name))
 }
 
 impl Keys {

@@ -191,7 +191,7 @@ impl Gateway {
             matches: [].into(),
             fit: None,
             author,
-            call: None,
+            call: save.call,
             replaces: Vec::new(),
         });
         saving.ticket.shield()?;
@@ -264,7 +264,13 @@ impl Gateway {
     }
 }
 
-fn already_saved(Save { name, key, .. }: &Save, state: &State) -> Option<Reply> {
+fn already_saved(Save { name, key, as_of, call, .. }: &Save, state: &State) -> Option<Reply> {
+    // This very call may have saved it, and the name have gone to another table since.
+    if let Some((version, _)) =
+        call.and_then(|call| state.stored_by(call, *as_of, (name, key, None)))
+    {
+        return Some(saved_at(version));
+    }
     let saved = state.catalogs.get(name).filter(|catalog| catalog.layout.is_saved())?;
     // The newest batch of a catalog is never filed, and a saved result has no other.
     saved.unfiled.get(key.as_str()).map(|batch| saved_at(batch.version))

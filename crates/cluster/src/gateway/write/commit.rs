@@ -85,6 +85,14 @@ fn fit_in(state: &State, commit: &Commit, seen: &Noted, may_evolve: bool) -> Res
         // Another attempt got there first, so this one can only be told whether it is the same.
         return Ok(Fit { judged_at: state.version(), lookup, ..Fit::default() });
     }
+    // Epochs and motions are checked only once they are declared, which was after these rows were cut.
+    let is_declared = state
+        .catalogs
+        .columns_to_fit(catalog, key)
+        .is_some_and(|(owner, _)| owner.layout.motion.is_declared);
+    if is_declared && !state.catalogs.layout_of(commit)?.motion.is_declared {
+        return Err(columns_changed(catalog));
+    }
     Ok(Fit { lookup, ..skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)? })
 }
 
@@ -140,13 +148,15 @@ impl Gateway {
         staging: &Arc<Staging>,
         mut entry: Entry,
     ) -> Result<(Version, State)> {
-        let _room = match &entry {
-            Entry::Commit(commit) => {
-                self.check_room_for_record()?;
-                self.room_for_heading(commit)?
-            }
-            Entry::Group(_) | Entry::Associate(_) => self.check_room_for_record().map(|()| None)?,
-            _ => None,
+        let commits = commits_in(&entry);
+        if !commits.is_empty() {
+            self.check_room_for_record()?;
+        }
+        let reserve = || commits.iter().map(|commit| self.room_for_heading(commit)).collect();
+        let _room: Vec<_> = match reserve() {
+            // A stale state may not refuse a batch.
+            Err(Error::InvalidInput(_)) => self.roster.latest().await.and_then(|_| reserve())?,
+            room => room?,
         };
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
         loop {
@@ -180,6 +190,17 @@ impl Gateway {
             (entry, since, renewals) = (with_staged(entry, renewed), state.position, renewals + 1);
         }
     }
+}
+
+/// The batches that an entry brings, by whichever route they came.
+fn commits_in(entry: &Entry) -> Vec<&Commit> {
+    let group = match entry {
+        Entry::Commit(commit) => return vec![commit],
+        Entry::Group(group) => group,
+        Entry::Associate(both) => &both.group,
+        _ => return Vec::new(),
+    };
+    group.commits.iter().map(|(commit, _)| commit).collect()
 }
 
 /// The segments that an entry brings.

@@ -43,7 +43,7 @@ impl Gateway {
 
     /// Whether all the versions that have been made here since `era` are later than `version`.
     /// That holds for a store that was merely closed and opened again.
-    fn continues(&self, state: &State, era: Era, version: Version) -> bool {
+    pub(super) fn continues(&self, state: &State, era: Era, version: Version) -> bool {
         let was_opened_later = self.opening.get().is_some_and(|opening| opening.version >= version);
         Some(era) == self.era(state) || (Some(era.cluster) == state.cluster && was_opened_later)
     }

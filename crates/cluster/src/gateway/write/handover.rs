@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Match, Segment, State, Target, Version};
-use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Visit, Voucher};
+use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Voucher};
 use skyweave_sky::Cell;
 
 use super::commit::commit_of;
@@ -34,17 +34,14 @@ impl Gateway {
                 "nothing was applied, for the vouchers are from another cluster; send the rows again".into(),
             ));
         }
-        let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
-        let Handover { as_of, era, waited, call, .. } = handover;
-        self.check_era(as_of, era).await?;
-        let ingest =
-            Ingest { matches, as_of, era, waited, author, call, ..Ingest::new(catalog, key) };
+        let ingest = Ingest { author, ..handover.as_ingest(&brief.visit) };
+        self.check_era(ingest.as_of, ingest.era).await?;
         let segments = all_segments(&brief, &vouchers)?;
         let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
         let credit =
             self.grant_credit(&ingest, segments.iter().map(|of| (of.cell, of.bytes))).await?;
-        let target = Target::Existing(created, brief.planned);
+        let target = Target::Existing(brief.visit.created, brief.planned);
         let commit = commit_of(&ingest, target, fingerprint, brief.epoch, segments);
         // None of the visit's segments is named after this staging, so its end discards none of them.
         let staging = Staging::new(self.roster.lease(&known), brief.position);
@@ -52,7 +49,7 @@ impl Gateway {
             self.roster.latest().await?;
         }
         let stored = self.commit(&staging, commit, &seen, brief.visit.may_evolve).await;
-        let stored = stored.or_else(|refusal| self.settle_if_overtaken(&ingest, refusal))?;
+        let stored = stored.or_else(|refusal| self.stored_despite(&ingest, refusal))?;
         drop(credit);
         arrival.stopwatch.lap("commit");
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Entry, Fingerprint, Match, Seen, State, Target, Version, companion_name, conflict,
+    Entry, Fingerprint, Match, Seen, State, Target, Version, columns_changed, companion_name,
+    conflict,
 };
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 
@@ -39,6 +40,17 @@ struct Admitted {
     earlier: Option<(Version, Fingerprint)>,
 }
 
+impl Admitted {
+    /// Whether it is a new batch with just the columns of its catalog, and so is bound for a commit.
+    fn is_usual(&self, ingest: &Ingest) -> bool {
+        let catalog = self.state.catalogs.get(&ingest.catalog);
+        let may_end_here = self.earlier.is_some() || ingest.must_repeat || ingest.must_be_new;
+        catalog.is_some_and(|catalog| catalog.layout == self.intake.layout)
+            && !may_end_here
+            && !self.intake.may_refuse_a_type()
+    }
+}
+
 impl Gateway {
     pub(in crate::gateway) async fn take_batch(
         self: &Arc<Self>,
@@ -52,11 +64,15 @@ impl Gateway {
         }
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
-        let stored = stored.or_else(|refusal| self.settle_if_overtaken(ingest, refusal))?;
+        let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
         self.acknowledge(ingest, stored, &[], arrival).await
     }
 
     /// Commits the batch, unless the same is there already.
+    ///
+    /// A state that is a moment old may let a batch in, which spares a visit a call to the ledger,
+    /// for its commit is judged again. But only the latest state may end a batch without a commit,
+    /// by refusing it or by taking it for a repeat.
     async fn store(
         self: &Arc<Self>,
         ingest: &Ingest,
@@ -67,15 +83,36 @@ impl Gateway {
         let rows = with_object_column(ingest, rows)?;
         self.enrol().await?;
         self.check_era(ingest.as_of, ingest.era).await?;
-        let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
-        reruns::check_key(&state, ingest)?;
-        let matched_at = earlier.map_or(state.version(), |(version, _)| version);
-        if !ingest.matches.is_empty() && matched_at >= state.calendar.horizon {
-            let then = earlier.and(state.catalogs.at(&ingest.catalog, matched_at).ok());
-            let own =
-                (&ingest.catalog[..], then.map_or(&intake.layout, |of| of.layout_at(matched_at)));
-            self.tasks_of(own, &ingest.matches, (&state, matched_at)).await?;
+        let hopeful = match self.roster.known_if_recent() {
+            Some(state) => self.admit_batch(state, ingest, &rows.heading).await.ok(),
+            None => None,
+        };
+        let (stale_at, admitted) = match hopeful.filter(|admitted| admitted.is_usual(ingest)) {
+            Some(admitted) => (Some(admitted.state.version()), admitted),
+            None => {
+                let state = self.roster.latest().await?;
+                state.check_has_reached(ingest.as_of)?;
+                (None, self.admit_batch(state, ingest, &rows.heading).await?)
+            }
+        };
+        match (self.store_admitted(ingest, admitted, rows, stopwatch).await, stale_at) {
+            // Its rows have been read, so only its sender can have them judged by other columns.
+            (Err(refusal), Some(version)) if !refusal.may_pass() => {
+                let (latest, Ingest { catalog, key, .. }) = (self.roster.latest().await?, ingest);
+                let is_outdated = latest.catalogs.have_columns_changed(catalog, key, version);
+                Err(if is_outdated { columns_changed(catalog) } else { refusal })
+            }
+            (stored, _) => stored,
         }
+    }
+
+    async fn store_admitted(
+        self: &Arc<Self>,
+        ingest: &Ingest,
+        Admitted { state, intake, earlier }: Admitted,
+        rows: Rows,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Stored> {
         let target = match state.catalogs.get(&ingest.catalog) {
             Some(catalog) if catalog.layout == intake.layout => {
                 Target::Existing(catalog.created, state.version())
@@ -149,75 +186,72 @@ impl Gateway {
         Ok(stored)
     }
 
-    /// Checks a batch's heading. A stale state may admit a new batch, for the commit checks it
-    /// again. It may neither refuse one nor take it for a repeat: the catalog may have been dropped.
-    async fn admit_batch(&self, ingest: &Ingest, heading: &Heading) -> Result<Admitted> {
+    /// Checks all that can be known of a batch without its rows, as `state` would have it.
+    async fn admit_batch(
+        &self,
+        state: State,
+        ingest: &Ingest,
+        heading: &Heading,
+    ) -> Result<Admitted> {
         let replaces = replaced_by(ingest);
-        let admit = |state: State| {
-            let Ingest { catalog, key, matches, part, as_of, .. } = ingest;
-            state.check_attempt(catalog, key, *part, *as_of)?;
-            state.catalogs.check_name(catalog, false)?;
-            let earlier = state.catalogs.earlier(catalog, key, *part)?;
-            if earlier.is_none() {
-                state.catalogs.check_association(catalog, ingest.associate.is_some())?;
-            }
-            for name in matches.iter().map(|of| &of.catalog).filter(|&name| name != catalog) {
-                match earlier {
-                    None => state.catalogs.check_matchable(name, *as_of)?,
-                    // What it was matched with may be forgotten, and `NotFound` would deny the batch.
-                    Some((version, _)) if version < state.calendar.horizon => {}
-                    Some((then, _)) => {
-                        catalog_for_batch(&state, name, key, then)?.check_has_positions()?
-                    }
-                }
-            }
-            let create =
-                || Purpose::Create(state.tiling.fitting_margin(self.settings.tiling.margin));
-            let (owner, load) = state.catalogs.columns_to_fit(catalog, key).unzip();
-            let (may_evolve, is_guessed) = (ingest.may_evolve, ingest.has_guessed_types);
-            let join = |columns| Purpose::Join(Joining { columns, may_evolve, is_guessed });
-            let purpose = match state.catalogs.earlier_layout(catalog, key, *part) {
-                Some(layout) => Purpose::Repeat(layout),
-                None => owner.map(Columns::from).map_or_else(create, join),
-            };
-            // The receipt of a batch that came before any epoch was declared can move nothing.
-            if let Some(((then, _), stored)) = earlier.zip(state.catalogs.get(catalog))
-                && part.is_none()
-                && heading.names.motion.is_of_time()
-                && !stored.layout_at(then).motion.is_declared
-            {
-                return Err(conflict(catalog, key));
-            }
-            let take = if ingest.associate.is_some() { Intake::with_objects } else { Intake::new };
-            let intake = match take(&heading.schema, &heading.names, purpose) {
-                Err(_) if earlier.is_some() => return Err(conflict(catalog, key)),
-                Err(error) => {
-                    let is_new = state.catalogs.get(catalog).is_none();
-                    return Err(name_load(error, load.flatten().filter(|_| is_new)));
-                }
-                Ok(intake) => intake,
-            };
+        let Ingest { catalog, key, matches, part, as_of, .. } = ingest;
+        let state = self.keys.recall_batch(state, (catalog, key, &replaces)).await?;
+        state.check_attempt(catalog, key, *part, *as_of)?;
+        state.catalogs.check_name(catalog, false)?;
+        let earlier = state.catalogs.earlier(catalog, key, *part)?;
+        if earlier.is_none() {
+            state.catalogs.check_association(catalog, ingest.associate.is_some())?;
+        }
+        for name in matches.iter().map(|of| &of.catalog).filter(|&name| name != catalog) {
             match earlier {
-                None => {
-                    state.catalogs.check_room(ingest.author.as_ref(), catalog, 0)?;
-                    state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?
+                None => state.catalogs.check_matchable(name, *as_of)?,
+                // What it was matched with may be forgotten, and `NotFound` would deny the batch.
+                Some((version, _)) if version < state.calendar.horizon => {}
+                Some((then, _)) => {
+                    catalog_for_batch(&state, name, key, then)?.check_has_positions()?
                 }
-                Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
-            }
-            let is_new = state.catalogs.get(catalog).is_none_or(|of| of.layout != intake.layout);
-            let may_end_here = earlier.is_some() || ingest.must_repeat || ingest.must_be_new;
-            let must_be_fresh = is_new || may_end_here || intake.may_refuse_a_type();
-            Ok((Admitted { state, intake, earlier }, must_be_fresh))
-        };
-        let batch = (&ingest.catalog[..], &ingest.key[..], &replaces[..]);
-        match self.keys.recall_batch(self.roster.recent().await?, batch).await.and_then(admit) {
-            Ok((admitted, false)) => Ok(admitted),
-            _ => {
-                let state = self.roster.latest().await?;
-                state.check_has_reached(ingest.as_of)?;
-                admit(self.keys.recall_batch(state, batch).await?).map(|(admitted, _)| admitted)
             }
         }
+        let create = || Purpose::Create(state.tiling.fitting_margin(self.settings.tiling.margin));
+        let (owner, load) = state.catalogs.columns_to_fit(catalog, key).unzip();
+        let (may_evolve, is_guessed) = (ingest.may_evolve, ingest.has_guessed_types);
+        let join = |columns| Purpose::Join(Joining { columns, may_evolve, is_guessed });
+        let purpose = match state.catalogs.earlier_layout(catalog, key, *part) {
+            Some(layout) => Purpose::Repeat(layout),
+            None => owner.map(Columns::from).map_or_else(create, join),
+        };
+        // The receipt of a batch that came before any epoch was declared can move nothing.
+        if let Some(((then, _), stored)) = earlier.zip(state.catalogs.get(catalog))
+            && part.is_none()
+            && heading.names.motion.is_of_time()
+            && !stored.layout_at(then).motion.is_declared
+        {
+            return Err(conflict(catalog, key));
+        }
+        let take = if ingest.associate.is_some() { Intake::with_objects } else { Intake::new };
+        let intake = match take(&heading.schema, &heading.names, purpose) {
+            Err(_) if earlier.is_some() => return Err(conflict(catalog, key)),
+            Err(error) => {
+                let is_new = state.catalogs.get(catalog).is_none();
+                return Err(name_load(error, load.flatten().filter(|_| is_new)));
+            }
+            Ok(intake) => intake,
+        };
+        match earlier {
+            None => {
+                state.catalogs.check_room(ingest.author.as_ref(), catalog, 0)?;
+                state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?
+            }
+            Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
+        }
+        reruns::check_key(&state, ingest)?;
+        let matched_at = earlier.map_or(state.version(), |(version, _)| version);
+        if !matches.is_empty() && matched_at >= state.calendar.horizon {
+            let then = earlier.and_then(|_| state.catalogs.called(catalog, matched_at));
+            let own = (&catalog[..], then.map_or(&intake.layout, |of| of.layout_at(matched_at)));
+            self.tasks_of(own, matches, (&state, matched_at)).await?;
+        }
+        Ok(Admitted { state, intake, earlier })
     }
 
     /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.

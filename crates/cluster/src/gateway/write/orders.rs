@@ -165,6 +165,10 @@ fn charted<'a>(state: &'a State, visit: &Visit) -> Result<&'a Catalog> {
     if catalog.created != visit.created {
         return Err(invalid!("the chart is of a catalog that has been dropped; get another"));
     }
+    // The sender has checked its rows by the chart's columns.
+    if catalog.shapes.at(visit.charted) != catalog.shapes.at(state.version()) {
+        return Err(invalid!("the catalog's columns have changed since the chart; get another"));
+    }
     Ok(catalog)
 }
 

@@ -99,17 +99,17 @@ impl Gateway {
     ) -> Result<(Receipt, Option<Tables>)> {
         let Ingest { catalog: name, key, matches, part, .. } = ingest;
         let &Stored { ref state, version, rows, .. } = stored;
-        // A part is older than the catalog that its load goes on to create.
-        let later = || part.and(state.catalogs.get(name));
-        let catalog = state.catalogs.at(name, version).ok().or_else(later);
+        let catalog = state.catalogs.destination_of(name, version);
         let batch = catalog.map_or(Ok(None), |catalog| catalog.batch(key))?;
+        let is_given_up = state.catalogs.was_given_up(name, key, version);
+        let batch = batch.filter(|batch| batch.version == version || !is_given_up);
         match (catalog.zip(batch), part) {
             (Some((catalog, batch)), _) => {
                 let matches = if matches.is_empty() { &batch.matches } else { matches };
                 self.receipt_for(state, catalog, key, batch, matches).await
             }
             (None, Some(part)) => {
-                let load = state.catalogs.load(name, key);
+                let load = state.catalogs.load(name, key).filter(|load| load.created <= version);
                 let parts_awaited = load.map_or(part.count, Load::parts_awaited);
                 Ok((Receipt { parts_awaited, ..bare(key, version, rows) }, None))
             }
@@ -159,7 +159,9 @@ fn although_stored(error: Error) -> Error {
 }
 
 fn with_digest(receipt: Receipt, state: &State) -> Result<Receipt> {
-    let digest = (!receipt.matches.is_empty()).then(|| state.digest_at(receipt.version));
+    let is_read_later =
+        !receipt.matches.is_empty() || (receipt.objects.is_some() && !receipt.has_expired);
+    let digest = is_read_later.then(|| state.digest_at(receipt.version));
     Ok(Receipt { digest: digest.transpose()?, ..receipt })
 }
 

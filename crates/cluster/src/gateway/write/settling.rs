@@ -1,0 +1,68 @@
+//! Telling a caller what became of its call. The refusal of one attempt says nothing of the others,
+//! so this goes only by [the ledger's record](skyweave_ledger::CallOutcome), and by no name or grant.
+
+use std::sync::Arc;
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{CallOutcome, Entry};
+use skyweave_protocol::{Acknowledgement, Ingest, Moment};
+
+use super::commit::Stored;
+use super::tasks::check_matches;
+use crate::gateway::Gateway;
+
+impl Gateway {
+    /// Voids every further attempt of a `call`, and says what the earlier ones did.
+    pub(in crate::gateway) async fn close_call(
+        &self,
+        call: u64,
+        Moment { version, era }: Moment,
+    ) -> Result<CallOutcome> {
+        let state = self.latest().await?;
+        // Another era's versions say nothing about this one's.
+        if version > state.version() || era.is_some_and(|era| !self.continues(&state, era, version))
+        {
+            return Ok(CallOutcome::Forgotten);
+        }
+        if let done @ CallOutcome::Committed(_) = state.outcome_of(call, version) {
+            return Ok(done);
+        }
+        Ok(self.roster.record(&Entry::Close(call, version)).await?.outcome_of(call, version))
+    }
+
+    /// The `refusal` of an attempt at `ingest` that was not let in, unless an earlier one has stored it.
+    pub(in crate::gateway) async fn refuse_unless_stored(
+        self: &Arc<Self>,
+        ingest: &Ingest,
+        refusal: Error,
+    ) -> Result<Acknowledgement> {
+        let stored = self.stored_despite(ingest, refusal)?;
+        check_matches(&ingest.matches)?;
+        self.acknowledge(ingest, stored, &[], self.arrive(ingest.waited).await?).await
+    }
+
+    /// What to make of the `refusal` of one attempt at `ingest`. If an earlier one has committed, the
+    /// sender gets its receipt. If none has, and a drop has voided them all, it may begin again.
+    pub(super) fn stored_despite(&self, ingest: &Ingest, refusal: Error) -> Result<Stored> {
+        let Some(call) = ingest.call.filter(|_| !refusal.is_overload()) else {
+            return Err(refusal);
+        };
+        let (state, Ingest { catalog, key, part, as_of, .. }) =
+            (self.roster.ledger.known(), ingest);
+        if ingest.era.is_some_and(|era| !self.continues(&state, era, *as_of)) {
+            return Err(refusal);
+        }
+        if let Some((version, rows)) = state.stored_by(call, *as_of, (catalog, key, *part)) {
+            return Ok(Stored::new(state, version, rows));
+        }
+        if refusal.is_overtaken()
+            && state.check_attempt(catalog, key, *part, *as_of).is_err()
+            && state.outcome_of(call, *as_of) == CallOutcome::Nothing
+        {
+            return Err(Error::outdated(format!(
+                "nothing was stored, for catalog '{catalog}' or its load was dropped meanwhile; send it again"
+            )));
+        }
+        Err(refusal)
+    }
+}

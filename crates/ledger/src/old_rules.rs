@@ -1,0 +1,35 @@
+//! The rules by which entries of format 11 and earlier were judged, where today's differ.
+//!
+//! A verdict is not stored, but worked out again whenever the log is replayed. A stricter rule would
+//! void batches that were acknowledged, and a looser one would store batches that were refused.
+
+use crate::Owner;
+use crate::table_weight::least_bytes_of_table;
+
+/// Which rules judge the entry that is being applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Rules {
+    #[default]
+    Current,
+    /// These differ in four ways:
+    ///
+    /// - A batch in a log segment needed no room, unless it created its catalog.
+    /// - A table's bytes were [shared out evenly](Owner::counted_evenly) among its rows.
+    /// - A drop spared the loads that had begun since it was asked for.
+    /// - A new catalog took the grants of such a load.
+    OfFormat11,
+}
+
+impl Owner<'_> {
+    /// [`Owner::counted_bytes`], as format 11 had it.
+    pub(crate) fn counted_evenly(&self) -> (u64, u64) {
+        let (bytes, rows) = self.segments.iter().fold((0, 0), |(bytes, rows), segment| {
+            (bytes + segment.bytes, rows + u64::from(segment.home_rows))
+        });
+        let shown = self.catalog.map_or(rows, |of| of.rows_shown(of.totals(), of.last_changed()));
+        let live =
+            (u128::from(bytes) * u128::from(shown.min(rows)) / u128::from(rows.max(1))) as u64;
+        let least = least_bytes_of_table(self.layout);
+        if self.name.is_some() { (live.max(least), bytes - live) } else { (0, bytes.max(least)) }
+    }
+}

@@ -1,0 +1,13 @@
+# Batches with `associate` filled every gateway with columns
+
+**Found by** a review of the design.
+
+**How it showed.** After 600 one-row batches that each added a column, a restarted gateway held 1.5 GiB.
+
+**Cause.** The limit on all catalogs' columns was asked only for one kind of entry.
+
+**Fix.** It is asked for every commit that an entry has.
+
+**Test.** `test_batches_with_objects_are_refused_before_their_new_columns_fill_the_gateway`, in `tests/sharing/test_budget.py`.
+
+**Cost.** None. A catalog that has already passed the limit stays until it is dropped and expires.

@@ -1,0 +1,13 @@
+# A visit was refused for a column that had just been added
+
+**Found by** an independent tester who ran a night.
+
+**How it showed.** Just after `evolve`, about 14 of 20 visits whose match asked for the new column got `InvalidInput`.
+
+**Cause.** The matches were compiled after the admission, on its stale state, and a failure was final.
+
+**Fix.** They are part of [the one admission](0522-only-the-latest-state-refuses.md), which is made again on the latest state before it refuses.
+
+**Test.** `a_match_may_ask_for_a_column_that_has_just_been_added`, in `crates/cluster/tests/mishaps/behind.rs`, and the same by every route in `tests/cluster/test_admission.py`.
+
+**Cost.** None for a sound visit.

@@ -1,0 +1,215 @@
+"""A write loses its answer or is held up, and others change its table before it is tried again.
+
+Every write makes a version. So the versions that nobody else made show what the call really did.
+"""
+
+import itertools
+import random
+from contextlib import closing, suppress
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from skyweave import Conflict, InvalidInput, NotFound, OutcomeUnknown
+from tests.cluster.ambush import Ambush
+from tests.local_cluster import Cluster, eventually
+
+NUMBERS = itertools.count()
+
+
+def rows(*ids):
+    return {"id": list(ids), "ra": [10.0] * len(ids), "dec": [20.0] * len(ids)}
+
+
+class Site:
+    def __init__(self, cluster):
+        self.address = cluster.processes(role="gateway")[0]["address"]
+        self.tokens = {user: cluster.token(user, "read,ingest") for user in ("vera", "ada")}
+        self.vera, self.ada = (
+            skyweave.connect(cluster.description["url"], token) for token in self.tokens.values()
+        )
+        self.vera.ingest("optical", rows(0))
+
+    def version(self):
+        return self.vera.search("optical").version
+
+
+@pytest.fixture(scope="module")
+def site(shared_folder):
+    with shared_folder("lost") as folder, Cluster(folder, "--nodes=5", "--gateways=1") as cluster:
+        yield Site(cluster)
+
+
+class Scene:
+    """Vera shares a catalog with Ada, who has a saved result. Their writes pass an ambush."""
+
+    def __init__(self, site):
+        number = next(NUMBERS)
+        self.site, self.ambush, self.others_versions = site, Ambush(site.address), set()
+        self.catalog, self.saved, self.copy = (
+            f"{name}-{number}-" for name in ("vera~stars", "ada~saved", "ada~copy")
+        )
+        self.vera, self.ada = (
+            skyweave.connect(self.ambush.url, token, timeout=120) for token in site.tokens.values()
+        )
+        self.publish()
+        site.ada.search("optical").save(self.saved)
+
+    def close(self):
+        self.vera.close()
+        self.ada.close()
+        self.ambush.close()
+
+    def other(self, write, /, *arguments, **options):
+        with suppress(NotFound, Conflict):
+            done = write(*arguments, **options)
+            self.others_versions.add(getattr(done, "version", done))
+
+    def publish(self):
+        self.other(self.site.vera.ingest, self.catalog, rows(1), key="first")
+        self.other(self.site.vera.share, self.catalog, "ada", write=True)
+
+    def drop(self):
+        self.other(self.site.vera.drop, self.catalog)
+        self.other(self.site.ada.drop, self.saved)
+        self.other(self.site.ada.drop, self.copy)
+
+    def reload(self):
+        self.drop()
+        self.publish()
+
+    def rename(self):
+        for name in self.saved, self.copy:
+            self.other(self.site.ada.rename, name, f"{name}kept")
+
+    def unshare(self):
+        self.other(self.site.vera.unshare, self.catalog, "ada")
+
+    def protect(self):
+        self.other(self.site.vera.share, self.catalog, "ada")
+
+    def write(self, kind):
+        """A call, a word in its request, and how many requests have that word before."""
+        ada, vera, catalog, copy = self.ada, self.vera, self.catalog, self.copy
+        matched = {"key": copy, "match": catalog, "radius": 1}
+        return {
+            "batch": (lambda: ada.ingest(catalog, rows(2), key="second"), "second", 0),
+            "matched": (lambda: ada.ingest("night", rows(2), **matched), copy, 0),
+            "part": (lambda: ada.ingest(catalog, rows(2), key="second", part=(0, 2)), "second", 0),
+            "save": (lambda: ada.search(catalog).save(copy), copy, 0),
+            "retract": (lambda: ada.retract(catalog, "first"), catalog, 1),
+            "drop": (lambda: vera.drop(catalog), catalog, 1),
+            "rename": (lambda: ada.rename(self.saved, copy), copy, 1),
+            "share": (lambda: vera.share(catalog, "eve"), catalog, 1),
+        }[kind]
+
+
+@pytest.fixture
+def scene(site):
+    with closing(Scene(site)) as scene:
+        yield scene
+
+
+BETWEEN = ["drop", "reload", "rename", "unshare", "protect"]
+WRITES = ["batch", "matched", "part", "save", "retract", "drop", "rename", "share"]
+
+
+@pytest.mark.parametrize("fault", ["lost", "held"])
+@pytest.mark.parametrize("between", BETWEEN)
+@pytest.mark.parametrize("kind", WRITES)
+def test_a_caller_is_told_just_what_its_call_did(site, scene, kind, between, fault):
+    draw = random.Random(f"{kind} {between} {fault}")
+    changes = [getattr(scene, name) for name in [*draw.sample(BETWEEN, draw.randrange(2)), between]]
+    write, marker, after = scene.write(kind)
+    scene.ambush.set(
+        marker, lambda: [each() for each in changes], holds=fault == "held", after=after
+    )
+    before = site.version()
+    try:
+        done = write()
+        told = {getattr(done, "version", done)}
+    except skyweave.Error as error:
+        assert not isinstance(error, OutcomeUnknown)
+        told = set()
+    assert scene.ambush.sprung.wait(120)
+
+    scene.publish()
+    scene.ambush.deliver()
+    made = set(range(before + 1, site.version() + 1))
+    assert made - scene.others_versions == told - scene.others_versions
+
+
+def test_a_bad_batch_is_refused_though_an_attempt_at_it_is_never_answered(scene):
+    scene.ambush.set("second", lambda: None, holds=True)
+    with pytest.raises(InvalidInput, match="declination"):
+        scene.ada.ingest(scene.catalog, {**rows(2), "dec": [91.0]}, key="second")
+
+
+@pytest.mark.parametrize("holds", [False, True])
+def test_saving_again_settles_a_doubt_though_the_source_is_hidden_by_then(site, scene, holds):
+    result, ended = scene.ada.search(scene.catalog, timeout=8), []
+    scene.ambush.set(scene.copy, lambda: eventually(lambda: ended), holds=holds)
+    with pytest.raises(OutcomeUnknown):
+        result.save(scene.copy)
+    ended.append(True)
+    scene.unshare()
+    if holds:
+        with pytest.raises(NotFound):
+            result.save(scene.copy)
+    else:
+        assert result.save(scene.copy) == result.version + 1
+    scene.publish()
+    scene.ambush.deliver()
+    assert (scene.copy in [table.name for table in site.ada.catalogs()]) != holds
+
+
+@pytest.mark.parametrize("ending", ["retract", "drop"])
+@pytest.mark.parametrize("new_parts", [1, 2])
+def test_a_part_does_not_get_the_receipt_of_a_later_load(site, scene, ending, new_parts):
+    def load_anew():
+        scene.reload() if ending == "drop" else site.vera.retract(scene.catalog, "second")
+        for index in range(new_parts):
+            site.vera.ingest(scene.catalog, rows(7, 8), key="second", part=(index, 2))
+
+    before = site.version()
+    scene.ambush.set("second", load_anew, holds=False)
+    receipt = scene.ada.ingest(scene.catalog, rows(2), key="second", part=(0, 2))
+    assert (receipt.version, receipt.rows, receipt.parts_awaited) == (before + 1, 1, 2)
+
+
+def test_a_resent_batch_keeps_the_tables_that_its_sender_may_still_see(site, scene):
+    radii = {scene.catalog: 1, "optical": 1}
+    first = site.ada.ingest("night", rows(2), key=scene.copy, radius=radii)
+    scene.reload()
+    again = site.ada.ingest("night", rows(2), key=scene.copy, radius=radii)
+    assert dict(again.matches) == {"optical": first.matches["optical"]}
+
+
+def test_a_direct_visit_gets_its_own_pairs_though_one_table_is_hidden_by_then(site, scene):
+    ra, dec = np.random.default_rng(1).uniform(30, 30.2, (2, 2000))
+    visit = pa.table({"id": range(2000), "ra": ra, "dec": dec})
+    public, night = f"public{next(NUMBERS)}", f"night{next(NUMBERS)}"
+    site.vera.ingest(public, visit[:50])
+    radii = {scene.catalog: 1, public: 1}
+    eventually(lambda: "route" in scene.ada.ingest(night, visit, radius=radii).timings)
+    # The first request with the key asks for a route, and the second hands the visit over.
+    scene.ambush.set("second", scene.unshare, holds=False, after=1)
+    receipt = scene.ada.ingest(night, visit, key="second", radius=radii)
+    order = [("left_id", "ascending"), ("right_id", "ascending")]
+    stored = site.ada.receipt(night, "second").matches[public]
+    assert len(stored) >= 50
+    assert receipt.matches[public].sort_by(order) == stored.sort_by(order)
+
+
+def test_a_load_that_begins_beside_a_drop_goes_with_it_and_leaves_no_grants(site, scene):
+    def begin_load():
+        site.ada.ingest(scene.catalog, rows(2), key="load", part=(0, 2))
+
+    scene.ambush.set(scene.catalog, begin_load, holds=True, after=1)
+    scene.vera.drop(scene.catalog)
+    site.vera.ingest(scene.catalog, rows(777))
+    with pytest.raises(NotFound):
+        site.ada.search(scene.catalog)
+    assert site.vera.ingest(scene.catalog, rows(3), key="load", part=(1, 2)).parts_awaited == 1
