@@ -555,8 +555,10 @@ mod tests {
         assert!(
             doubt.attempt_change(std::future::pending::<Result<()>>()).now_or_never().is_none()
         );
+        doubt.note_call(7, as_of);
         for change in meanwhile {
-            gateway.clone().change(change.clone(), as_of).await.unwrap();
+            let call = (*change == retraction()).then_some(7);
+            gateway.clone().change_in_call(change.clone(), as_of, call).await.unwrap();
         }
         let for_ever = Some(Duration::from_hours(1));
         let retracted = session.change_as_of(&retraction(), as_of, &doubt, for_ever).await;
@@ -588,7 +590,8 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_retraction_in_doubt_is_settled_by_its_next_attempt_unless_all_is_forgotten() {
+    async fn a_retraction_in_doubt_is_settled_by_its_next_attempt_though_its_catalog_is_forgotten()
+    {
         let drop = || Change::Drop("stars".into());
         for part in [None, Some(Part { index: 0, count: 2 })] {
             assert_eq!(retraction_after(part, &[retraction()]).await, Ok(Version(2)));
@@ -596,6 +599,6 @@ mod tests {
             assert!(matches!(&overtaken, Err(Error::NotFound(why)) if why.contains("dropped")));
         }
         let all = [retraction(), drop(), Change::Expire(Version(3))];
-        assert!(matches!(retraction_after(None, &all).await, Err(Error::OutcomeUnknown(_))));
+        assert_eq!(retraction_after(None, &all).await, Ok(Version(2)));
     }
 }
