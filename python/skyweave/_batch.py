@@ -1,14 +1,17 @@
 """The arguments of `Sky.ingest` that say what is done with a batch."""
 
+import os
 import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
-from skyweave import _arguments
+from skyweave import _arguments, _native
 from skyweave._arguments import integer, radius_arcsec, text, wrong
+from skyweave._call import Call
 from skyweave._question import Question
-from skyweave.errors import Error, InvalidInput, OutcomeUnknown, Unavailable
+from skyweave.errors import Conflict, Error, InvalidInput, OutcomeUnknown, Unavailable
 from skyweave.matches import Match
+from skyweave.records import Receipt
 
 
 def matches(match: object, radius: object) -> list[tuple[str, Question]]:
@@ -60,24 +63,49 @@ def part(given: object) -> tuple[int, int]:
     return integer("the i of part", index, 0, count - 1), count
 
 
+class SpareKey:
+    """The key of a batch that was given none. That of files is made from their rows."""
+
+    def __init__(self) -> None:
+        self.text, self._is_of_rows = str(uuid.uuid4()), False
+
+    def for_table(
+        self, table: object, sky: _native.Sky, batch: _native.Outgoing, call: Call
+    ) -> _native.Outgoing:
+        """The `batch` of `table`, ready to be sent. This may read all of its rows."""
+        if isinstance(table, str | os.PathLike):
+            batch, key = sky.keyed_by_rows(batch, call)
+            self.text, self._is_of_rows = key or self.text, key is not None
+        return batch
+
+    def checked(self, receipt: Receipt) -> Receipt:
+        """A caller who chose no key would not expect the receipt of rows that are gone."""
+        if self._is_of_rows and receipt.retracted:
+            raise Conflict(
+                f"nothing was added, for these rows were retracted as batch '{receipt.key}'; "
+                "to store them again, give them a new key"
+            )
+        return receipt
+
+
 @contextmanager
-def spare_key(given: str | None) -> Iterator[str]:
+def spare_key(given: str | None) -> Iterator[SpareKey]:
     """A key for a batch that was `given` none. Whatever interrupts its ingest is made to carry it.
 
     An interrupt can come after the commit, and only the key can then settle the doubt. Skyweave's
     own errors need nothing added, for they say whether the batch may be stored, and name the key.
     """
-    key = str(uuid.uuid4())
+    key = SpareKey()
     try:
         yield key
     except BaseException as interrupt:
         if given is not None or isinstance(interrupt, Error):
             raise
         doubt = OutcomeUnknown(
-            f"the batch may have been committed; send it again with the key '{key}'"
+            f"the batch may have been committed; send it again with the key '{key.text}'"
         )
         doubt.__cause__ = interrupt.__cause__ or interrupt.__context__
-        vars(interrupt).setdefault("key", key)
+        vars(interrupt).setdefault("key", key.text)
         raise interrupt from doubt
 
 

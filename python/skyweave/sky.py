@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -112,8 +112,9 @@ class Sky:
             table: The rows. All their columns are kept.
             key: The same key with the same values in the same order returns the same receipt,
                 and adds nothing. That holds after a retraction too, and the receipt then says
-                `retracted`. If none is given, a new one is made. If the call is then interrupted,
-                as by Ctrl-C, the traceback names it, and the exception has it as `key`.
+                `retracted`. If none is given, one is made. For files it depends on their rows,
+                and rows that the catalog has already are a `Conflict`. If a call with no key is
+                interrupted, the traceback names its key, and the exception has it as `key`.
             epoch: When the rows were at their positions, as a Julian year, an astropy `Time` or a
                 column's name. A number is stored in a column called `epoch_jyear`. The receipt
                 moves each catalog that has proper motions to this epoch.
@@ -181,8 +182,8 @@ class Sky:
             associate=associate,
             timeout=timeout,
             progress=progress,
-        ) as (native, batch, call, skipped):
-            return self._receipt(native, catalog, native.ingest(batch, call), timeout, skipped)
+        ) as (native, keyed, call, receipt_of):
+            return receipt_of(native.ingest(keyed(), call))
 
     def submit(self, catalog: str, table: Any, **options: Any) -> Future[Receipt]:
         """Begins an `ingest` with the same arguments, and returns a future of its receipt.
@@ -206,12 +207,11 @@ class Sky:
         outbox.wait_for_room()
         future = Submitted(catalog, options.get("key"))
         try:
-            with self._outgoing(catalog, table, **options) as (native, batch, call, skipped):
-                receipt_of = partial(
-                    self._receipt, native, catalog, timeout=options.get("timeout"), skipped=skipped
-                )
-                if is_too_late():
-                    has_begun = True
+            with self._outgoing(catalog, table, **options) as (native, keyed, call, receipt_of):
+                has_begun = True
+                batch = keyed()
+                # A stream that fails while the outbox copies it counts as a wrong argument.
+                if has_begun := is_too_late():
                     future.set_result(receipt_of(native.ingest(batch, call)))
                 else:
                     with _batch.before_sending(options.get("key")):
@@ -251,7 +251,7 @@ class Sky:
         associate: object = None,
         timeout: object = None,
         progress: object = None,
-    ) -> Iterator[tuple[_native.Sky, _native.Outgoing, Call, int]]:
+    ) -> Iterator[tuple[_native.Sky, Callable[[], _native.Outgoing], Call, Callable[..., Receipt]]]:
         """Checks the arguments of `ingest`, and lends the batch for as long as its call lasts."""
         catalog, names = (
             text("catalog", catalog),
@@ -275,8 +275,14 @@ class Sky:
                         "table", table, names, call, known_names, key=key, skip_invalid=skip_invalid
                     )
                 )
-            batch = _native.Outgoing(rows, catalog, (key, spare_key), matches, part, changes, reach)
-            yield native, batch, call, skipped
+            batch = _native.Outgoing(
+                rows, catalog, (key, spare_key.text), matches, part, changes, reach
+            )
+
+            def receipt_of(fields: dict[str, Any]) -> Receipt:
+                return spare_key.checked(self._receipt(native, catalog, fields, timeout, skipped))
+
+            yield native, partial(spare_key.for_table, table, native, batch, call), call, receipt_of
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""

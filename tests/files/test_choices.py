@@ -127,7 +127,7 @@ def test_one_stray_value_does_not_make_numbers_compare_as_text(stray):
         greatest = sky.sql("SELECT max(n) AS n FROM t", tables={"t": path}, null=stray)
         assert greatest.to_arrow().to_pylist() == [{"n": 100}]
         sky.ingest("t", path, as_text="n")
-        sky.ingest("t", path)
+        sky.ingest("t", path, key="again")
         assert sky.search("t", where=f"n = '{stray}'").count() == 2
     printed = run("sql", "SELECT n FROM t WHERE id = 2", "--table=t=a.csv", "--as-text=n").stdout
     assert list(csv.reader(printed.splitlines())) == [["n"], [stray]]

@@ -161,7 +161,7 @@ def test_one_file_of_a_folder_or_a_later_batch_is_enough_to_be_refused(sky, tmp_
     sky.ingest("stars", tmp_path / "a.fits")
     for path in (tmp_path, tmp_path / "b.fits"):
         with pytest.raises(InvalidInput, match=REFUSAL):
-            sky.ingest("stars", path)
+            sky.ingest("stars", path, key="later")
 
 
 @pytest.mark.parametrize("name", ["a.fits", "a.ecsv", "a.parquet"])

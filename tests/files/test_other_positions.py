@@ -108,7 +108,7 @@ def test_a_later_batch_keeps_to_its_catalogs_position(tmp_path):
     with skyweave.open(tmp_path / "sky") as sky:
         sky.ingest("t", rows, ra="x", dec="y")
         sky.ingest("t", rows)
-        sky.ingest("t", tmp_path / "a.csv")
+        sky.ingest("t", tmp_path / "a.csv", key="again")
         assert sky.search("t").to_arrow()["ra"].to_pylist() == ["1:2:3"] * 3
 
 

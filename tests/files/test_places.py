@@ -33,7 +33,7 @@ def test_a_later_batch_may_respell_a_unit_but_not_change_it(sky, name, tmp_path)
     stars = stars_in_astropy()
     sky.ingest(name, stars)
     sky.search(name).write(tmp_path / "respelt.vot")
-    sky.ingest(name, tmp_path / "respelt.vot")
+    sky.ingest(name, tmp_path / "respelt.vot", key="again")
     stars["motion"].unit = u.arcsec / u.yr
     with pytest.raises(skyweave.InvalidInput, match="'motion' is in 'arcsec / yr'"):
         sky.ingest(name, stars)

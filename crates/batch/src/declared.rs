@@ -121,6 +121,11 @@ impl DeclaredMotion {
         Ok(())
     }
 
+    /// The values that are one number for every row, with the names of the columns that store them.
+    pub fn numbers(&self) -> impl Iterator<Item = (&'static str, f64)> {
+        self.0.keys().filter_map(|&quantity| Some((names_of(quantity)[1], self.number(quantity)?)))
+    }
+
     /// Whether `quantity` is declared.
     fn has(&self, quantity: Quantity) -> bool {
         self.0.contains_key(&quantity)

@@ -50,14 +50,31 @@ impl Sky {
 impl Batch {
     /// What a gateway is asked, whether the key may have been used before, and the rows.
     pub(crate) fn into_request(self, spare_key: String) -> Result<(Ingest, bool, Input)> {
-        let Self { catalog, input, key, matches, part, may_evolve, replaces, associate } = self;
+        let Self {
+            catalog,
+            input,
+            key,
+            key_of_rows,
+            matches,
+            part,
+            may_evolve,
+            replaces,
+            associate,
+        } = self;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
-        let may_be_resent = key.is_some();
-        let key = key.unwrap_or(spare_key);
-        let ingest =
-            Ingest { matches, part, may_evolve, replaces, associate, ..Ingest::new(catalog, key) };
+        let (may_be_resent, must_be_new) = (key.is_some(), key_of_rows.is_some());
+        let key = key.or(key_of_rows).unwrap_or(spare_key);
+        let ingest = Ingest {
+            matches,
+            part,
+            may_evolve,
+            replaces,
+            associate,
+            must_be_new,
+            ..Ingest::new(catalog, key)
+        };
         Ok((ingest, may_be_resent, input))
     }
 }

@@ -149,6 +149,8 @@ pub struct Batch {
     pub input: Input,
     /// Sending the same rows with the same key again adds nothing. If none is given, one is made.
     pub key: Option<String>,
+    /// The key that [`Sky::keyed_by_rows`](crate::Sky::keyed_by_rows) has made for it.
+    pub key_of_rows: Option<String>,
     /// The tables that the receipt is to have.
     pub matches: MatchList,
     /// Set if these rows are one part of a bulk load, all of whose parts have the same key.
@@ -168,6 +170,7 @@ impl Batch {
             catalog: catalog.to_owned(),
             input: input.into(),
             key: None,
+            key_of_rows: None,
             matches: MatchList::default(),
             part: None,
             may_evolve: false,

@@ -1,13 +1,14 @@
 //! Storing rows only if their catalog does not have them yet, by making their key from their values.
 
 use std::num::NonZero;
+use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Float64Array, RecordBatch, StringArray};
 use arrow::compute::cast;
 use futures::TryStreamExt;
 use skyweave_batch::{convertible, hash_in_any_order, stored_type};
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Ingest, Receipt};
+use skyweave_protocol::Receipt;
 use tokio::task::spawn_blocking;
 
 use crate::input::locate;
@@ -18,26 +19,23 @@ impl Sky {
     /// rows already. This is for a job that may be run twice by mistake, and reads the table twice.
     ///
     /// Of several such calls at once, one stores the rows. The others get its receipt or a `Conflict`.
-    pub fn ingest_once(&self, mut batch: Batch, mut call: Call) -> Result<Receipt> {
+    pub fn ingest_once(&self, batch: Batch, call: Call) -> Result<Receipt> {
+        let (batch, call) = self.keyed_by_rows(batch, call)?;
+        self.ingest(batch, call)
+    }
+
+    /// The first half of that, which sends nothing. It gives back what is left of the `call`.
+    pub fn keyed_by_rows(&self, mut batch: Batch, mut call: Call) -> Result<(Batch, Call)> {
         if batch.key.is_some() || batch.part.is_some() {
-            return self.ingest(batch, call);
+            return Ok((batch, call));
         }
         let table = batch.input.table.clone();
         batch.input.table = self.wait_for_copy(|| table.repeatable(), &mut call)?;
-        let Some(key) = self.key_of_rows(&batch.input, &mut call)? else {
-            return self.ingest(batch, call);
-        };
-        let call = self.check_no_file_is_stored(&batch, &key, call)?;
-        let Batch { catalog, input, matches, may_evolve, replaces, associate, .. } = batch;
-        let ingest = Ingest {
-            matches,
-            may_evolve,
-            replaces,
-            associate,
-            must_be_new: true,
-            ..Ingest::new(catalog, key)
-        };
-        self.send_and_conclude(ingest, false, input, call)
+        batch.key_of_rows = self.key_of_rows(&batch.input, &mut call)?;
+        if let Some(key) = &batch.key_of_rows {
+            call = self.check_no_file_is_stored(&batch, key, call)?;
+        }
+        Ok((batch, call))
     }
 
     /// A key that depends only on the values: not on the files that hold them, nor on the order of
@@ -55,6 +53,14 @@ impl Sky {
             Ok((rows + more, sum.wrapping_add(hash)))
         });
         let (rows, hash) = locate(self.0.runtime.wait(call, total), inputs)?;
+        // A number that is declared, such as an epoch, is stored with each row.
+        let declared = input.names.motion.numbers().map(|(column, number)| {
+            hash_in_any_order(&[
+                Arc::new(StringArray::from(vec![column])),
+                Arc::new(Float64Array::from(vec![number])),
+            ])
+        });
+        let hash = declared.fold(hash, u64::wrapping_add);
         Ok((rows > 0).then(|| format!("{rows}-rows-{hash:016x}")))
     }
 }

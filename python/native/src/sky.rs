@@ -43,6 +43,7 @@ impl Outgoing {
             catalog,
             input: table.0.clone(),
             key,
+            key_of_rows: None,
             matches: matches.collect::<PyResult<_>>()?,
             part: part.map(|(index, count)| Part { index, count }),
             may_evolve,
@@ -93,6 +94,19 @@ impl Sky {
             .detach(|| guarded(|| client::Sky::connect(url, token, authority.as_deref())))
             .map(Self)
             .map_err(raise)
+    }
+
+    /// The same batch with a key that is made from its rows, unless it needs none, and that key.
+    fn keyed_by_rows(
+        &self,
+        python: Python<'_>,
+        outgoing: &Outgoing,
+        waiter: Waiter,
+    ) -> PyResult<(Outgoing, Option<String>)> {
+        let Outgoing { batch, spare_key } = outgoing.clone();
+        let batch = waiter.wait(python, || Ok(self.0.keyed_by_rows(batch, waiter.call())?.0))?;
+        let key = batch.key_of_rows.clone();
+        Ok((Outgoing { batch, spare_key }, key))
     }
 
     fn ingest<'py>(
