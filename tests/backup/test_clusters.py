@@ -10,6 +10,7 @@ from tests.backup import history
 from tests.backup.commands import CONFLICT, files_of, finish, halted_at, run, wait_for
 from tests.local_cluster import Cluster
 from tests.skies import all_sky, crowds, rows_of
+from tests.test_old_keys import VISITS, fill
 
 COLLECT_AFTER_SECONDS = 3
 BRISK = f"--collect-after={COLLECT_AFTER_SECONDS}"
@@ -113,6 +114,25 @@ def test_a_back_up_of_a_cluster_may_end_after_a_later_one(tmp_path):
             later = sky.drop("night")
             assert run(cluster, "backup", vault)["version"] == later
         assert finish(slow)["version"] == earlier
+
+
+@pytest.mark.parametrize("is_made_again", [False, True])
+def test_a_back_up_goes_on_beside_a_drop_though_its_batches_are_in_key_files(
+    tmp_path, is_made_again
+):
+    vault = tmp_path / "vault"
+    with Cluster(tmp_path / "cluster", "--nodes=5") as cluster, cluster.connect() as sky:
+        sky.ingest("stars", VISITS[0], key="first")
+        sky.ingest("scratch", VISITS[1])
+        run(cluster, "backup", vault)
+        file = files_of(vault)[0]
+        fill(sky)
+        wait_for(lambda: cluster.counter("skyweave_records_filed_total"))
+        with halted_at(file, cluster, "backup", vault, then=file.read_bytes()) as slow:
+            dropped = sky.drop("scratch")
+            if is_made_again:
+                sky.ingest("scratch", VISITS[2])
+        assert finish(slow)["version"] == dropped - 1
 
 
 @pytest.fixture(scope="module")

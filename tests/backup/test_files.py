@@ -62,6 +62,12 @@ def test_the_rows_can_be_read_without_skyweave(vault):
     assert distinct.sort_by("id").to_pylist() == crowds(1).sort_by("id").to_pylist()
 
 
+def test_a_back_up_is_closed_to_the_machines_other_users(store, tmp_path):
+    vault = tmp_path / "vault"
+    subprocess.run([BINARY, "backup", vault, "--store", store], umask=0o022, check=True)
+    assert {path.stat().st_mode & 0o777 for path in [vault, *vault.rglob("*")]} == {0o600, 0o700}
+
+
 def test_a_second_back_up_copies_only_what_is_new_and_keeps_the_first(store, vault, tmp_path):
     first = len(files_of(vault))
     add_a_batch(store)

@@ -39,6 +39,12 @@ pub(crate) struct Source<'a> {
     pub(crate) has_marks: bool,
 }
 
+impl Source<'_> {
+    async fn contents_now(self) -> Result<Contents> {
+        Ok(self.gateway.clone().back_up(stream::empty().boxed()).await?.contents)
+    }
+}
+
 /// How the changes that two back-ups know of compare, from the best to the worst.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Likeness {
@@ -56,7 +62,7 @@ pub(crate) async fn check_source(place: &Place, ours: &Contents, source: Source<
     check(place, ours, source).await?;
     let newest = manifest::list(place).await?.last().map(|listed| listed.origin.version);
     let Some(newest) = newest.filter(|newest| *newest > ours.origin.version) else { return Ok(()) };
-    let now = source.gateway.clone().back_up(stream::empty().boxed()).await?.contents;
+    let now = source.contents_now().await?;
     if now.origin.version < newest {
         return Err(Error::Conflict(format!(
             "{place} has a back-up of version {newest}, and this store or cluster is only at version {}, so a restore would not give this one; back up an older copy to another place",
@@ -140,6 +146,7 @@ async fn lacks_a_last_batch(
     theirs: &Contents,
     source: Source<'_>,
 ) -> Result<bool> {
+    let mut later: Option<Contents> = None;
     for catalog in &theirs.catalogs {
         let is_same = |of: &Catalog| {
             (&of.name, of.created, of.dropped) == (&catalog.name, catalog.created, None)
@@ -148,9 +155,19 @@ async fn lacks_a_last_batch(
         let Some((key, batch)) = last.filter(|_| ours.catalogs.iter().any(is_same)) else {
             continue;
         };
-        let found = source.gateway.clone().receipt(catalog.name.clone(), key.to_string()).await?;
-        if found.is_none_or(|of| (of.version, of.rows) != (batch.version, batch.fingerprint.rows)) {
-            return Ok(true);
+        if later.as_ref().is_some_and(|later| !later.catalogs.iter().any(is_same)) {
+            continue;
+        }
+        let found = source.gateway.clone().receipt(catalog.name.clone(), key.to_string()).await;
+        let expected = (batch.version, batch.fingerprint.rows);
+        let has_it = found.map(|found| found.is_some_and(|of| (of.version, of.rows) == expected));
+        if has_it == Ok(true) {
+            continue;
+        }
+        // That answer is about whichever catalog has the name by now. It counts against the source
+        // only if this one still has it afterwards, and has not been dropped or renamed.
+        if later.insert(source.contents_now().await?).catalogs.iter().any(is_same) {
+            return has_it.map(|_| true);
         }
     }
     Ok(false)

@@ -128,9 +128,16 @@ impl Place {
     /// Makes `folder` if need be, and makes the files that are in it survive a loss of power.
     pub(crate) async fn sync(&self, folder: &str) -> Result<()> {
         let Medium::Folder(root) = &self.medium else { return Ok(()) };
-        let path = root.join(folder);
+        let (path, is_inner) = (root.join(folder), !folder.is_empty());
         blocking(move || {
+            let is_new = !path.exists();
             create_folder(&path)?;
+            // A place that was there may be used for other things too. Its folder of segments is not,
+            // and may have an earlier release's files, which anyone could read.
+            if is_new || is_inner {
+                // Some file systems have no permissions.
+                let _ = fs::set_permissions(&path, Permissions::from_mode(0o700));
+            }
             File::open(&path).and_then(|of| of.sync_all()).map_err(|of| Error::writing(&path, &of))
         })
         .await
@@ -181,11 +188,11 @@ fn create(path: &Path, bytes: &[u8]) -> io::Result<()> {
     }
 }
 
-/// A durable file of `bytes` beside `path`.
+/// A durable file of `bytes` beside `path`. It may hold private tables, so only its owner can read it.
 fn draft(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     let mut draft = tempfile::Builder::new()
         .prefix(".draft-")
-        .permissions(Permissions::from_mode(0o666))
+        .permissions(Permissions::from_mode(0o600))
         .tempfile_in(path.parent().unwrap_or(path))?;
     draft.write_all(bytes)?;
     draft.as_file().sync_all().map(|()| draft)
