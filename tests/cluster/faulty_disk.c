@@ -2,6 +2,8 @@
  * The marker is named as the server's --dir is, with one of these endings:
  *
  *   .read-only    opening a file for writing fails, as after `mount -o remount,ro`
+ *   .bad-syncs    each sync fails
+ *   .bad-reads    each read that bypasses the cache fails, as on a device that keeps nothing
  *   .slow-syncs   each sync takes four seconds more
  *   .slow-check   the first read that bypasses the cache, as a check of the disk does, takes four seconds more
  *   .stuck-syncs  syncs wait
@@ -51,10 +53,12 @@ static void wait_out(const char *fault) {
     close(marker);
 }
 
-static void before_sync(void) {
+/* Says whether the sync is to fail. */
+static int before_sync(void) {
     wait_out("stuck");
     wait_out("stuck-syncs");
     if (has("slow-syncs")) sleep(4);
+    return has("bad-syncs");
 }
 
 /* Rust probes for statx with a null path, though the header says that none is ever null. */
@@ -81,6 +85,7 @@ int open64(const char *path, int flags, ...) {
 
 ssize_t pread64(int file, void *buffer, size_t bytes, off64_t offset) {
     static int has_waited;
+    if (fcntl(file, F_GETFL) & O_DIRECT && has("bad-reads")) return errno = EIO, -1;
     if (!has_waited && fcntl(file, F_GETFL) & O_DIRECT && has("slow-check")) {
         has_waited = 1;
         sleep(4);
@@ -89,12 +94,12 @@ ssize_t pread64(int file, void *buffer, size_t bytes, off64_t offset) {
 }
 
 int fsync(int file) {
-    before_sync();
+    if (before_sync()) return errno = EIO, -1;
     return REAL(fsync)(file);
 }
 
 int fdatasync(int file) {
-    before_sync();
+    if (before_sync()) return errno = EIO, -1;
     return REAL(fdatasync)(file);
 }
 

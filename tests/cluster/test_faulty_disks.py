@@ -172,3 +172,26 @@ def test_starting_a_node_waits_until_it_has_checked_its_disk(cluster, tmp_path, 
     with disk_fault(cluster, "node-1", "slow-check"):
         cluster.start(nodes)
         assert not any(node["unchecked_bytes"] for node in cluster.health()["nodes"])
+
+
+def test_health_names_an_idle_node_whose_syncs_fail(cluster):
+    with disk_fault(cluster, "node-1", "bad-syncs"):
+        until_health_blames(cluster, "node node-1")
+    eventually(lambda: cluster.health()["healthy"])
+
+
+def test_the_copies_of_a_disk_that_gives_nothing_back_go_to_other_nodes(cluster, sky):
+    def is_safe_without_it():
+        health = cluster.health()
+        return (
+            "cannot read back" in str(health["faulty_disks"]) and not health["endangered_segments"]
+        )
+
+    [node] = cluster.processes(name="node-1")
+    with disk_fault(cluster, "node-1", "bad-reads"):
+        # A file that has been touched is checked at once, and not in a minute.
+        for pack in Path(node["dir"]).glob("segments/*.pack"):
+            pack.touch()
+        eventually(is_safe_without_it)
+        assert not cluster.health()["healthy"]
+        sky.ingest("stars", rows(100), timeout=TIMEOUT_SECONDS)

@@ -66,6 +66,30 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
     assert child.run(program, tmp_path).split() == ["True", "True", "0", "1400"]
 
 
+def test_a_forked_child_neither_keeps_its_parents_store_in_use_nor_lets_go_of_it(tmp_path):
+    program = """
+        import multiprocessing, os, pathlib
+        from tests.skies import crowds
+
+        def packs_after_an_opening():
+            skyweave.open(arguments[0]).close()
+            return len(list(pathlib.Path(arguments[0]).glob("segments/*.pack")))
+
+        sky = skyweave.open(arguments[0])
+        sky.ingest("stars", crowds(1))
+        sky.expire(sky.drop("stars"))
+        if os.fork() == 0:
+            sky.close()
+            os._exit(0)
+        os.wait()
+        with multiprocessing.get_context("fork").Pool(1):
+            print(packs_after_an_opening())
+            sky.close()
+            print(packs_after_an_opening())
+    """
+    assert child.run(program, tmp_path).split() == ["1", "0"]
+
+
 READER = """
     import sqlite3, time
 

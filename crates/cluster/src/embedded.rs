@@ -5,6 +5,8 @@
 //! garbage is deleted by whichever process opens the store alone, or is for now its only user.
 
 mod collector;
+mod home;
+mod ledger_check;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -15,12 +17,13 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{EmbeddedLog, Ledger, State};
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
-use skyweave_store::{Anchor, Epoch, Scratch, SegmentId, Store, create_folder};
+use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::collector::Collector;
+pub(crate) use self::ledger_check::LedgerCheck;
 use crate::{Gateway, Limits, Settings, StorageNode, StoreLock, Upkeep, Workers};
 
 const NODE: &str = "embedded";
@@ -44,7 +47,8 @@ pub async fn open_embedded(
     folder: &Path,
     tiling: TilingPolicy,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
-    open(folder, tiling, Limits::EMBEDDED).await.map(|(gateway, lock, _)| (gateway, lock))
+    let (gateway, lock, _) = open(folder, tiling, Limits::EMBEDDED, Purpose::Use).await?;
+    Ok((gateway, lock))
 }
 
 /// As [`open_embedded`], for a store whose users must share it as they would a gateway.
@@ -54,7 +58,10 @@ pub async fn open_embedded_with(
     tiling: TilingPolicy,
     limits: Limits,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
-    let (gateway, lock, (node, _)) = open(folder, tiling, limits).await?;
+    let (gateway, lock, (node, _)) = open(folder, tiling, limits, Purpose::Use).await?;
+    if let Some(check) = gateway.ledger_check.get().cloned() {
+        tokio::spawn(async move { check.keep_running().await });
+    }
     tokio::spawn(async move { node.keep_scrubbing().await });
     Ok((gateway, lock))
 }
@@ -63,7 +70,7 @@ pub async fn open_embedded_with(
 pub async fn examine_embedded(folder: &Path) -> Result<Health> {
     require_embedded(folder)?;
     let (gateway, _lock, (_, store)) =
-        open(folder, TilingPolicy::default(), Limits::EMBEDDED).await?;
+        open(folder, TilingPolicy::default(), Limits::EMBEDDED, Purpose::Examine).await?;
     let scrub = |store: Arc<Store>| on_disk(folder, move |_| Ok(store.scrub()));
     while scrub(store.clone()).await? > 0 {}
     // The gateway may find further files, but other processes have only just written those.
@@ -73,37 +80,62 @@ pub async fn examine_embedded(folder: &Path) -> Result<Health> {
     Ok(health)
 }
 
+#[derive(PartialEq)]
+enum Purpose {
+    Use,
+    /// The store may be damaged, so it is not tidied.
+    Examine,
+}
+
 async fn open(
     folder: &Path,
     tiling: TilingPolicy,
     limits: Limits,
+    purpose: Purpose,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>, (Arc<StorageNode>, Arc<Store>))> {
     let folder = std::path::absolute(folder).map_err(|cause| Error::writing(folder, &cause))?;
     let segments = folder.join(SEGMENTS_FOLDER);
+    check_has_its_segments(&folder).await?;
     // The anchor comes first, so the ledger's first look at it shows that all the parts are of one store.
     let held = on_disk(&folder, |folder| {
         let segments = folder.join(SEGMENTS_FOLDER);
         create_folder(folder)?;
         create_folder(&segments)?;
-        Ok((Anchor::open(&segments)?, Arc::new(StoreLock::open(&segments, &folder.join("lock"))?)))
+        let (anchor, access) = (Anchor::open(&segments)?, Access::like(&folder.join(LEDGER_FILE)));
+        Ok((anchor, access, Arc::new(StoreLock::open(&segments, &folder.join("lock"), access)?)))
     });
-    let (anchor, lock) = held.await?;
+    let (anchor, access, lock) = held.await?;
     let is_alone = lock.try_alone();
     if is_alone {
         let lock = lock.clone();
-        on_disk(&folder, move |_| lock.end_opening()).await?;
+        let prepare = move |folder: &Path| {
+            // A store on a full disk can still be read.
+            if let Err(error) = home::part_from_snapshots(folder) {
+                tracing::warn!(%error, "cannot part the store from its hard links");
+            }
+            lock.end_opening()
+        };
+        on_disk(&folder, prepare).await?;
     } else {
         lock.share().await?;
     }
+    let is_home = on_disk(&folder, home::check).await?;
+    if is_home && let Err(error) = on_disk(&folder, home::claim).await {
+        tracing::warn!(%error, "cannot note where the store is");
+    }
 
     let workers = Workers::default();
-    let store = on_disk(&segments, |path| Store::open(path, true).map(Arc::new)).await?;
+    let store =
+        on_disk(&segments, move |path| Store::open_embedded(path, access).map(Arc::new)).await?;
     let no_other: Connect =
         Arc::new(|_| Err(Error::Unavailable("an embedded store has no other copy".into())));
     let spill = Scratch::new(&segments, 0);
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
-    let log = Arc::new(log.witnessed_by(store.clone(), anchor));
+    let (log, its_folder) = (log.witnessed_by(store.clone(), anchor), folder.clone());
+    // A store that may be a linked copy becomes the home of its segments only by being written to.
+    let log =
+        Arc::new(if is_home { log } else { log.guarded_by(move || home::claim(&its_folder)) });
     if is_alone && log.lacks_only_tidying().await? && has_all_segments(&folder, &store).await? {
         log.forget_lacking_tidying().await?;
     }
@@ -129,8 +161,12 @@ async fn open(
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
     gateway.collector.get_or_init(|| Collector::new(store.clone(), log.clone(), &lock));
+    let ledger = gateway.steward().roster.ledger.clone();
+    gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
         if state.cluster.is_some()
+            && is_home
+            && purpose == Purpose::Use
             && let Err(error) = tidy(&gateway, store.clone(), log, lock.clone()).await
         {
             tracing::warn!(%error, "cannot tidy the store");
@@ -150,17 +186,51 @@ async fn on_disk<T: Send + 'static>(
     spawn_blocking(move || work(&path)).await.map_err(Error::internal)?
 }
 
+/// Refuses a store whose folder of segments has gone, as when its disk is not mounted. Nothing may be
+/// made in its place, for that would be hidden once the right one is back, or be in its way.
+async fn check_has_its_segments(folder: &Path) -> Result<()> {
+    let is_blank = |folder: &Path| {
+        let segments = folder.join(SEGMENTS_FOLDER);
+        Ok(folder.join(LEDGER_FILE).exists()
+            && Store::is_blank(&segments).map_err(|cause| unreadable(&segments, &cause))?)
+    };
+    // Another process may be making the store. It labels the folder before its node joins.
+    if on_disk(folder, is_blank).await?
+        && read_unwitnessed(folder).await?.members.iter().len() > 0
+        && on_disk(folder, is_blank).await?
+    {
+        return Err(without_segments(folder));
+    }
+    Ok(())
+}
+
+fn without_segments(folder: &Path) -> Error {
+    Error::Unavailable(format!(
+        "{0}/{SEGMENTS_FOLDER} has none of the files that were stored under {0}/{LEDGER_FILE}; mount its disk or put it back, or else restore a back-up into a new folder",
+        folder.display()
+    ))
+}
+
+fn unreadable(path: &Path, cause: &std::io::Error) -> Error {
+    let path = path.display();
+    Error::Unavailable(format!("cannot read {path} ({cause}); check its permissions and the disk"))
+}
+
+async fn read_unwitnessed(folder: &Path) -> Result<State> {
+    let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?;
+    Ledger::new(Arc::new(log)).latest().await
+}
+
 /// Whether the ledger in `folder` has come with its segments, as it does when a mirror is refreshed.
 /// One that was copied by itself may name those that the store has since merged and deleted.
 async fn has_all_segments(folder: &Path, store: &Arc<Store>) -> Result<bool> {
-    let unwitnessed = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?;
-    let (state, store) = (Ledger::new(Arc::new(unwitnessed)).latest().await?, store.clone());
+    let (state, store) = (read_unwitnessed(folder).await?, store.clone());
     on_disk(folder, move |_| Ok(first_missing(&store, &state).is_none())).await
 }
 
 fn first_missing(store: &Store, state: &State) -> Option<SegmentId> {
     let live: Vec<_> = state.catalogs.segments().map(|(_, segment)| segment.id).collect();
-    store.lacks(&live).first().copied()
+    store.cannot_show(&live).first().copied()
 }
 
 /// The ledger's state, unless the segments were stored under another ledger. Every later step,
@@ -170,18 +240,22 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
     // process may be doing all that now, so they are looked at in the opposite order.
     let (has_packs, owner) = (store.usage().stored_bytes > 0, store.owner()?);
     let state = ledger.latest().await?;
-    let is_own = if owner.is_some() {
-        owner == state.cluster
-    } else {
+    let has_some = || {
         let kept = Vec::from_iter(kept_by(&state));
-        !has_packs || store.lacks(&kept).len() < kept.len()
+        store.cannot_show(&kept).len() < kept.len()
     };
+    let is_own = if owner.is_some() { owner == state.cluster } else { !has_packs || has_some() };
     if !is_own {
         return Err(Error::Unavailable(format!(
             "the segments in {0} were not stored under {0}/{LEDGER_FILE}, so they were left as they \
              are; put back the ledger that belongs with them",
             folder.display()
         )));
+    }
+    // A cluster would fill a new disk from its other nodes, but here there are none.
+    let is_new_disk = state.members.iter().any(|(_, member)| member.disk != store.disk());
+    if is_new_disk && state.catalogs.segments().next().is_some() && !has_some() {
+        return Err(without_segments(folder));
     }
     Ok(state)
 }

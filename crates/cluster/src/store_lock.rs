@@ -3,17 +3,16 @@
 use std::fs::{File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_store::fresh_id;
+use skyweave_store::{Access, fresh_id};
 use tokio::time::sleep;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
-/// Says that an embedded store is in use, until this process and its forks have dropped it.
+/// Says that an embedded store is in use, until the process that opened it drops this.
 ///
 /// The folder of segments is locked, because it cannot be deleted without the rows. So is a file,
 /// because a network file system may keep a folder's lock to the machine that took it.
@@ -22,7 +21,7 @@ pub struct StoreLock {
     /// Every user also shares the lock of this file. A user must let go of a lock to see whether
     /// anyone else has it, and letting go of the others would make the store look unused.
     users: (PathBuf, File),
-    is_shared: AtomicBool,
+    process: u32,
 }
 
 /// A time throughout which some process has a store open, so that no copy can have taken its place.
@@ -35,19 +34,15 @@ pub(crate) struct Opening {
 
 impl StoreLock {
     /// Locks nothing yet.
-    pub(crate) fn open(segments: &Path, file: &Path) -> Result<Self> {
+    pub(crate) fn open(segments: &Path, file: &Path, access: Access) -> Result<Self> {
         // NFS shares a lock only on what may be read, and gives it alone only on what may be written.
         let open = |path: PathBuf| {
-            let opened = File::options().read(true).append(true).create(true).open(&path);
+            let opened = access.open(File::options().read(true).append(true), &path);
             opened.map_err(|cause| Error::writing(&path, &cause)).map(|opened| (path, opened))
         };
         let folder = File::open(segments).map_err(|cause| Error::writing(segments, &cause))?;
         let files = [(segments.to_owned(), folder), open(file.to_owned())?];
-        Ok(Self {
-            files,
-            users: open(file.with_extension("users"))?,
-            is_shared: AtomicBool::new(false),
-        })
+        Ok(Self { files, users: open(file.with_extension("users"))?, process: std::process::id() })
     }
 
     /// Whether nobody else uses the store. Either way, others may wait until it is shared.
@@ -105,17 +100,16 @@ impl StoreLock {
                 }
             }
         }
-        self.is_shared.store(true, Relaxed);
         Ok(())
     }
 }
 
 impl Drop for StoreLock {
-    /// An opening that fails or is given up may have the store alone. If the process has forked
-    /// meanwhile, closing the files would leave that lock with the child, and everyone would wait.
+    /// If the process has forked, closing the files would leave the locks with the child, which
+    /// cannot use them. They are one and the same in both, so the child must not let go of them.
     fn drop(&mut self) {
-        if !*self.is_shared.get_mut() {
-            for (_, file) in &self.files {
+        if self.process == std::process::id() {
+            for (_, file) in self.files.iter().chain([&self.users]) {
                 let _ = file.unlock();
             }
         }
@@ -130,7 +124,8 @@ mod tests {
     async fn a_user_on_another_machine_is_known_by_the_file() {
         let [here, there] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let file = here.path().join("lock");
-        let [ours, theirs] = [&here, &there].map(|of| StoreLock::open(of.path(), &file).unwrap());
+        let [ours, theirs] =
+            [&here, &there].map(|of| StoreLock::open(of.path(), &file, Access::default()).unwrap());
         theirs.share().await.unwrap();
         assert!(!ours.try_alone());
     }
@@ -140,7 +135,10 @@ mod tests {
         let _turn = crate::workers::tests::FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let segments = tempfile::tempdir_in(&folder).unwrap();
-        let open = || StoreLock::open(segments.path(), &folder.path().join("lock")).unwrap();
+        let open = || {
+            StoreLock::open(segments.path(), &folder.path().join("lock"), Access::default())
+                .unwrap()
+        };
         let (ours, theirs) = (open(), open());
         ours.share().await.unwrap();
         assert!(ours.is_only_user() && !theirs.try_alone());
@@ -153,7 +151,9 @@ mod tests {
     #[test]
     fn those_who_share_a_store_share_its_opening_and_the_next_to_find_it_unused_begins_another() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || StoreLock::open(folder.path(), &folder.path().join("lock")).unwrap();
+        let open = || {
+            StoreLock::open(folder.path(), &folder.path().join("lock"), Access::default()).unwrap()
+        };
         let first = open().opening(Version(1), true);
         assert_eq!(open().opening(Version(2), false), first);
         open().end_opening().unwrap();
@@ -163,7 +163,9 @@ mod tests {
     #[test]
     fn an_opening_that_is_given_up_leaves_no_lock_with_a_forked_child() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || StoreLock::open(folder.path(), &folder.path().join("lock")).unwrap();
+        let open = || {
+            StoreLock::open(folder.path(), &folder.path().join("lock"), Access::default()).unwrap()
+        };
         let given_up = open();
         assert!(given_up.try_alone());
         let _in_child = given_up.files.each_ref().map(|(_, file)| file.try_clone().unwrap());

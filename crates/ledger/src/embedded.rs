@@ -1,5 +1,9 @@
 //! The log of an embedded store, in a SQLite file that several processes may share.
 
+mod checking;
+#[cfg(target_os = "linux")]
+mod locks;
+
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -13,7 +17,7 @@ use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, ffi};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_store::{Anchor, NoFork, Store, fresh_id};
+use skyweave_store::{Access, Anchor, NoFork, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
@@ -74,17 +78,34 @@ pub struct EmbeddedLog {
     /// The entries through here are known to survive a loss of power.
     synced: Arc<AtomicU64>,
     is_tidying: AtomicBool,
+    guard: Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>,
+    /// What the last [check](Self::check) found.
+    damage: Mutex<Option<Error>>,
 }
 
 /// A connection that is never in use, or being closed, when the process forks. SQLite keeps one
 /// record of a file's locks for the whole process, so a child would wait for ever on those it copied.
 struct Database {
     connection: Mutex<Connection>,
+    #[cfg(target_os = "linux")]
+    _locks: locks::LastingLocks,
     /// Fields are dropped in order, so this outlasts the connection.
     closing: Option<NoFork>,
 }
 
 impl Database {
+    /// Takes no lock yet.
+    fn open(path: &Path) -> Result<Self> {
+        let _no_fork = NoFork::begin();
+        let connection = Connection::open(path).map_err(|cause| unavailable(path, &cause))?;
+        Ok(Self {
+            connection: Mutex::new(connection),
+            #[cfg(target_os = "linux")]
+            _locks: locks::LastingLocks::on(path).map_err(|cause| Error::writing(path, &cause))?,
+            closing: None,
+        })
+    }
+
     fn with<T>(&self, work: impl FnOnce(&mut Connection) -> T) -> T {
         let _no_fork = NoFork::begin();
         work(&mut self.connection.lock())
@@ -100,18 +121,16 @@ impl Drop for Database {
 impl EmbeddedLog {
     /// Opens the log at `path`, which is made if need be.
     pub fn open(path: &Path) -> Result<Self> {
-        let open = || {
-            let _no_fork = NoFork::begin();
-            let mut connection = Connection::open(path)?;
+        let prepare = |connection: &mut Connection| {
             connection.busy_timeout(Duration::from_secs(60))?;
-            if format_of(&connection)?.is_none_or(|format| format == FORMAT) {
+            if format_of(connection)?.is_none_or(|format| format == FORMAT) {
                 connection.execute_batch(SETTINGS)?;
-                set_up(&mut connection)?;
+                set_up(connection)?;
             }
-            let format = format_of(&connection)?.unwrap_or_default();
-            Ok((format, Database { connection: Mutex::new(connection), closing: None }))
+            Ok(format_of(connection)?.unwrap_or_default())
         };
-        let (format, database) = open().map_err(|cause| unavailable(path, &cause))?;
+        let database = Database::open(path)?;
+        let format = database.with(prepare).map_err(|cause| unavailable(path, &cause))?;
         if format != FORMAT {
             let remedy = if format > FORMAT { "upgrade Skyweave" } else { "make a new store" };
             let path = path.display();
@@ -121,8 +140,8 @@ impl EmbeddedLog {
         }
         let (inode, path, database) = (inode_at(path), path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1 & !1;
-        let (synced, is_tidying) = Default::default();
-        Ok(Self { path, inode, database, lock: None, witness: None, writer, synced, is_tidying })
+        let (lock, witness, synced, is_tidying, guard, damage) = Default::default();
+        Ok(Self { path, inode, database, lock, witness, writer, synced, is_tidying, guard, damage })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -137,15 +156,21 @@ impl EmbeddedLog {
     /// refuses all use. So it does if that entry has another writer, as in a copy of the store.
     #[must_use]
     pub fn witnessed_by(self, store: Arc<Store>, folder: Anchor) -> Self {
-        Self { witness: Some(Witness::new(store, folder)), ..self }
+        Self { witness: Some(Witness::new(store, folder, Access::like(&self.path))), ..self }
+    }
+
+    /// The same log, which takes an entry only if `guard` has just succeeded. That may use the disk.
+    #[must_use]
+    pub fn guarded_by(self, guard: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { guard: Some(Arc::new(guard)), ..self }
     }
 
     /// Tells the store of the last entry, whose writer may have been killed first, or have been of an
     /// earlier build. The caller has that entry pinned, and is sure that the log is the store's own.
     pub fn confirm_to_store(&self) -> Result<()> {
         let Some(witness) = &self.witness else { return Ok(()) };
+        let seen = witness.seen()?;
         let confirm = |connection: &mut Connection| {
-            let seen = witness.seen();
             confirm_head(connection, &self.path, witness, &seen, &seen)
         };
         self.database.with(confirm).map_err(|cause| unavailable(&self.path, &cause))?
@@ -162,7 +187,7 @@ impl EmbeddedLog {
         let Some(witness) = self.witness.clone() else { return Ok(false) };
         let path = self.path.clone();
         let compare = self.with(move |connection| {
-            let seen = witness.seen();
+            let Ok(seen) = witness.seen() else { return Ok(false) };
             Ok(checked_head(connection, &path, &seen)?.is_err()
                 && checked_head(connection, &path, &seen.without_tidying())?.is_ok())
         });
@@ -175,8 +200,13 @@ impl EmbeddedLog {
         let Some(witness) = self.witness.clone() else { return Ok(()) };
         let (lock, path) = (self.held_lock()?, self.path.clone());
         let forget = self.with(move |connection| {
-            let (_held, seen) = (lock, witness.seen());
-            confirm_head(connection, &path, &witness, &seen, &seen.without_tidying())
+            let _held = lock;
+            match witness.seen() {
+                Ok(seen) => {
+                    confirm_head(connection, &path, &witness, &seen, &seen.without_tidying())
+                }
+                Err(error) => Ok(Err(error)),
+            }
         });
         forget.await?
     }
@@ -187,9 +217,11 @@ impl EmbeddedLog {
     }
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
+        let is_damaged = self.is_damaged();
         let begin = self.with(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
-            if newest(&transaction)?.position >= position {
+            let newest = newest(&transaction)?.position;
+            if newest > position || (newest == position && !is_damaged) {
                 return Ok(None);
             }
             transaction
@@ -207,7 +239,8 @@ impl EmbeddedLog {
         let checksum = checksum.digest() as i64;
         let finish = self.with(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
-            let previous = newest(&transaction)?.position.0 as i64;
+            // One that takes the place of a damaged twin must not trim the newest entry.
+            let previous = (newest(&transaction)?.position.0 as i64).min(position.0 as i64 - 1);
             // A rival as new that finished first has deleted our row.
             let publish = "UPDATE checkpoints SET trimmed = ?, checksum = ? WHERE id = ?";
             if transaction.execute(publish, (previous, checksum, id))? > 0 {
@@ -253,10 +286,7 @@ impl EmbeddedLog {
         let segments = self.witness.as_ref().map(|witness| witness.segments.clone());
         let checked = move |connection: &mut Connection| {
             if inode_at(&path) != inode {
-                return Ok(Err(Error::Unavailable(format!(
-                    "the ledger {} has been moved, deleted or replaced since it was opened; open the store again",
-                    path.display()
-                ))));
+                return Ok(Err(replaced(&path)));
             }
             match segments.map_or(Ok(()), |segments| segments.check_in_place()) {
                 Ok(()) => work(connection).map(Ok),
@@ -276,10 +306,15 @@ impl Log for EmbeddedLog {
 
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         let (lock, path) = (self.held_lock().map_err(WriteError::Refused)?, self.path.clone());
+        self.damage.lock().clone().map_or(Ok(()), |damage| Err(WriteError::Refused(damage)))?;
         let (witness, synced) = (self.witness.clone(), self.synced.clone());
         let writer = self.writer + u64::from(self.is_tidying.load(Ordering::Relaxed));
+        let guard = self.guard.clone();
         let appended = self.with_own_file(move |connection| {
             let _held = lock;
+            if let Some(Err(refusal)) = guard.map(|guard| guard()) {
+                return Ok(Err(WriteError::Refused(refusal)));
+            }
             let inserted = insert_entry(connection, &entry, writer, &path, witness.as_ref());
             Ok(inserted.inspect(|position| _ = synced.fetch_max(position.0, Ordering::Relaxed)))
         });
@@ -379,7 +414,10 @@ fn insert_entry(
     let note = note_of(&transaction, Mark { position, writer }).map_err(refused)?;
     match transaction.commit() {
         Ok(()) => {
-            witness.inspect(|witness| witness.note(note, &seen));
+            if let Some(witness) = witness {
+                *witness.last_head.lock() = Some(note.last);
+                witness.note(note, &seen);
+            }
             Ok(position)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
@@ -465,8 +503,30 @@ fn witnessed_head(
     witness: Option<&Witness>,
 ) -> rusqlite::Result<Result<(Mark, Seen)>> {
     // The witness is asked first, for it hears of an entry only once that is in the log.
-    let seen = witness.map(Witness::seen).unwrap_or_default();
-    Ok(checked_head(connection, path, &seen)?.map(|head| (head, seen)))
+    let seen = match witness.map(Witness::seen).transpose() {
+        Ok(seen) => seen.unwrap_or_default(),
+        Err(error) => return Ok(Err(error)),
+    };
+    let head = checked_head(connection, path, &seen)?;
+    if let (Some(witness), Ok(head)) = (witness, &head) {
+        // A follower goes on from where it was, so that entry must still be the one that it read.
+        let mut last_head = witness.last_head.lock();
+        if let Some(last) = last_head.filter(|last| last != head)
+            && (last.position > head.position
+                || writer_at(connection, last.position)?.is_some_and(|now| now != last.writer))
+        {
+            return Ok(Err(replaced(path)));
+        }
+        *last_head = Some(*head);
+    }
+    Ok(head.map(|head| (head, seen)))
+}
+
+fn replaced(path: &Path) -> Error {
+    Error::Unavailable(format!(
+        "the ledger {} has been moved, deleted or replaced since it was opened; open the store again",
+        path.display()
+    ))
 }
 
 /// The last entry, unless the log lacks some of what was `seen`.

@@ -12,9 +12,10 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_store::{Anchor, Store, fresh_id};
+use skyweave_store::{Access, Anchor, Store, fresh_id};
 
 use crate::Position;
 
@@ -73,6 +74,9 @@ pub(crate) struct Witness {
     store: Arc<Store>,
     pub(crate) segments: Arc<Anchor>,
     folder: PathBuf,
+    access: Access,
+    /// The last entry that this process has found in the log. Copying can replace all else.
+    pub(crate) last_head: Arc<Mutex<Option<Mark>>>,
 }
 
 /// What a [`Witness`] has seen. There is usually one note.
@@ -83,21 +87,34 @@ pub(crate) struct Seen {
 }
 
 impl Witness {
-    pub(crate) fn new(store: Arc<Store>, segments: Anchor) -> Self {
-        Self { store, folder: segments.way_in().join(FOLDER), segments: Arc::new(segments) }
+    pub(crate) fn new(store: Arc<Store>, segments: Anchor, access: Access) -> Self {
+        let (folder, last_head) = (segments.way_in().join(FOLDER), Arc::default());
+        Self { store, folder, segments: Arc::new(segments), access, last_head }
     }
 
-    pub(crate) fn seen(&self) -> Seen {
-        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let notes = files.filter_map(|file| Note::parse(file.file_name().to_str()?));
-        Seen { highest: self.store.highest_position(), notes: notes.collect() }
+    /// Fails if it cannot be read, for any ledger at all would pass a witness that had seen nothing.
+    pub(crate) fn seen(&self) -> Result<Seen> {
+        let files: Vec<fs::DirEntry> = match fs::read_dir(&self.folder).and_then(Iterator::collect)
+        {
+            Ok(files) => files,
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(cause) => {
+                return Err(Error::Unavailable(format!(
+                    "cannot list {} ({cause}), which shows whether the ledger is this store's own; check its permissions and the disk",
+                    self.segments.path().join(FOLDER).display()
+                )));
+            }
+        };
+        let notes = files.iter().filter_map(|file| Note::parse(file.file_name().to_str()?));
+        Ok(Seen { highest: self.store.read_highest_position()?, notes: notes.collect() })
     }
 
     /// Remembers an entry that is durable, in the place of `earlier` ones that its log has too.
     /// This is a last defence, so it is not synced, and to fail is no error.
     pub(crate) fn note(&self, note: Note, earlier: &Seen) {
         self.store.note_position(note.last.position.0);
-        let create = || File::create(self.folder.join(note.name()));
+        let create =
+            || self.access.open(File::options().write(true), &self.folder.join(note.name()));
         if create().or_else(|cause| self.make_folder(&cause).and_then(|()| create())).is_ok() {
             for outdone in earlier.notes.iter().filter(|&&other| other != note) {
                 let _ = fs::remove_file(self.folder.join(outdone.name()));
@@ -111,11 +128,8 @@ impl Witness {
         if cause.kind() == ErrorKind::PermissionDenied {
             fs::rename(&self.folder, self.folder.with_extension(format!("old-{}", fresh_id())))?;
         }
-        fs::create_dir(&self.folder)?;
         // Users who share a store should not take turns at setting the folder aside.
-        let segments = fs::metadata(self.folder.join(".."));
-        let _ = segments.and_then(|like| fs::set_permissions(&self.folder, like.permissions()));
-        Ok(())
+        self.access.create_folder(&self.folder)
     }
 }
 

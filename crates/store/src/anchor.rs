@@ -26,6 +26,11 @@ impl Anchor {
         Ok(Self { path: path.to_owned(), way_in, folder })
     }
 
+    /// The path that it was opened by.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// A path that leads to this folder even after it has been moved. It is of no use in a message.
     pub fn way_in(&self) -> &Path {
         &self.way_in

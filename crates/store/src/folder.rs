@@ -9,22 +9,24 @@ use std::path::{Path, PathBuf};
 use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
-use crate::watchdog::{using, writing};
-use crate::{Anchor, Disk, DiskFile, Mapping, Space, Stamp};
+use crate::watchdog::{note_sync, using, writing};
+use crate::{Access, Anchor, Disk, DiskFile, Mapping, Space, Stamp};
 
 pub(crate) struct Folder {
     path: PathBuf,
     /// A shared folder goes with its ledger, so it is held on to. A node uses whatever is at its path.
     anchor: Option<Anchor>,
+    access: Access,
 }
 
 impl Folder {
     /// The folder at `path`, which is made if need be.
-    pub(crate) fn open(path: &Path, is_shared: bool) -> Result<Self> {
+    pub(crate) fn open(path: &Path, is_shared: bool, access: Access) -> Result<Self> {
         create_folder(path)?;
         Ok(Self {
             path: path.to_owned(),
             anchor: is_shared.then(|| Anchor::open(path)).transpose()?,
+            access,
         })
     }
 
@@ -34,8 +36,7 @@ impl Folder {
 
     fn writable(&self, name: &str) -> io::Result<File> {
         let path = self.way_in().join(name);
-        let open =
-            || File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        let open = || self.access.open(File::options().read(true).write(true), &path);
         writing(|| match open() {
             // A node outlives the loss of its folder. A shared one went with its ledger.
             Err(cause) if cause.kind() == ErrorKind::NotFound && !self.is_shared() => {
@@ -173,6 +174,7 @@ impl DiskFile for File {
 
 fn syncing(sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     metrics::counter!("skyweave_syncs_total").increment(1);
+    note_sync();
     writing(sync)
 }
 

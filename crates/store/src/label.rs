@@ -121,12 +121,17 @@ impl Label {
 pub(crate) fn forget_unclaimed_id(disk: &dyn Disk) -> io::Result<()> {
     let _alone = disk.lock(LOCK)?;
     let names = disk.list()?;
-    if names.iter().any(|name| name.starts_with(OWNER) || name.ends_with(".pack")) {
+    if names.iter().any(|name| is_sign_of_use(name)) {
         return Ok(());
     }
     let is_id = |name: &&String| name.starts_with(FORMAT) || id_in_former(name).is_some();
     names.iter().filter(is_id).try_for_each(|name| disk.remove(name))?;
     disk.sync_folder()
+}
+
+/// Whether a file of this `name` shows that a disk has an owner or rows.
+pub(crate) fn is_sign_of_use(name: &str) -> bool {
+    name.starts_with(OWNER) || name.ends_with(".pack")
 }
 
 /// The cluster that the disk is labelled for, if any.

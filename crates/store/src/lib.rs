@@ -3,6 +3,7 @@
 //! A store does not know which segments are visible, or what their columns mean. It keeps what it
 //! is given, and returns exactly that or an error.
 
+mod access;
 mod anchor;
 mod block;
 pub mod budget;
@@ -10,6 +11,7 @@ mod bus_error;
 mod codec;
 mod column;
 mod disk;
+mod distrust;
 mod earlier;
 mod encoding;
 mod folder;
@@ -45,6 +47,7 @@ mod vectors;
 mod warming;
 mod watchdog;
 
+pub use access::Access;
 pub use anchor::Anchor;
 pub use column::{detach, nameless};
 pub use disk::{Disk, DiskFile, Space, Stamp};

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::RwLock;
 
+use crate::distrust::{Distrust, blames_disk};
 use crate::label::Label;
 use crate::open_packs::OpenPacks;
 use crate::pack::{Directory, Pack, Span, Writer, is_damage};
@@ -103,6 +104,8 @@ pub(crate) struct Notes {
     pub(crate) damaged: BTreeSet<u32>,
     /// This process did not write the file as it now is, and no scrub has read all of it since.
     pub(crate) is_unchecked: bool,
+    /// This process wrote it on a disk that had never failed, and has not read it since.
+    pub(crate) is_on_trust: bool,
     /// A scrub has begun on the file as it now is.
     pub(crate) is_being_scrubbed: bool,
     /// It has an earlier format.
@@ -127,6 +130,7 @@ impl Notes {
 pub(crate) struct Packs {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) label: Label,
+    pub(crate) distrust: Distrust,
     notes: RwLock<BTreeMap<PackName, Notes>>,
     open: OpenPacks,
     /// How many packs this process has created, and how many of their names are durable.
@@ -136,8 +140,9 @@ pub(crate) struct Packs {
 
 impl Packs {
     pub(crate) fn on(disk: Arc<dyn Disk>, label: Label) -> io::Result<Self> {
-        let (notes, created, named_durably) = Default::default();
-        let packs = Self { disk, label, notes, open: OpenPacks::new()?, created, named_durably };
+        let (distrust, notes, created, named_durably) = Default::default();
+        let open = OpenPacks::new()?;
+        let packs = Self { disk, label, distrust, notes, open, created, named_durably };
         packs.list_where(|_| true)?;
         Ok(packs)
     }
@@ -224,6 +229,10 @@ impl Packs {
         self.notes.write().get_mut(&name).map(change)
     }
 
+    pub(crate) fn uncheck_unread(&self) {
+        self.notes.write().values_mut().for_each(|notes| notes.is_unchecked |= notes.is_on_trust);
+    }
+
     /// Passes on the outcome of using a segment, and remembers it if it is proof of damage.
     pub(crate) fn noting<T>(
         &self,
@@ -233,6 +242,9 @@ impl Packs {
     ) -> io::Result<T> {
         if used.as_ref().is_err_and(is_damage) {
             self.note(name, |notes| notes.damaged.insert(number));
+        }
+        if used.as_ref().is_err_and(blames_disk) {
+            self.distrust();
         }
         used
     }
@@ -393,7 +405,11 @@ impl Drafts<'_> {
             fill(&mut writer)?;
             let contents = Contents::from(&writer.finish(name.span())?);
             file.sync()?;
-            Ok(Notes { stamp: file.stamp()?, contents, ..Notes::default() })
+            let is_on_trust = self.packs.is_trusted();
+            if !is_on_trust {
+                self.packs.read_back(name)?;
+            }
+            Ok(Notes { stamp: file.stamp()?, contents, is_on_trust, ..Notes::default() })
         };
         let notes = write().inspect_err(|_: &io::Error| self.abandon(name))?;
         self.written.push((name, notes));

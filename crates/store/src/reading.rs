@@ -9,7 +9,7 @@ use skyweave_error::{Error, Result};
 
 use crate::bus_error::Guarded;
 use crate::column::Column;
-use crate::pack::{Pack, damaged};
+use crate::pack::Pack;
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
 use crate::small_segments::OpenColumn;
@@ -123,7 +123,8 @@ impl InPlace {
         // A checksum cannot show that bytes were changed and then changed back, but the stamp can.
         match self.packs.stamp(self.name) {
             Ok(now) if now.inode == self.stamp.inode && now != self.stamp => {
-                Err(damaged("it changed while it was being read"))
+                // That is no proof of damage, for the file may only have been touched.
+                Err(io::Error::other("it changed while it was being read"))
             }
             Err(cause) if cause.kind() != ErrorKind::NotFound => Err(cause),
             _ => confirmed,
@@ -255,38 +256,47 @@ impl Store {
 
     /// Those of `segments` that are absent, or known to be damaged in every copy, in order. Reads no column.
     pub fn lacks(&self, segments: &[SegmentId]) -> Vec<SegmentId> {
-        self.look_for(segments).0
+        self.look_for(segments, true).0
     }
 
-    /// The same, and the usage. A file that has changed counts as unchecked there, unless the scrub
+    /// The same with those that an error keeps out of sight, for a caller who is about to delete.
+    pub fn cannot_show(&self, segments: &[SegmentId]) -> Vec<SegmentId> {
+        self.look_for(segments, false).0
+    }
+
+    /// As [`Store::lacks`], and the usage. A file that has changed counts as unchecked there, unless the scrub
     /// had found its damage in time for that to count as lacking.
     pub fn take_stock(&self, segments: &[SegmentId]) -> (Vec<SegmentId>, Usage) {
-        let ((lacking, unchecked_bytes), usage) = (self.look_for(segments), self.usage());
+        let ((lacking, unchecked_bytes), usage) = (self.look_for(segments, true), self.usage());
         (lacking, Usage { unchecked_bytes: unchecked_bytes.max(usage.unchecked_bytes), ..usage })
     }
 
     /// What is lacking, and how much of what was looked at was unchecked just then.
-    fn look_for(&self, segments: &[SegmentId]) -> (Vec<SegmentId>, u64) {
+    fn look_for(&self, segments: &[SegmentId], is_hopeful: bool) -> (Vec<SegmentId>, u64) {
         let mut sorted = segments.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
         let mut is_held = vec![false; sorted.len()];
         let (mut surveyed, mut unchecked_bytes) = (BTreeSet::new(), 0);
+        let mut unreadable = Vec::new();
         // A sweep may replace packs meanwhile, so this goes on until no new one turns up.
         for listings in 0.. {
             let known = surveyed.len();
             for name in self.packs.names() {
                 let span = sorted.partition_point(|of| of < name.span().start())
                     ..sorted.partition_point(|of| of <= name.span().end());
-                let (wanted, is_held) = (&sorted[span.clone()], &mut is_held[span]);
+                let (wanted, is_held) = (&sorted[span.clone()], &mut is_held[span.clone()]);
                 if !is_held.contains(&false) || !surveyed.insert(name) {
                     continue;
                 }
                 let Some(notes) = self.packs.survey(name) else { continue };
                 unchecked_bytes += if notes.is_unchecked { notes.stamp.bytes } else { 0 };
-                if matches!(notes.contents, Contents::Unknown) {
+                match notes.contents {
                     // An error that may pass is no evidence. If it lasts, the scrub says so.
-                    is_held.fill(true);
+                    Contents::Unknown if is_hopeful => is_held.fill(true),
+                    // In a shared folder, it may be one that another process is still writing.
+                    Contents::Unreadable if !self.is_shared() => unreadable.push(span),
+                    _ => {}
                 }
                 let place = |number| wanted.binary_search_by_key(&number, |of| of.number).ok();
                 notes.sound().filter_map(place).for_each(|place| is_held[place] = true);
@@ -296,6 +306,9 @@ impl Store {
                 break;
             }
             let _ = self.packs.list();
+        }
+        if unreadable.into_iter().any(|span| is_held[span].contains(&false)) {
+            self.packs.distrust();
         }
         let lacking = sorted.into_iter().zip(is_held).filter(|(_, is_held)| !is_held);
         (lacking.map(|(segment, _)| segment).collect(), unchecked_bytes)

@@ -4,6 +4,7 @@
 use std::io::{self, ErrorKind};
 
 use crate::Store;
+use crate::distrust::is_device_error;
 use crate::pack::{Directory, Segment};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
@@ -47,6 +48,7 @@ impl Store {
         }
         if bytes == 0 {
             scrub.last = None;
+            self.try_faulty_disk();
         }
         bytes
     }
@@ -60,7 +62,7 @@ impl Scrub {
         let opened = packs.stamp(name).and_then(|_| packs.disk.open(&name.to_string()));
         let mut reader = opened.and_then(Reader::uncached).inspect_err(|cause| {
             if !is_passing(cause) {
-                give_up(packs, name);
+                give_up(packs, name, cause);
             }
         })?;
         let mut bytes = 0;
@@ -70,7 +72,7 @@ impl Scrub {
             None => {
                 packs.note(name, |notes| notes.is_being_scrubbed = true);
                 let directory = Directory::read(&mut reader, name.signer())
-                    .inspect_err(|_| give_up(packs, name))?;
+                    .inspect_err(|cause| give_up(packs, name, cause))?;
                 packs.note_directory(name, reader.stamp, Ok(&directory));
                 bytes = reader
                     .stamp
@@ -94,7 +96,8 @@ impl Scrub {
             bytes += column.entry.bytes;
         }
         packs.note(name, |notes| {
-            notes.is_unchecked &= !std::mem::take(&mut notes.is_being_scrubbed)
+            notes.is_unchecked &= !std::mem::take(&mut notes.is_being_scrubbed);
+            notes.is_on_trust = false;
         });
         Ok(bytes)
     }
@@ -107,7 +110,12 @@ fn is_passing(cause: &io::Error) -> bool {
         || cause.kind() == ErrorKind::OutOfMemory
 }
 
-fn give_up(packs: &Packs, name: PackName) {
+fn give_up(packs: &Packs, name: PackName, cause: &io::Error) {
+    // A pack that was never whole may be the work of a process that was killed.
+    let was_whole = packs.note(name, |notes| matches!(notes.contents, Contents::Segments(_)));
+    if was_whole == Some(true) || is_device_error(cause) {
+        packs.distrust();
+    }
     packs.note(name, |notes| (notes.contents, notes.is_unchecked) = (Contents::Unreadable, false));
 }
 
@@ -115,6 +123,7 @@ fn give_up(packs: &Packs, name: PackName) {
 fn conclude(packs: &Packs, name: PackName, segment: &Segment, is_sound: bool) {
     let number = segment.number;
     if !is_sound {
+        packs.distrust();
         packs.note(name, |notes| notes.damaged.insert(number));
     } else if packs.note(name, |notes| notes.damaged.contains(&number)) == Some(true)
         // The damage may have been seen in the kernel's cache, which is what queries read.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
@@ -11,11 +12,13 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
 use crate::folder::Folder;
-use crate::label::{Label, forget_unclaimed_id, owner_of};
+use crate::label::{Label, forget_unclaimed_id, is_sign_of_use, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
 use crate::watchdog::unwritable;
-use crate::{ClusterId, Disk, DiskId, Epoch, NewSegment, Packing, SegmentId, Space, StagingId};
+use crate::{
+    Access, ClusterId, Disk, DiskId, Epoch, NewSegment, Packing, SegmentId, Space, StagingId,
+};
 
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
@@ -30,6 +33,8 @@ pub struct Store {
     noting_position: Mutex<()>,
     /// Whether packs that were here at opening may still be lost with the power.
     may_be_unsynced: Mutex<bool>,
+    /// The size of the last write that found no room, or 0 if there has been room for it since.
+    refused_bytes: AtomicU64,
 }
 
 /// How much a store holds.
@@ -48,13 +53,38 @@ impl Store {
     ///
     /// If it `is_shared` with other processes, each miss costs a listing of the folder.
     pub fn open(folder: &Path, is_shared: bool) -> Result<Self> {
-        Self::on(Arc::new(Folder::open(folder, is_shared)?))
+        Self::on(Arc::new(Folder::open(folder, is_shared, Access::default())?))
+    }
+
+    /// Opens the shared folder of an embedded store, whose new files get this `access`.
+    pub fn open_embedded(folder: &Path, access: Access) -> Result<Self> {
+        Self::on(Arc::new(Folder::open(folder, true, access)?))
+    }
+
+    /// Whether `folder` is absent, or shows no sign of having been used. This changes nothing.
+    pub fn is_blank(folder: &Path) -> io::Result<bool> {
+        let files = match std::fs::read_dir(folder) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(true),
+            files => files?,
+        };
+        for file in files {
+            let name = file?.file_name();
+            if name == POSITION_FILE || is_sign_of_use(&name.to_string_lossy()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether it is an embedded store's, which other processes may use too.
+    pub fn is_shared(&self) -> bool {
+        self.packs.disk.is_shared()
     }
 
     /// Opens the store of a node, which has `folder` to itself. Until a cluster has claimed the disk,
     /// it gets a new id each time, so that machines which were made from one image share none.
     pub fn open_for_node(folder: &Path) -> Result<Self> {
-        let disk = Folder::open(folder, false)?;
+        let disk = Folder::open(folder, false, Access::default())?;
         forget_unclaimed_id(&disk).map_err(|cause| unwritable(folder, &cause))?;
         Self::on(Arc::new(disk))
     }
@@ -70,6 +100,7 @@ impl Store {
             scrub: Mutex::default(),
             sweeping: Mutex::default(),
             noting_position: Mutex::default(),
+            refused_bytes: AtomicU64::default(),
         })
     }
 
@@ -163,11 +194,18 @@ impl Store {
         if space.total_bytes == 0 || bytes + reserve_bytes <= space.free_bytes {
             return Ok(());
         }
+        self.refused_bytes.store(bytes.max(1), Relaxed);
         let problem = format!(
             "{bytes} bytes are needed, {} are left, and {reserve_bytes} must stay free",
             space.free_bytes
         );
         Err(io::Error::new(ErrorKind::StorageFull, problem))
+    }
+
+    /// Whether a write has found no room, and still would.
+    pub fn is_short_of_room(&self) -> bool {
+        let bytes = self.refused_bytes.swap(0, Relaxed);
+        bytes > 0 && self.expect_room(bytes).is_err()
     }
 
     /// Deletes the segments of a staging whose commit has become impossible.
@@ -190,8 +228,16 @@ impl Store {
 
     /// A position that the ledger is known to have reached. A ledger behind it has lost commits.
     pub fn highest_position(&self) -> u64 {
+        self.read_highest_position().unwrap_or(0)
+    }
+
+    /// The same, for a caller who has no other witness, and so must hear of a failure to read it.
+    pub fn read_highest_position(&self) -> Result<u64> {
         let _alone = self.noting_position.lock();
-        self.stored_position().unwrap_or(0)
+        self.stored_position().map_err(|cause| {
+            let path = self.packs.disk.path().join(POSITION_FILE);
+            Error::Unavailable(format!("cannot read {} ({cause}); check the disk", path.display()))
+        })
     }
 
     /// Remembers that the ledger has reached `position`. This is a last defence, so it is not synced.
@@ -206,12 +252,19 @@ impl Store {
         }
     }
 
-    fn stored_position(&self) -> Option<u64> {
+    /// The file is not synced, so after a loss of power it may be absent, short or torn. That gives 0.
+    fn stored_position(&self) -> io::Result<u64> {
         let mut bytes = seal(0);
-        self.packs.disk.open(POSITION_FILE).ok()?.read_at(&mut bytes, 0).ok()?;
-        self.confirm_label().ok()?;
+        match self.packs.disk.open(POSITION_FILE).and_then(|file| file.read_at(&mut bytes, 0)) {
+            Err(cause)
+                if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+            {
+                return Ok(0);
+            }
+            read => read?,
+        }
         let position = u64::from_le_bytes(bytes.as_chunks().0[0]);
-        (seal(position) == bytes).then_some(position)
+        Ok(if self.confirm_label().is_ok() && seal(position) == bytes { position } else { 0 })
     }
 
     /// As [`Store::note_position`], but this outlasts a loss of power, or else fails.

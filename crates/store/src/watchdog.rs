@@ -9,9 +9,9 @@
 //!
 //! Only a server has a watchdog. Anywhere else, all of this does nothing.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{fs, thread};
@@ -29,6 +29,10 @@ const DEAD_AFTER: Duration = Duration::from_secs(60);
 
 /// A gateway may not need its disk for hours, so a file that has no name is made this often.
 const TRY_EVERY: Duration = Duration::from_secs(2);
+
+/// Under a file system's cache, a device that has failed may show only in its syncs. So a server
+/// that relies on those syncs one trial in this many, and each one while a failure counts.
+const TRIALS_PER_SYNC: u32 = 5;
 
 /// A write that failed counts for longer than it takes to try again.
 const FAILURE_LASTS: Duration = Duration::from_secs(5);
@@ -92,7 +96,12 @@ pub fn watch_own_disk(folder: &Path) -> Result<()> {
         thread.map(drop).map_err(Error::internal)
     };
     repeat("watchdog", LOOK_EVERY, Watchdog::look)?;
-    repeat("disk-trial", TRY_EVERY, |of| drop(writing(|| tempfile::tempfile_in(&of.folder))))
+    repeat("disk-trial", TRY_EVERY, Watchdog::try_disk)
+}
+
+/// Says that this process relies on syncs, as a node does and a gateway does not.
+pub(crate) fn note_sync() {
+    WATCHDOG.get().iter().for_each(|watchdog| watchdog.needs_syncs.store(true, Relaxed));
 }
 
 /// Does something that may have to wait for the disk. Another call inside it counts as progress.
@@ -138,13 +147,31 @@ struct Watchdog {
     threads: Mutex<Vec<Weak<Activity>>>,
     /// Why a write last failed, and for how much longer that counts.
     failure: Mutex<Option<(String, Duration)>>,
+    /// Whether the disk is being tried after a failure. That does not lapse until the trial has ended.
+    is_trying: AtomicBool,
+    trials: AtomicU32,
+    needs_syncs: AtomicBool,
     condition: Mutex<DiskCondition>,
 }
 
 impl Watchdog {
     fn of(folder: &Path) -> Self {
-        let (threads, failure, condition) = Default::default();
-        Self { folder: folder.to_owned(), threads, failure, condition }
+        let (threads, failure, is_trying, trials, needs_syncs, condition) = Default::default();
+        let folder = folder.to_owned();
+        Self { folder, threads, failure, is_trying, trials, needs_syncs, condition }
+    }
+
+    fn try_disk(&self) {
+        let has_failed = self.failure.lock().as_ref().is_some_and(|(_, left)| !left.is_zero());
+        let is_due = self.trials.fetch_add(1, Relaxed) % TRIALS_PER_SYNC == TRIALS_PER_SYNC - 1;
+        let syncs = self.needs_syncs.load(Relaxed) && (has_failed || is_due);
+        self.is_trying.store(has_failed, Relaxed);
+        let _ = writing(|| {
+            let mut file = tempfile::tempfile_in(&self.folder)?;
+            file.write_all(b"trial")?;
+            if syncs { file.sync_data() } else { Ok(()) }
+        });
+        self.is_trying.store(false, Relaxed);
     }
 
     fn follow_this_thread(&self) -> Arc<Activity> {
@@ -166,7 +193,9 @@ impl Watchdog {
     fn look(&self) {
         let (waited, folder) = (self.longest_wait(), self.folder.display());
         let failure = self.failure.lock().as_mut().and_then(|(cause, left)| {
-            *left = left.checked_sub(LOOK_EVERY)?;
+            if !self.is_trying.load(Relaxed) {
+                *left = left.checked_sub(LOOK_EVERY)?;
+            }
             Some(format!("cannot write {folder} ({cause}); check the disk"))
         });
         let stuck =

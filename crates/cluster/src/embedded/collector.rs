@@ -37,11 +37,16 @@ impl Collector {
         Self { store, log, lock: Arc::downgrade(lock), last: Mutex::new(Instant::now()) }
     }
 
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.store.is_short_of_room()
+    }
+
     /// Deletes old garbage, if that is due and nobody else has the store open.
     pub(crate) async fn collect(&self, steward: &Steward) -> Result<()> {
         // Whoever opens the store after the look for other users begins from this state or a later one.
         let state = steward.roster.ledger.known();
-        let is_due = self.last.lock().elapsed() >= TIME_BETWEEN_COLLECTIONS && has_enough(&state);
+        let is_due = self.last.lock().elapsed() >= TIME_BETWEEN_COLLECTIONS
+            && (self.is_short_of_room() || has_enough(&state));
         let Some(lock) = self.lock.upgrade().filter(|lock| is_due && lock.is_only_user()) else {
             return Ok(());
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use skyweave_error::Result;
 use skyweave_ledger::Position;
 use skyweave_protocol::{Greeting, Hello};
-use skyweave_store::{DiskCondition, Usage};
+use skyweave_store::Usage;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ impl StorageNode {
     /// A greeting must not wait behind writes, for a node that is only busy has not failed.
     pub(super) async fn answer_greeting(&self, mut hello: Hello) -> Result<Greeting> {
         let neighbours = std::mem::take(&mut hello.neighbours);
-        let condition = DiskCondition::now().unless_dead()?;
+        let condition = self.store.condition().unless_dead()?;
         let (name, rack, incarnation) =
             (self.name.clone(), self.rack.clone(), self.incarnation.number());
         let mut measured = self.greetings.0.clone().lock_owned().await;
@@ -34,7 +34,10 @@ impl StorageNode {
             let is_claimed = hello.claims == Some(disk) || store.is_claimed()?;
             if is_claimed {
                 store.claim(hello.cluster, &name)?;
-                store.note_position(hello.position.0);
+                // An embedded store is told by its log, which first checks that it is still its own.
+                if !store.is_shared() {
+                    store.note_position(hello.position.0);
+                }
             }
             let highest_position = Position(store.highest_position());
             measured.take_if(|(_, at)| now - *at >= USAGE_LASTS);

@@ -300,7 +300,7 @@ fn copy_out(store: &Store, priority: Priority, (id, columns): &Wanted) -> Result
 #[async_trait]
 impl Ping for StorageNode {
     async fn ping(&self) -> Result<DiskCondition> {
-        Ok(DiskCondition::now())
+        Ok(self.store.condition())
     }
 }
 

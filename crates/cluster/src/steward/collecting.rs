@@ -1,21 +1,28 @@
 //! Freeing what nothing can need any more: garbage on the nodes, and old entries in the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use skyweave_error::Result;
-use skyweave_ledger::{Checkpoint, Decision, Entry, Holders, State};
+use skyweave_ledger::{
+    Checkpoint, Decision, Entry, Holders, Members, NodeId, Placement, Segment, State,
+};
 use skyweave_protocol::Sweep;
-use skyweave_store::Epoch;
+use skyweave_store::{Epoch, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::errands::attend;
 use super::{REST_PER_LISTING, Steward};
 use crate::census::{list_by_node, sighted, take_stock};
-use crate::stagger::staggered_by_size;
+use crate::stagger::{staggered, staggered_by_size};
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A node is asked to check about this much at a time, so that no visit waits long behind it.
+const BYTES_PER_READ: u64 = 8 << 20;
+const LEAST_BYTES_PER_SEGMENT: u64 = 16 << 10;
 
 /// The log grows as large as the last checkpoint before it is folded. If the state has since lost a
 /// third of its size, that is too long, so the steward looks this often for such a loss.
@@ -34,8 +41,8 @@ impl Steward {
         }
     }
 
-    /// Looks on the disks for the segments that have replaced others. Gives a state in which the old
-    /// ones are garbage, wherever the new ones were found.
+    /// Reads the segments that have replaced others. Gives a state in which the old ones are garbage,
+    /// wherever a copy of the new ones has passed its checksums.
     pub(super) async fn see_replacements(&self, term: u64, state: State) -> Result<State> {
         let (roster, members) = (&self.roster, &state.members);
         let Some(awaited) = state.replacements_to_see() else { return Ok(state) };
@@ -47,22 +54,76 @@ impl Steward {
                 looks.push((list.bytes(), async move {
                     let lacking =
                         take_stock(roster, members, node, list.clone()).await.ok()?.lacking;
-                    Some(&BTreeSet::from_iter(list.iter()) - &BTreeSet::from_iter(lacking))
+                    Some((node, &BTreeSet::from_iter(list.iter()) - &BTreeSet::from_iter(lacking)))
                 }));
             }
         }
-        let seen: BTreeSet<_> =
-            staggered_by_size(looks).await.into_iter().flatten().flatten().collect();
+        let found = staggered_by_size(looks).await.into_iter().flatten().collect();
+        let seen = self.read_one_copy(members, &awaited, found).await;
         let missing: Vec<_> =
             awaited.iter().map(|of| of.id).filter(|id| !seen.contains(id)).collect();
         if let Some(first) = missing.first() {
             let count = missing.len();
-            tracing::warn!(count, %first, "merged segments are on no disk that answers, so their originals are kept");
+            tracing::warn!(count, %first, "merged segments are sound on no disk that answers, so their originals are kept");
         }
         if !state.frees_any_without(&missing) {
             return Ok(state);
         }
         roster.record(&Entry::Decide(term, Decision::Seen(state.calendar.fence, missing))).await
+    }
+
+    /// Those of `segments` that are sound on one of the nodes where they were `found`.
+    async fn read_one_copy(
+        &self,
+        members: &Members,
+        segments: &[&Segment],
+        mut found: BTreeMap<NodeId, BTreeSet<SegmentId>>,
+    ) -> BTreeSet<SegmentId> {
+        let mut sound = BTreeSet::new();
+        loop {
+            let mut shares: BTreeMap<NodeId, Vec<&Segment>> = BTreeMap::new();
+            for &segment in segments.iter().filter(|segment| !sound.contains(&segment.id)) {
+                let mut nodes = members.having(&segment.holders);
+                nodes.sort_by_key(|&node| Placement::affinity(segment.cell, node));
+                let is_untried =
+                    |node: &NodeId| found.get_mut(node).is_some_and(|all| all.remove(&segment.id));
+                if let Some(node) = nodes.into_iter().find(is_untried) {
+                    shares.entry(node).or_default().push(segment);
+                }
+            }
+            if shares.is_empty() {
+                return sound;
+            }
+            let reads = shares.iter().map(|(&node, share)| self.read_on(members, node, share));
+            sound.extend(staggered(reads.collect()).await.into_iter().flatten());
+        }
+    }
+
+    /// Those of `segments` that pass their checksums on `node`, until it fails to answer.
+    async fn read_on(
+        &self,
+        members: &Members,
+        node: NodeId,
+        mut segments: &[&Segment],
+    ) -> Vec<SegmentId> {
+        let mut sound = Vec::new();
+        let Ok(peer) = self.roster.peer(members, node) else { return sound };
+        while !segments.is_empty() {
+            let (mut wanted, mut bytes) = (Vec::new(), 0);
+            while bytes < BYTES_PER_READ
+                && let Some(segment) = segments.split_off_first()
+            {
+                wanted.push((segment.id, None));
+                bytes += segment.bytes.max(LEAST_BYTES_PER_SEGMENT);
+            }
+            let Ok(held) = attend(&peer, bytes, peer.far.holds(wanted.clone())).await else {
+                break;
+            };
+            sound.extend(
+                wanted.iter().zip(held).filter(|(_, is_held)| *is_held).map(|(of, _)| of.0),
+            );
+        }
+        sound
     }
 
     /// Begins a new epoch of an embedded store, and moves the fence as near to `epoch` as this

@@ -297,7 +297,9 @@ impl Steward {
     /// processes may still be reading the old ones, so those stay until they are collected.
     pub(crate) async fn merge_while_in_use(&self, catalog: OwnerId) -> Result<()> {
         if plan::is_worth_merging(&self.roster.ledger.known(), catalog) {
-            self.merge_all(self.roster.call_roll().await?, Urgency::InUse(catalog)).await?;
+            let state = self.roster.call_roll().await?;
+            let urgency = Urgency::InUse(catalog, state.version());
+            self.merge_all(state, urgency).await?;
         }
         Ok(())
     }

@@ -90,7 +90,10 @@ impl Gateway {
             tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
         let state = state?;
         self.check_founded(&state)?;
-        let faulty_disks = faulty_disks(&state, &self.roster.sightings());
+        let mut faulty_disks = faulty_disks(&state, &self.roster.sightings());
+        if let Some(check) = self.ledger_check.get() {
+            faulty_disks.extend(check.run().await.err().map(|error| format!("ledger: {error}")));
+        }
         let (roster, workers) = (self.roster.clone(), self.workers.clone());
         let upkeep = self.settings.upkeep;
         let assessment =

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -35,6 +35,9 @@ const PRESSING_FOR: Duration = Duration::from_secs(60);
 const ENTRIES_BETWEEN_TIDYINGS: u64 = 32;
 const ENOUGH_SEGMENTS_IF_EMBEDDED: usize = 16;
 
+/// Other senders wait once they have added so many, or each tidying could leave more for the next.
+const MOST_ENTRIES_BESIDE_A_TIDYING: u64 = 256;
+
 #[derive(Default)]
 pub(super) struct Flushing {
     pub(super) waiting: Mutex<Waiting>,
@@ -42,6 +45,8 @@ pub(super) struct Flushing {
     last_starved: Mutex<Option<Instant>>,
     /// Where the ledger of an embedded store stood when each catalog was last tidied. This is held meanwhile.
     last_tidied: tokio::sync::Mutex<BTreeMap<OwnerId, Position>>,
+    /// Where it stood when that was last taken.
+    tidying_since: AtomicU64,
 }
 
 impl Flushing {
@@ -114,27 +119,38 @@ impl Gateway {
     /// Now and then flushes and merges the catalog that `ingest` is for, if the store is embedded.
     /// Nothing runs in the background there, so its files change only while a call is under way.
     pub(super) async fn tidy_if_embedded(self: &Arc<Self>, ingest: &Ingest) {
-        let Flushing { waiting, last_tidied, .. } = &self.writing.flushing;
-        if self.opening.get().is_none() || ingest.part.is_some() {
+        let Flushing { waiting, last_tidied, tidying_since, .. } = &self.writing.flushing;
+        let Some((collector, ledger_check)) = self.collector.get().zip(self.ledger_check.get())
+        else {
             return;
-        }
-        let Ok(mut last_tidied) = last_tidied.try_lock() else { return };
+        };
+        ledger_check.run_if_due().await;
+        let Ok(mut last_tidied) = last_tidied.try_lock() else {
+            let position = self.roster.ledger.known().position.0;
+            if position > tidying_since.load(Relaxed) + MOST_ENTRIES_BESIDE_A_TIDYING {
+                drop(last_tidied.lock().await);
+            }
+            return;
+        };
         let state = self.roster.ledger.known();
-        let Some(catalog) = state.catalogs.get(&ingest.catalog) else { return };
-        let last = last_tidied.entry(catalog.id()).or_default();
-        if state.position.0 < last.0 + ENTRIES_BETWEEN_TIDYINGS {
+        tidying_since.store(state.position.0, Relaxed);
+        let is_due = |catalog: &&Catalog| {
+            let last = last_tidied.get(&catalog.id()).map_or(0, |last| last.0);
+            ingest.part.is_none() && state.position.0 >= last + ENTRIES_BETWEEN_TIDYINGS
+        };
+        if let Some(catalog) = state.catalogs.get(&ingest.catalog).filter(is_due) {
+            // This comes first, so that a sender who gives up meanwhile gets through the next time.
+            last_tidied.insert(catalog.id(), state.position);
+            waiting.lock().own.clear();
+            self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
+            if let Err(error) = self.steward().merge_while_in_use(catalog.id()).await {
+                tracing::warn!(%error, "cannot merge");
+            }
+        } else if !collector.is_short_of_room() {
+            // A batch that finds no room adds no entry, so a full store is never due.
             return;
         }
-        // This comes first, so that a sender who gives up meanwhile gets through the next time.
-        *last = state.position;
-        waiting.lock().own.clear();
-        self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
-        if let Err(error) = self.steward().merge_while_in_use(catalog.id()).await {
-            tracing::warn!(%error, "cannot merge");
-        }
-        if let Some(collector) = self.collector.get()
-            && let Err(error) = collector.collect(&self.steward()).await
-        {
+        if let Err(error) = collector.collect(&self.steward()).await {
             tracing::warn!(%error, "cannot delete replaced files");
         }
     }

@@ -65,7 +65,7 @@ pub(in crate::steward) struct Scope {
     pub(in crate::steward) divides: bool,
     /// The most rewrites for any node.
     pub(in crate::steward) per_node: usize,
-    /// If this is set, only the smaller segments of that catalog are merged.
+    /// If this is set, only the smaller segments of that catalog are merged, and none newer than `settled`.
     pub(in crate::steward) only: Option<OwnerId>,
 }
 
@@ -79,8 +79,9 @@ pub(in crate::steward) enum Urgency {
     BesideRepair,
     /// Nobody else is using the store, so no cell is about to get more rows.
     Tidying,
-    /// An embedded store is taking batches for this catalog.
-    InUse(OwnerId),
+    /// An embedded store is taking batches for this catalog. One of them waits for the merging, which
+    /// leaves out what came after this version, or other senders could keep it going for ever.
+    InUse(OwnerId, Version),
 }
 
 impl Urgency {
@@ -88,9 +89,10 @@ impl Urgency {
         let (settled, divides) = match self {
             Self::Usual => (a_round_ago, true),
             Self::BesideRepair => (Version(0), false),
-            Self::Tidying | Self::InUse(_) => (Version(u64::MAX), false),
+            Self::Tidying => (Version(u64::MAX), false),
+            Self::InUse(_, through) => (through, false),
         };
-        let only = if let Self::InUse(catalog) = self { Some(catalog) } else { None };
+        let only = if let Self::InUse(catalog, _) = self { Some(catalog) } else { None };
         Scope { settled, divides, per_node, only }
     }
 }
@@ -109,7 +111,11 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
     let debt = Debt::count(state, &scene.upkeep);
     let is_pressing = |owner: Owner<'_>| debt.is_pressing(owner.name);
     let mut candidates = Vec::new();
-    for of_cell in by_cell(state, scope.only, |segment| scene.can_rewrite(segment)) {
+    let will_do = move |segment: &Segment| {
+        (scope.only.is_none() || segment.versions.newest <= scope.settled)
+            && scene.can_rewrite(segment)
+    };
+    for of_cell in by_cell(state, scope.only, will_do) {
         let OfCell { owner, ref segments, .. } = of_cell;
         let is_live = owner.catalog.is_some_and(|catalog| catalog.dropped.is_none());
         if scope.divides && is_live && state.tiling.is_split(segments[0].cell) {

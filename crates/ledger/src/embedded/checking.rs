@@ -1,0 +1,61 @@
+//! Reading the embedded log as its next opening will have to. A follower reads each entry only once.
+
+use skyweave_error::{Error, Result};
+use tokio::task::spawn_blocking;
+
+use super::EmbeddedLog;
+use crate::codec::decode;
+use crate::{Entry, Log, Position, State, Stretch};
+
+/// Commits wait while so many are read.
+const ENTRIES_PER_READ: u64 = 1024;
+
+impl EmbeddedLog {
+    /// Succeeds if all that an opening needs is on the disk and sound. If it is damaged, this log
+    /// takes no entry until a later check has passed, for nobody could ever read that entry.
+    pub async fn check(&self) -> Result<()> {
+        // The file must still be the store's own, or its damage would be none of this log's business.
+        let head = self.pin().await?;
+        let checked = self.read_afresh(head).await;
+        *self.damage.lock() = checked.clone().err();
+        checked
+    }
+
+    /// Whether the last check found damage.
+    pub fn is_damaged(&self) -> bool {
+        self.damage.lock().is_some()
+    }
+
+    async fn read_afresh(&self, head: Position) -> Result<()> {
+        let path = self.path.clone();
+        let open = move || {
+            #[cfg(target_os = "linux")]
+            if let Ok(file) = std::fs::File::open(&path) {
+                // The kernel's cache may hide what has become of the disk.
+                let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+            }
+            Self::open(&path)
+        };
+        let fresh = spawn_blocking(open).await.map_err(Error::internal)??;
+        let mut reached = Position(0);
+        while reached < head {
+            let through = head.min(Position(reached.0 + ENTRIES_PER_READ));
+            let stretch = fresh.read(reached, through).await?;
+            reached = stretch.checkpoint.as_ref().map_or(through, |of| of.position.max(through));
+            spawn_blocking(move || check_stretch(&stretch)).await.map_err(Error::internal)??;
+        }
+        Ok(())
+    }
+}
+
+fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
+    if let Some(checkpoint) = checkpoint {
+        let state: State = decode(&checkpoint.state, "the ledger's checkpoint")?;
+        if state.position != checkpoint.position {
+            return Err(Error::Unavailable(
+                "the ledger's checkpoint has the wrong position; restore it from a copy".into(),
+            ));
+        }
+    }
+    entries.iter().try_for_each(|(position, bytes)| Entry::decode(*position, bytes).map(drop))
+}

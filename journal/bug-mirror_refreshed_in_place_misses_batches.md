@@ -1,0 +1,13 @@
+# A reader silently missed batches after its mirror was refreshed in place
+
+**Found by** an independent tester of the embedded store.
+
+**How it showed.** After `rsync --inplace --delete`, a process that had the mirror open got one of eleven batches, and no error.
+
+**Cause.** A replaced ledger was known only by its inode and by the segments' notes, and that refresh keeps the first and replaces the second. The reader went on from a position that its own tidying had reached.
+
+**Fix.** A process remembers the last entry that it found, with its writer. It refuses a log that no longer has that entry.
+
+**Test.** `test_a_reader_is_refused_once_its_mirror_has_been_refreshed_in_place`, in `tests/embedded/test_copies.py`.
+
+**Cost.** One more look-up in SQLite when another process has added entries.

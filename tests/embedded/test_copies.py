@@ -1,0 +1,148 @@
+"""Copying a store, and reading the copy, harms neither of them."""
+
+import fcntl
+import os
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import skyweave
+from tests.embedded import child
+from tests.embedded.test_processes import READER
+from tests.embedded.test_wrong_ledger import STAR, fill
+from tests.local_cluster import BINARY, eventually
+from tests.web.sites import serve
+
+# With so many, the next opening flushes them and deletes their files.
+BATCHES = 20
+
+TAKE_SQLITES_WRITE_LOCK = f"""
+import fcntl, sys
+fcntl.lockf(open(sys.argv[1], "r+b"), {fcntl.LOCK_EX | fcntl.LOCK_NB}, 1, 2**30 + 1)
+"""
+
+
+def rows_in(store):
+    with skyweave.open(store) as sky:
+        return len(sky.search("stars").to_arrow())
+
+
+def test_a_commit_keeps_its_lock_though_another_thread_reads_the_ledgers_file(tmp_path):
+    ledger = tmp_path / "ledger.sqlite"
+    with skyweave.open(tmp_path) as sky, ThreadPoolExecutor() as pool:
+        sky.ingest("stars", STAR)
+        # Another process reads the ledger, so the commit waits there with its lock taken.
+        with child.start(READER, tmp_path) as reader:
+            reader.stdout.readline()
+            sent = pool.submit(sky.ingest, "stars", STAR)
+            eventually(lambda: os.path.getsize(f"{ledger}-journal"))
+            ledger.read_bytes()
+            line = [sys.executable, "-c", TAKE_SQLITES_WRITE_LOCK, ledger]
+            rival = subprocess.run(line, capture_output=True, text=True)
+        sent.result()
+    assert "BlockingIOError" in rival.stderr
+    assert rows_in(tmp_path) == 2
+
+
+def linked_store(tmp_path, part):
+    """A store with one part on another disk, and what `cp -r` makes of it."""
+    store, copy, elsewhere = tmp_path / "store", tmp_path / "copy", tmp_path / "disk" / "part"
+    skyweave.open(store).close()
+    elsewhere.parent.mkdir()
+    (store / part).rename(elsewhere)
+    (store / part).symlink_to(elsewhere)
+    fill(store, BATCHES)
+    shutil.copytree(store, copy, symlinks=True)
+    return store, copy
+
+
+@pytest.mark.parametrize("part", ["segments", "ledger.sqlite"])
+def test_a_copy_that_shares_one_part_is_refused_until_its_original_has_gone(tmp_path, part):
+    store, copy = linked_store(tmp_path, part)
+    with pytest.raises(skyweave.Unavailable, match=f"shares `{part}` with the store in {store}"):
+        skyweave.open(copy)
+    shutil.copytree(store, tmp_path / "whole")
+    assert rows_in(tmp_path / "whole") == 100 * BATCHES
+    shutil.rmtree(store)
+    fill(copy, 1)
+    assert rows_in(copy) == 100 * (BATCHES + 1)
+    assert len(list(copy.glob("segments/*.pack"))) < BATCHES
+
+
+@pytest.mark.parametrize("original", ["moved", "of an earlier release"])
+def test_a_linked_copy_whose_original_is_unknown_is_read_without_being_tidied(tmp_path, original):
+    store, copy = linked_store(tmp_path, "segments")
+    if original == "moved":
+        store = store.rename(tmp_path / "moved")
+    else:
+        (store / "segments/home").unlink(missing_ok=True)
+    assert rows_in(copy) == 100 * BATCHES
+    fill(store, 1)
+    assert rows_in(store) == 100 * (BATCHES + 1)
+
+
+@pytest.mark.parametrize("order", ["012", "120"])
+def test_a_store_and_its_hard_linked_snapshots_each_go_their_own_way(tmp_path, order):
+    fill(tmp_path / "0", BATCHES)
+    for snapshot in "12":
+        shutil.copytree(tmp_path / "0", tmp_path / snapshot, copy_function=os.link)
+    for store in order:
+        assert rows_in(tmp_path / store) == 100 * BATCHES
+        fill(tmp_path / store, 1)
+    assert {rows_in(tmp_path / store) for store in order} == {100 * (BATCHES + 1)}
+
+
+def test_a_hard_linked_snapshot_is_refused_while_its_original_is_open(tmp_path):
+    with skyweave.open(tmp_path / "store") as sky:
+        sky.ingest("stars", STAR)
+        shutil.copytree(tmp_path / "store", tmp_path / "snapshot", copy_function=os.link)
+        with pytest.raises(skyweave.Unavailable, match="through a link"):
+            skyweave.open(tmp_path / "snapshot")
+
+
+def test_a_reader_is_refused_once_its_mirror_has_been_refreshed_in_place(tmp_path):
+    original, mirror = tmp_path / "original", tmp_path / "mirror"
+    with skyweave.open(original):
+        fill(original, BATCHES)
+        shutil.copytree(original, mirror)
+        fill(original, 10)
+    with skyweave.open(mirror) as sky:
+        shutil.rmtree(mirror / "segments/last-entry")
+        shutil.copytree(original, mirror, dirs_exist_ok=True)
+        for _ in range(2):
+            with pytest.raises(skyweave.Unavailable, match="open the store again"):
+                sky.catalogs()
+    assert rows_in(mirror) == 100 * (BATCHES + 10)
+
+
+def test_a_server_writes_nothing_to_a_mirror_that_has_been_replaced(tmp_path):
+    def as_rsync_does(source, target):
+        os.replace(shutil.copy2(source, f"{target}.new"), target)
+
+    original, mirror = tmp_path / "original", tmp_path / "mirror"
+    fill(original, BATCHES)
+    shutil.copytree(original, mirror)
+    with serve(mirror, "--listen=127.0.0.1:0") as served:
+        shutil.copytree(original, mirror, copy_function=as_rsync_does, dirs_exist_ok=True)
+        line = [BINARY, "health", "--url", served["url"], "--token", served["token"]]
+        assert "open the store again" in subprocess.run(line, capture_output=True, text=True).stderr
+    assert rows_in(mirror) == 100 * BATCHES
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it plays root's nightly job")
+def test_all_that_root_makes_in_a_users_store_belongs_to_that_user(tmp_path):
+    store, user = tmp_path / "store", 65534
+    fill(store, BATCHES)
+    (store / "lock.users").unlink()
+    shutil.rmtree(store / "segments/last-entry")
+    before = set(store.rglob("*"))
+    for path in store, *before:
+        os.chown(path, user, user)
+    subprocess.run(
+        [BINARY, "backup", tmp_path / "vault", "--store", store], umask=0o077, check=True
+    )
+    assert any(path.suffix == ".pack" for path in set(store.rglob("*")) - before)
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in store.rglob("*")} == {(user, user)}

@@ -1,0 +1,117 @@
+"""A store deletes, acknowledges and calls itself healthy only on what it can show."""
+
+import os
+import shutil
+import sqlite3
+import subprocess
+from contextlib import closing
+
+import pytest
+
+import skyweave
+from tests.backup.test_files import flip
+from tests.embedded.test_copies import rows_in
+from tests.embedded.test_wrong_ledger import described, fill, parted
+from tests.local_cluster import BINARY
+from tests.skies import all_sky
+from tests.web.sites import serve
+
+
+def packs_of(store):
+    return set(store.glob("segments/*.pack"))
+
+
+def test_the_originals_of_a_damaged_flush_are_kept(tmp_path):
+    # Nothing is deleted while the store has another user.
+    with skyweave.open(tmp_path):
+        fill(tmp_path, 40)
+    before = packs_of(tmp_path)
+    flushed = max(before, key=os.path.getsize)
+    flip(flushed, middle := flushed.stat().st_size // 2)
+    for _ in range(2):
+        skyweave.open(tmp_path).close()
+    assert before <= packs_of(tmp_path)
+    flip(flushed, middle)
+    assert rows_in(tmp_path) == 4000
+    assert len(packs_of(tmp_path)) < 10
+
+
+@pytest.mark.parametrize("witness", ["last-entry", "highest-position"])
+def test_a_witness_that_cannot_be_read_does_not_vouch_for_an_older_ledger(tmp_path, witness):
+    ours, copy = parted(tmp_path)
+    shutil.copy(copy / "ledger.sqlite", ours)
+    shutil.rmtree(ours / "segments/last-entry")
+    (ours / "segments/highest-position").unlink()
+    # A link to itself gives an error even to root.
+    (ours / "segments" / witness).symlink_to(witness)
+    before = packs_of(ours)
+    with pytest.raises(skyweave.Unavailable, match=witness):
+        skyweave.open(ours)
+    assert packs_of(ours) == before
+
+
+@pytest.mark.parametrize("has_mount_point", [True, False])
+def test_a_store_without_its_segments_is_refused_and_left_as_it_is(tmp_path, has_mount_point):
+    store = tmp_path / "store"
+    fill(store, 2)
+    (store / "segments").rename(tmp_path / "unmounted")
+    if has_mount_point:
+        (store / "segments").mkdir()
+    before = set(store.rglob("*"))
+    with pytest.raises(skyweave.Unavailable, match="mount its disk"):
+        skyweave.open(store)
+    assert set(store.rglob("*")) == before
+    (tmp_path / "unmounted").rename(store / "segments")
+    assert rows_in(store) == 200
+
+
+def rot(store, table, column):
+    """Flips a bit of the first long value in the ledger's file, without a word to SQLite."""
+    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
+        (value,) = ledger.execute(
+            f"SELECT {column} FROM {table} WHERE length({column}) > 100"
+        ).fetchone()
+    with (store / "ledger.sqlite").open("r+b") as file:
+        rotten = file.read().replace(value[:32], value[:31] + bytes([value[31] ^ 1]))
+        file.seek(0)
+        file.write(rotten)
+
+
+def check_health(served):
+    line = [BINARY, "health", "--check", "--url", served["url"], "--token", served["token"]]
+    return subprocess.run(line, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(("table", "column"), [("log", "entry"), ("chunks", "bytes")])
+def test_a_served_store_mends_its_ledger_before_it_is_called_healthy(tmp_path, table, column):
+    fill(tmp_path, 2)
+    if table == "chunks":
+        with skyweave.open(tmp_path) as sky:
+            # A megabyte of entries makes the next opening write a checkpoint.
+            for number in range(4):
+                sky.ingest(f"wide{number}", described(300_000))
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        rot(tmp_path, table, column)
+        assert check_health(served).returncode == 0
+    fill(tmp_path, 1)
+    assert rows_in(tmp_path) == 300
+
+
+def test_a_ledger_that_cannot_be_mended_takes_no_batch_and_can_still_be_backed_up(tmp_path):
+    store, vault = tmp_path / "store", tmp_path / "vault"
+    fill(store, 2)
+    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
+        fails = "BEGIN SELECT RAISE(FAIL, 'bad sector'); END"
+        ledger.execute(f"CREATE TRIGGER fault BEFORE INSERT ON chunks {fails}")
+    with serve(store, "--listen=127.0.0.1:0") as served:
+        rot(store, "log", "entry")
+        health = check_health(served)
+        assert (health.returncode, "take a back-up" in health.stdout) == (1, True)
+        with skyweave.connect(served["url"], served["token"]) as sky:
+            with pytest.raises((skyweave.Unavailable, skyweave.OutcomeUnknown)):
+                sky.ingest("stars", all_sky(2, 100), timeout=2)
+            assert sky.search("stars").count() == 200
+        access = "--url", served["url"], "--token", served["token"]
+        subprocess.run([BINARY, "backup", vault, *access], check=True)
+    subprocess.run([BINARY, "restore", vault, "--store", tmp_path / "new"], check=True)
+    assert rows_in(tmp_path / "new") == 200
