@@ -302,3 +302,63 @@ def test_the_command_knows_rows_that_came_before_a_change(tmp_path, later, simil
     assert ingest(similar).returncode == 0
     with skyweave.open(tmp_path / "sky") as sky:
         assert sky.search("stars").count() == 3
+
+
+def send_as_csv(sky, name, path, *fields, heading="n"):
+    rows = "".join(f"{row},1.5,1.5,{field}\n" for row, field in enumerate(fields))
+    path.write_text(f"id,ra,dec,{heading}\n{rows}")
+    return sky.ingest(name, path).version
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        [("9", "100"), ("bad", "worse")],
+        [("bad", "worse"), ("9", "100")],
+        [("bad",), ("9", "100.0", "bad", "worse")],
+    ],
+)
+def test_words_and_numbers_from_different_files_are_not_put_in_order(sky, name, tmp_path, files):
+    first, _ = (send_as_csv(sky, name, tmp_path / "a.csv", *fields) for fields in files)
+    for statement in [f"SELECT max(n) FROM {name}", f"SELECT id FROM {name} ORDER BY n"]:
+        assert len(sky.sql(statement, at=first).to_arrow()) > 0
+        with pytest.raises(InvalidInput, match="both numbers and words"):
+            sky.sql(statement).to_arrow()
+    with pytest.raises(InvalidInput, match="both numbers and words"):
+        sky.search(name, where="n > '20'").count()
+    assert sky.search(name, where="n = '9'").count() == 1
+    most = sky.sql(f"SELECT max(TRY_CAST(n AS DOUBLE)) AS n FROM {name}")
+    assert most.to_arrow()["n"].to_pylist() == [100]
+
+
+@pytest.mark.parametrize(("heading", "later"), [("n", "worse"), ("n", ""), ("name", "12")])
+def test_words_alone_and_names_are_still_put_in_order(sky, name, tmp_path, heading, later):
+    for field in ["bad", later]:
+        send_as_csv(sky, name, tmp_path / "a.csv", field, heading=heading)
+    assert sky.search(name, where=f"{heading} BETWEEN 'a' AND 'c'").count() == 1
+
+
+def test_floats_that_were_all_null_give_way_to_long_ids(sky, name):
+    sky.ingest(name, star(1, gaia_id=pa.nulls(1, pa.float64())))
+    sky.ingest(name, star(2, gaia_id=2**62 + 1))
+    assert column(sky, name, "gaia_id").to_pylist() == [None, 2**62 + 1]
+
+
+@pytest.mark.parametrize("nest", [lambda x: {"mag": x}, lambda x: [x], lambda x: [{"a": [x]}]])
+@pytest.mark.parametrize("order", [1, -1], ids=["rising", "falling"])
+def test_inner_integers_become_floats_unless_that_would_round_one(sky, name, nest, order):
+    values = [nest(18), nest(18.5)][::order]
+    for number, value in enumerate(values):
+        sky.ingest(name, star(number, x=value), evolve=True)
+    assert column(sky, name, "x").to_pylist() == values
+    first, second = [nest(2**53 + 1), nest(18.5)][::order]
+    sky.ingest(f"{name}_long", star(1, x=first))
+    with pytest.raises(InvalidInput, match="column 'x'"):
+        sky.ingest(f"{name}_long", star(2, x=second), evolve=True)
+
+
+def test_a_whole_magnitude_joins_floats_beside_a_long_id(sky, name):
+    values = [{"candid": 2**62 + 1, "mag": mag} for mag in (18.5, 18)]
+    for number, value in enumerate(values):
+        sky.ingest(name, star(number, x=value))
+    assert column(sky, name, "x").to_pylist() == values

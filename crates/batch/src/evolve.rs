@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema, UInt64Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
 
@@ -16,8 +16,8 @@ use crate::intake::MOST_COLUMNS;
 use crate::units::{
     clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
 };
-use crate::widen::wider;
-use crate::{columns_by_name, fixed_bytes, is_placeholder};
+use crate::widen::{Leeway, has_large_integer, wider};
+use crate::{NUMBERS_AND_WORDS, columns_by_name, fixed_bytes, is_label, is_placeholder};
 
 /// A query gives each older row a null in a new column, and a null of a fixed size takes all of it.
 const MOST_ADDED_BYTES_PER_ROW: usize = 4 << 10;
@@ -41,7 +41,14 @@ impl<'a> Columns<'a> {
     pub(crate) fn get(self, column: usize) -> Column<'a> {
         let field = &self.layout.schema.fields()[column];
         let noted = self.seen.get(column).copied().unwrap_or(Seen::ANYTHING);
-        Column { field, seen: if field.data_type().is_null() { Seen::NOTHING } else { noted } }
+        let seen = match field.data_type() {
+            DataType::Null => Seen::NOTHING,
+            kind if kind.is_nested() && noted.has(Seen::VALUE) && !noted.has(Seen::INNER_NOTED) => {
+                noted.with(Seen::LARGE_INTEGER).with(Seen::INNER_NOTED)
+            }
+            _ => noted,
+        };
+        Column { field, seen }
     }
 }
 
@@ -65,14 +72,9 @@ impl Column<'_> {
         is_guessed_text && !self.is_empty() && !self.seen.has(Seen::WORD)
     }
 
-    /// Whether its values, if they are long integers, can be kept in a column of type `other`.
-    fn may_stand_for(self, other: &DataType) -> bool {
-        matches!(self.field.data_type(), DataType::Int64 | DataType::UInt64)
-            && match other {
-                DataType::Float64 => !self.seen.has(Seen::LARGE_INTEGER),
-                DataType::Utf8 => self.is_guessed(),
-                _ => false,
-            }
+    /// Whether its values are integers only because they looked so, and can be kept as text.
+    fn may_be_text(self) -> bool {
+        matches!(self.field.data_type(), DataType::Int64 | DataType::UInt64) && self.is_guessed()
     }
 }
 
@@ -81,22 +83,17 @@ pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
     if values.logical_null_count() == values.len() {
         return Seen::NOTHING;
     }
-    let is_large = |size: u64| size > 1 << f64::MANTISSA_DIGITS;
-    let (kind, is_there) = match values.data_type() {
-        DataType::Int64 => {
-            let mut integers = values.as_primitive::<Int64Type>().iter().flatten();
-            (Seen::LARGE_INTEGER, integers.any(|of| is_large(of.unsigned_abs())))
-        }
-        DataType::UInt64 => (
-            Seen::LARGE_INTEGER,
-            values.as_primitive::<UInt64Type>().iter().flatten().any(is_large),
+    let texts = values.as_string_opt::<i32>();
+    let kinds = [
+        (Seen::LARGE_INTEGER, has_large_integer(values, None)),
+        (
+            Seen::WORD,
+            texts.is_some_and(|texts| texts.iter().flatten().any(|it| !is_placeholder(it))),
         ),
-        DataType::Utf8 => {
-            (Seen::WORD, values.as_string::<i32>().iter().flatten().any(|of| !is_placeholder(of)))
-        }
-        _ => (Seen::NOTHING, false),
-    };
-    Seen::VALUE.with(Seen::DECLARED).with(if is_there { kind } else { Seen::NOTHING })
+        (Seen::INNER_NOTED, values.data_type().is_nested()),
+    ];
+    let found = kinds.into_iter().filter_map(|(kind, is_there)| is_there.then_some(kind));
+    found.fold(Seen::VALUE.with(Seen::DECLARED), Seen::with)
 }
 
 /// The type that a catalog's column needs if it is to take `theirs`, unless that is not allowed.
@@ -109,28 +106,23 @@ pub(crate) fn joined_type(
     if known == given || (theirs.is_empty() && !known.is_null()) {
         return Some(known.clone());
     }
-    // Numbers would then be compared as text, only because one file had nothing but `---` for them.
-    if ours.may_be_missing_numbers() || theirs.may_be_missing_numbers() {
-        return ours.is_empty().then(|| given.clone());
-    }
-    if theirs.may_stand_for(known) {
-        return Some(known.clone());
-    }
     if ours.is_empty() {
         return Some(given.clone());
     }
+    // Numbers would then be compared as text, only because one file had nothing but `---` for them.
+    if ours.may_be_missing_numbers() || theirs.may_be_missing_numbers() {
+        return None;
+    }
     // An extension gives the stored values a meaning that another type would not have.
     let is_plain = [ours, theirs].iter().all(|of| of.field.extension_type_name().is_none());
+    if (known.is_string() && theirs.may_be_text())
+        || (given.is_string() && ours.may_be_text() && is_plain)
+    {
+        return Some(DataType::Utf8);
+    }
     let is_asked = is_plain && (is_asked || ours.is_guessed());
-    let holds = |of: Column<'_>, kind: &DataType| {
-        of.may_stand_for(kind) || wider(of.field.data_type(), kind, true).as_ref() == Some(kind)
-    };
-    let has_fractions_or_text = known.is_floating() || given.is_floating() || given.is_string();
-    wider(known, given, is_asked).or_else(|| {
-        let mut kinds = [DataType::Float64, DataType::Utf8].into_iter();
-        let found = kinds.find(|kind| holds(ours, kind) && holds(theirs, kind));
-        found.filter(|_| is_asked && has_fractions_or_text)
-    })
+    let are_small = [ours, theirs].map(|column| !column.seen.has(Seen::LARGE_INTEGER));
+    wider(known, given, Leeway { is_asked, are_small })
 }
 
 /// Why `theirs` cannot join `ours`, for which [`joined_type`] has found no type.
@@ -147,18 +139,38 @@ pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -
     invalid!("column '{name}' is {given}, but the catalog's is {known}; {remedy}")
 }
 
+/// If `theirs` leaves our column of text with both numbers and words, one of those words, or an empty
+/// one if none is known. Batches are judged as one text file with all their rows would be.
+fn new_mixture<'a>(ours: Column<'_>, theirs: &'a Field, kind: &DataType) -> Option<&'a str> {
+    let is_marked = ours.field.metadata().contains_key(NUMBERS_AND_WORDS);
+    if !kind.is_string() || !ours.is_guessed() || is_marked || is_label(ours.field.name()) {
+        return None;
+    }
+    let has_numbers =
+        !ours.is_empty() && [&**ours.field, theirs].iter().any(|it| it.data_type().is_integer());
+    theirs.metadata().get(NUMBERS_AND_WORDS).map(String::as_str).or(has_numbers.then_some(""))
+}
+
 /// Our column in the type `kind`, with the unit of `theirs` if it had none.
-pub(crate) fn joined_field(ours: Column<'_>, theirs: &Field, kind: DataType) -> Result<FieldRef> {
+pub(crate) fn joined_field(
+    ours: Column<'_>,
+    theirs: &Field,
+    kind: DataType,
+    is_id: bool,
+) -> Result<FieldRef> {
     let name = ours.field.name();
     if let Some([new, known]) = clashing_units(theirs, ours.field) {
         return Err(invalid!(
             "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
         ));
     }
-    if unrecorded_unit(theirs, ours.field).is_none() && kind == *ours.field.data_type() {
+    let mixture = new_mixture(ours, theirs, &kind).filter(|_| !is_id);
+    if unrecorded_unit(theirs, ours.field).or(mixture).is_none() && kind == *ours.field.data_type()
+    {
         return Ok(ours.field.clone());
     }
     let mut metadata = ours.field.metadata().clone();
+    metadata.extend(mixture.map(|word| (NUMBERS_AND_WORDS.into(), word.into())));
     if ours.is_empty() {
         metadata.retain(|key, _| !key.starts_with("ARROW:extension:"));
         metadata.extend(stored_metadata(theirs));
@@ -270,6 +282,7 @@ fn join(
                         ours,
                         theirs.field,
                         kind.ok_or_else(|| other_type(ours, theirs, is_asked))?,
+                        column == layout.id,
                     )?
                 }
             },

@@ -17,10 +17,12 @@ use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
 use crate::motion_units::with_stated_units;
+use crate::parts::check_rows_as;
 use crate::types::stored_type;
+use crate::widen::has_large_integer;
 use crate::{
-    ColumnNames, Columns, DeclaredMotion, Joining, Measures, Noted, Run, as_type, check_rows,
-    check_unpacked, convertible, fingerprint, fixed_bytes, sort, unpacked_bytes,
+    ColumnNames, Columns, DeclaredMotion, Joining, Measures, Noted, Run, as_type, check_unpacked,
+    convertible, fingerprint, fixed_bytes, sort, unpacked_bytes,
 };
 
 /// So many rows of a chunk may be listed as outliers, even if they are all that it has.
@@ -236,7 +238,11 @@ impl Intake {
             sent(source).map_or_else(of_nulls, |values| unpacked_bytes(values, field.data_type()))
         };
         let columns = self.layout.schema.fields().iter().zip(&self.sources).map(bytes);
-        check_rows(batch, check_unpacked(columns.fold(0, usize::saturating_add))?)
+        check_rows_as(
+            batch,
+            check_unpacked(columns.fold(0, usize::saturating_add))?,
+            &self.layout.schema,
+        )
     }
 
     /// Checks every row of `chunk`, and sorts them by key.
@@ -402,7 +408,7 @@ impl Intake {
         }
         let refusal = match self.refusals.get(column) {
             Some(Some(refusal)) if seen.has(Seen::VALUE) => refusal.clone(),
-            _ if seen.has(Seen::LARGE_INTEGER) && known.is_floating() => invalid!(
+            _ if has_large_integer(&whole, Some(known)) => invalid!(
                 "column '{name}' is {own_type}, but the catalog's is {known}, which cannot hold integers beyond 2^53 exactly; convert it, or use a new catalog"
             ),
             _ => return as_type(&whole, known),

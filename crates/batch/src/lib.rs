@@ -14,6 +14,7 @@ mod doubts;
 mod evolve;
 mod fingerprint;
 mod frames;
+mod growth;
 mod heading;
 mod ids;
 mod intake;
@@ -50,6 +51,7 @@ pub use doubts::{NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};
 pub use frames::{OTHER_FRAME, check_frame, check_implied_frame, implied_frame, says_icrs};
+pub use growth::Growth;
 pub use heading::{check_heading, columns_by_name, heading_bytes, without_nul};
 pub use ids::{IdSurvey, row_number_name};
 pub use intake::{Chunk, Intake, Purpose};
@@ -62,7 +64,7 @@ pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
 pub use objects::{Candidate, Settlement, check_candidates, settle};
 pub use parts::{check_rows, for_sending, small_parts};
-pub use placeholders::{is_placeholder, is_sure_placeholder};
+pub use placeholders::{is_label, is_placeholder, is_sure_placeholder};
 pub use recut::{OldSegments, Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
@@ -72,4 +74,4 @@ pub use units::{
     clashing_units, degrees_per_unit, is_degrees, mas_per_year, unit_of, unrecorded_unit,
 };
 pub use unpacked::{check_unpacked, fixed_bytes, unpacked_bytes};
-pub use widen::{as_layout, as_type};
+pub use widen::{PLAIN_VALUE_BYTES, as_layout, as_type};

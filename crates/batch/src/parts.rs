@@ -1,6 +1,6 @@
 //! How large one row may be, and cutting a batch into parts that are no larger than that.
 
-use std::iter::{from_fn, zip};
+use std::iter::{from_fn, repeat, zip};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
@@ -8,24 +8,32 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::{convertible, stored_type, unpacked_bytes};
+use crate::{columns_by_name, convertible, stored_type, unpacked_bytes};
 
 /// Everything else can be done a few rows at a time, but one row is always handled whole.
 const LARGEST_ROW_BYTES: usize = 8 << 20;
 
 /// The rows of `batch` in order, in parts that unpack to 8 MiB at most. A larger row is an error.
 pub fn small_parts(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+    small_parts_as(batch, &[])
+}
+
+/// The same, if each column is to be `stored` as that type, or else as its own.
+fn small_parts_as(
+    batch: RecordBatch,
+    stored: &[Option<&DataType>],
+) -> impl Iterator<Item = Result<RecordBatch>> {
     let mut pending = vec![batch];
     from_fn(move || {
         loop {
             let part = pending.pop()?;
             let (rows, half) = (part.num_rows(), part.num_rows() / 2);
-            let bytes = part.columns().iter().map(stored_bytes).fold(0, usize::saturating_add);
+            let bytes = stored_bytes(&part, stored).fold(0, usize::saturating_add);
             if bytes <= LARGEST_ROW_BYTES {
                 return Some(Ok(part));
             }
             if half == 0 {
-                return Some(Err(too_large(&part)));
+                return Some(Err(too_large(&part, stored)));
             }
             pending.extend([part.slice(half, rows - half), part.slice(0, half)]);
         }
@@ -34,8 +42,17 @@ pub fn small_parts(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatc
 
 /// Refuses a batch that has too large a row. It is known to unpack to `bytes`, which it returns.
 pub fn check_rows(batch: &RecordBatch, bytes: usize) -> Result<usize> {
+    check_rows_as(batch, bytes, &Schema::empty())
+}
+
+/// The same, once its columns have the types that they have in `stored`.
+pub(crate) fn check_rows_as(batch: &RecordBatch, bytes: usize, stored: &Schema) -> Result<usize> {
     if bytes > LARGEST_ROW_BYTES {
-        small_parts(batch.clone()).try_for_each(|part| part.map(drop))?;
+        let by_name = columns_by_name(stored);
+        let kind =
+            |field: &FieldRef| Some(stored.field(*by_name.get(field.name().as_str())?).data_type());
+        let kinds = Vec::from_iter(batch.schema_ref().fields().iter().map(kind));
+        small_parts_as(batch.clone(), &kinds).try_for_each(|part| part.map(drop))?;
     }
     Ok(bytes)
 }
@@ -75,13 +92,15 @@ fn may_share(kind: &DataType) -> bool {
         || matches!(kind, T::Dictionary(..) | T::RunEndEncoded(..) | T::Utf8View | T::BinaryView)
 }
 
-fn stored_bytes(column: &ArrayRef) -> usize {
-    unpacked_bytes(column, column.data_type())
+fn stored_bytes(rows: &RecordBatch, stored: &[Option<&DataType>]) -> impl Iterator<Item = usize> {
+    let kinds = stored.iter().copied().chain(repeat(None));
+    zip(rows.columns(), kinds)
+        .map(|(values, kind)| unpacked_bytes(values, kind.unwrap_or(values.data_type())))
 }
 
-fn too_large(row: &RecordBatch) -> Error {
-    let columns = zip(row.columns(), row.schema_ref().fields());
-    let widest = columns.max_by_key(|(column, _)| stored_bytes(column));
+fn too_large(row: &RecordBatch, stored: &[Option<&DataType>]) -> Error {
+    let columns = zip(stored_bytes(row, stored), row.schema_ref().fields());
+    let widest = columns.max_by_key(|(bytes, _)| *bytes);
     invalid!(
         "a row would unpack to over {} MiB, and its largest value is in column '{:.80}'; shorten that value, or leave the column out",
         LARGEST_ROW_BYTES >> 20,

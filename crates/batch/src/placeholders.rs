@@ -1,4 +1,4 @@
-//! The ways in which text files write a missing value.
+//! The ways in which text files write a missing value, and the columns whose digits are only labels.
 
 /// Words for a missing value that no table has as real text, in any case.
 const SURE_PLACEHOLDERS: [&str; 23] = [
@@ -46,4 +46,11 @@ pub fn is_sure_placeholder(field: &str) -> bool {
 
 fn is_among(words: &[&str], field: &str) -> bool {
     words.iter().any(|word| word.eq_ignore_ascii_case(field))
+}
+
+/// Whether a column of this name holds ids or flags, whose digits are not amounts.
+pub fn is_label(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let words = ["name", "designation", "source", "object", "hip", "code", "flag", "flg"];
+    name.starts_with("id") || name.ends_with("id") || words.iter().any(|word| name.contains(word))
 }

@@ -19,7 +19,7 @@ const ITEM_BYTES: usize = 8;
 /// The size of `values` as the type `stored`, or some size that [`check_unpacked`] refuses.
 pub fn unpacked_bytes(values: &dyn Array, stored: &DataType) -> usize {
     let mut tally = Tally(values.len().saturating_mul(fixed_bytes(stored)));
-    let _ = tally.add(0).and_then(|()| tally.contents(values, 0..values.len()));
+    let _ = tally.add(0).and_then(|()| tally.contents(values, 0..values.len(), stored));
     tally.0
 }
 
@@ -61,9 +61,18 @@ impl Tally {
         (self.0 <= LARGEST_BYTES).then_some(())
     }
 
-    /// Adds what `rows` hold beyond their fixed size.
-    fn contents(&mut self, array: &dyn Array, mut rows: Range<usize>) -> Option<()> {
+    /// Adds what `rows` hold beyond their fixed size, once they have the type `stored`.
+    fn contents(
+        &mut self,
+        array: &dyn Array,
+        mut rows: Range<usize>,
+        stored: &DataType,
+    ) -> Option<()> {
         use DataType as T;
+        let item = match stored {
+            T::List(item) | T::FixedSizeList(item, _) | T::Map(item, _) => item.data_type(),
+            _ => &T::Null,
+        };
         let viewed = |views: &[u128]| views.iter().map(|&view| view as u32 as usize).sum();
         match array.data_type() {
             T::Utf8 => self.add(span(array.as_string::<i32>().offsets(), rows).len()),
@@ -74,34 +83,44 @@ impl Tally {
             T::BinaryView => self.add(viewed(&array.as_binary_view().views()[rows])),
             T::List(_) => {
                 let list = array.as_list::<i32>();
-                self.items(list.values(), span(list.offsets(), rows))
+                self.items(list.values(), span(list.offsets(), rows), item)
             }
             T::LargeList(_) => {
                 let list = array.as_list::<i64>();
-                self.items(list.values(), span(list.offsets(), rows))
+                self.items(list.values(), span(list.offsets(), rows), item)
             }
             T::Map(..) => {
-                self.items(array.as_map().entries(), span(array.as_map().offsets(), rows))
+                self.items(array.as_map().entries(), span(array.as_map().offsets(), rows), item)
             }
-            T::ListView(_) => self.list_views(array.as_list_view::<i32>(), rows),
-            T::LargeListView(_) => self.list_views(array.as_list_view::<i64>(), rows),
+            T::ListView(_) => self.list_views(array.as_list_view::<i32>(), rows, item),
+            T::LargeListView(_) => self.list_views(array.as_list_view::<i64>(), rows, item),
             T::FixedSizeList(_, length) => {
                 let items = rows.start * length.as_usize()..rows.end * length.as_usize();
-                self.contents(array.as_fixed_size_list().values(), items)
+                self.contents(array.as_fixed_size_list().values(), items, item)
             }
             T::Struct(_) => {
-                let mut fields = array.as_struct().columns().iter();
-                fields.try_for_each(|field| self.contents(field, rows.clone()))
+                let structs = array.as_struct();
+                structs.fields().iter().zip(structs.columns()).try_for_each(|(field, values)| {
+                    let member = match stored {
+                        T::Struct(all) if field.data_type().is_nested() => all.find(field.name()),
+                        _ => None,
+                    };
+                    self.contents(
+                        values,
+                        rows.clone(),
+                        member.map_or(&T::Null, |(_, it)| it.data_type()),
+                    )
+                })
             }
             T::Dictionary(..) => downcast_dictionary_array!(
                 array => rows.filter_map(|row| array.key(row))
-                    .try_for_each(|key| self.contents(array.values(), key..key + 1)),
+                    .try_for_each(|key| self.contents(array.values(), key..key + 1, stored)),
                 _ => Some(()),
             ),
             T::RunEndEncoded(..) => downcast_run_array!(
                 array => rows.try_for_each(|row| {
                     let run = array.get_physical_index(row);
-                    self.contents(array.values(), run..run + 1)
+                    self.contents(array.values(), run..run + 1, stored)
                 }),
                 _ => Some(()),
             ),
@@ -113,19 +132,21 @@ impl Tally {
         &mut self,
         lists: &GenericListViewArray<impl OffsetSizeTrait>,
         mut rows: Range<usize>,
+        item: &DataType,
     ) -> Option<()> {
         rows.try_for_each(|row| {
             let start = lists.value_offset(row).as_usize();
-            self.items(lists.values(), start..start + lists.value_size(row).as_usize())
+            self.items(lists.values(), start..start + lists.value_size(row).as_usize(), item)
         })
     }
 
-    fn items(&mut self, values: &dyn Array, items: Range<usize>) -> Option<()> {
-        self.add(items.len().saturating_mul(fixed_bytes(values.data_type()).max(ITEM_BYTES)))?;
-        self.contents(values, items)
+    fn items(&mut self, values: &dyn Array, items: Range<usize>, stored: &DataType) -> Option<()> {
+        let each = fixed_bytes(values.data_type()).max(fixed_bytes(stored)).max(ITEM_BYTES);
+        self.add(items.len().saturating_mul(each))?;
+        self.contents(values, items, stored)
     }
 }
 
-fn span(offsets: &[impl ArrowNativeType], rows: Range<usize>) -> Range<usize> {
+pub(crate) fn span(offsets: &[impl ArrowNativeType], rows: Range<usize>) -> Range<usize> {
     offsets[rows.start].as_usize()..offsets[rows.end].as_usize()
 }

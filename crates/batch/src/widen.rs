@@ -5,19 +5,34 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, StructArray};
 use arrow::array::{RecordBatch, new_null_array};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields};
+use arrow::datatypes::{Int64Type, UInt64Type};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, Places, Segment};
 
-/// A stored type that holds all values of both, if there is one. Unless that `is_asked` for, they
-/// may differ only where one has the type of nulls, as the items of empty lists have.
-pub(crate) fn wider(ours: &DataType, theirs: &DataType, is_asked: bool) -> Option<DataType> {
+use crate::unpacked::span;
+use crate::{Growth, check_unpacked};
+
+/// Any number of rows may grow by this much each, which is what their keys and positions take anyway.
+pub const PLAIN_VALUE_BYTES: usize = 32;
+
+/// How far our type may be from theirs.
+#[derive(Clone, Copy)]
+pub(crate) struct Leeway {
+    /// If not, ours changes only where it has the type of nulls, as the items of empty lists have.
+    pub(crate) is_asked: bool,
+    /// Whether a double holds all our integers, and whether it holds all theirs.
+    pub(crate) are_small: [bool; 2],
+}
+
+/// A stored type that holds all values of both, if there is one.
+pub(crate) fn wider(ours: &DataType, theirs: &DataType, leeway: Leeway) -> Option<DataType> {
     use DataType as T;
     let item = |ours: &FieldRef, theirs: &FieldRef| {
-        let kind = wider(ours.data_type(), theirs.data_type(), is_asked)?;
+        let kind = wider(ours.data_type(), theirs.data_type(), leeway)?;
         Some(Arc::new(Field::new_list_field(kind, true)))
     };
     match (ours, theirs) {
@@ -27,10 +42,15 @@ pub(crate) fn wider(ours: &DataType, theirs: &DataType, is_asked: bool) -> Optio
         (T::FixedSizeList(ours, length), T::FixedSizeList(theirs, other)) if length == other => {
             Some(T::FixedSizeList(item(ours, theirs)?, *length))
         }
-        (T::Struct(ours), T::Struct(theirs)) => {
-            wider_members(ours, theirs, is_asked).map(T::Struct)
+        (T::Struct(ours), T::Struct(theirs)) => wider_members(ours, theirs, leeway).map(T::Struct),
+        (T::Float64, T::Int64 | T::UInt64) if leeway.are_small[1] => Some(T::Float64),
+        _ if !leeway.is_asked => None,
+        (T::Int64 | T::UInt64, _) if theirs.is_floating() => {
+            leeway.are_small[0].then_some(T::Float64)
         }
-        _ if !is_asked => None,
+        (_, T::Int64 | T::UInt64) if ours.is_floating() => {
+            leeway.are_small[1].then_some(T::Float64)
+        }
         (&T::Decimal128(digits, scale), &T::Decimal128(other_digits, other_scale)) => {
             let whole = |digits: u8, scale: i8| i16::from(digits) - i16::from(scale);
             let whole = whole(digits, scale).max(whole(other_digits, other_scale));
@@ -42,7 +62,8 @@ pub(crate) fn wider(ours: &DataType, theirs: &DataType, is_asked: bool) -> Optio
     }
 }
 
-fn wider_members(ours: &Fields, theirs: &Fields, is_asked: bool) -> Option<Fields> {
+fn wider_members(ours: &Fields, theirs: &Fields, leeway: Leeway) -> Option<Fields> {
+    let is_asked = leeway.is_asked;
     let by_name = |all: &Fields| {
         let members =
             HashMap::<_, _>::from_iter(all.iter().map(|of| (of.name().clone(), of.clone())));
@@ -55,7 +76,7 @@ fn wider_members(ours: &Fields, theirs: &Fields, is_asked: bool) -> Option<Field
         let Some((ours, theirs)) = our_members.get(name).zip(their_members.get(name)) else {
             return is_asked.then(|| Field::new(name, member.data_type().clone(), true));
         };
-        let kind = wider(ours.data_type(), theirs.data_type(), is_asked)?;
+        let kind = wider(ours.data_type(), theirs.data_type(), leeway)?;
         let is_nullable = ours.is_nullable() || theirs.is_nullable();
         (is_asked || is_nullable == ours.is_nullable()).then(|| Field::new(name, kind, is_nullable))
     };
@@ -83,12 +104,48 @@ fn wider_number(ours: &DataType, theirs: &DataType) -> Option<DataType> {
     candidates[highest].iter().find(|kind| kind.primitive_width() >= Some(needed)).cloned()
 }
 
+/// Whether `values` have an integer beyond 2^53, at any depth. If a type is `wanted` for them, only
+/// those count that it would make floats.
+pub(crate) fn has_large_integer(values: &dyn Array, wanted: Option<&DataType>) -> bool {
+    use DataType as T;
+    let is_large = |size: u64| size > 1 << f64::MANTISSA_DIGITS;
+    let inner = |name: &str| {
+        wanted.map(|kind| match kind {
+            T::List(item) | T::FixedSizeList(item, _) => item.data_type(),
+            T::Struct(members) => members.find(name).map_or(&T::Null, |(_, it)| it.data_type()),
+            _ => &T::Null,
+        })
+    };
+    match values.data_type() {
+        T::List(_) => {
+            let lists = values.as_list::<i32>();
+            let own = span(lists.offsets(), 0..lists.len());
+            has_large_integer(&lists.values().slice(own.start, own.len()), inner(""))
+        }
+        T::FixedSizeList(..) => has_large_integer(values.as_fixed_size_list().values(), inner("")),
+        T::Struct(fields) => (fields.iter().zip(values.as_struct().columns()))
+            .any(|(field, member)| has_large_integer(member, inner(field.name()))),
+        _ if wanted.is_some_and(|kind| !kind.is_floating()) => false,
+        T::Int64 => values
+            .as_primitive::<Int64Type>()
+            .iter()
+            .flatten()
+            .any(|it| is_large(it.unsigned_abs())),
+        T::UInt64 => values.as_primitive::<UInt64Type>().iter().flatten().any(is_large),
+        _ => false,
+    }
+}
+
 /// Stored `values` as another type that their column has had, or has now.
 ///
 /// A later type holds every value. An earlier type is wanted when an old version reads a segment
 /// that was merged with newer rows. Its own rows then come back exactly as they were, and what
 /// becomes of the newer ones does not matter, for that version does not show them.
+///
+/// Values that would [grow](Growth) by more than one Arrow batch may take are refused.
 pub fn as_type(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
+    let bytes = Growth::between(values.data_type(), kind).bytes(values, 0..values.len());
+    check_unpacked(bytes.saturating_sub(PLAIN_VALUE_BYTES * values.len()))?;
     converted(values, kind).map_err(Error::internal)
 }
 
@@ -97,10 +154,12 @@ fn converted(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef, ArrowError>
     let is_plain = |kind: &DataType| kind.is_numeric() || *kind == T::Utf8;
     Ok(match (values.data_type(), kind) {
         (stored, _) if stored == kind => values.clone(),
-        _ if values.logical_null_count() == values.len() => new_null_array(kind, values.len()),
         (T::List(_), T::List(item)) => {
+            // A slice of lists still has the items of all the others.
             let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
-            let items = converted(&items, item.data_type())?;
+            let own = span(&offsets, 0..values.len());
+            let items = converted(&items.slice(own.start, own.len()), item.data_type())?;
+            let offsets = OffsetBuffer::from_lengths(offsets.lengths());
             Arc::new(ListArray::try_new(item.clone(), offsets, items, nulls)?)
         }
         (T::FixedSizeList(_, length), T::FixedSizeList(item, other)) if length == other => {
@@ -127,7 +186,9 @@ fn converted(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef, ArrowError>
                 values.len(),
             )?)
         }
-        (stored, _) if is_plain(stored) && is_plain(kind) => cast(values, kind)?,
+        (stored, _) if is_plain(stored) && is_plain(kind) && values.null_count() < values.len() => {
+            cast(values, kind)?
+        }
         // The column had only nulls while it was of this type.
         _ => new_null_array(kind, values.len()),
     })
@@ -185,11 +246,14 @@ mod tests {
             [T::Float16, T::Float32, T::Float64, T::Utf8],
             [T::Decimal128(9, 0), T::Decimal128(9, 7), T::Decimal128(38, 1), T::Boolean],
         ];
+        let asked = |is_asked| Leeway { is_asked, are_small: [false; 2] };
         let (kinds, mut widened) = (kinds.as_flattened(), 0);
         for (ours, theirs) in kinds.iter().flat_map(|a| kinds.iter().map(move |b| (a, b))) {
-            assert_eq!(wider(ours, theirs, false).is_some(), ours == theirs);
-            let Some(both) = wider(ours, theirs, true).filter(|_| ours != theirs) else { continue };
-            assert_eq!(wider(theirs, ours, true).as_ref(), Some(&both));
+            assert_eq!(wider(ours, theirs, asked(false)).is_some(), ours == theirs);
+            let Some(both) = wider(ours, theirs, asked(true)).filter(|_| ours != theirs) else {
+                continue;
+            };
+            assert_eq!(wider(theirs, ours, asked(true)).as_ref(), Some(&both));
             for values in extremes(ours) {
                 let back = as_type(&as_type(&values, &both).unwrap(), ours).unwrap();
                 assert_eq!(&back, &values, "{ours} by way of {both}");

@@ -342,7 +342,9 @@ impl Table {
     /// The columns of a CSV table that look like numbers, but must be read as text to keep their spelling.
     pub fn padded_columns(&self) -> Vec<&str> {
         let names = self.selection.schema.fields().iter().map(|field| field.name().as_str());
-        names.filter(|name| self.source.doubt_about(name).is_some()).collect()
+        names
+            .filter(|name| self.source.doubt_about(name).is_some_and(|it| it != Doubt::Mixed))
+            .collect()
     }
 
     /// Whether its files declare no types, so that those were guessed from the values.

@@ -78,6 +78,8 @@ impl Seen {
     pub const LARGE_INTEGER: Self = Self(4);
     /// Text other than the likes of `NA` and `---`, which may only stand for missing numbers.
     pub const WORD: Self = Self(8);
+    /// The integers inside a struct or a list were looked at too, which earlier builds did not do.
+    pub const INNER_NOTED: Self = Self(16);
     /// What is assumed where nothing was noted.
     pub const ANYTHING: Self = Self(u8::MAX);
 

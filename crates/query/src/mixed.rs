@@ -1,4 +1,4 @@
-//! Refusing to order a column that a text file gave both numbers and words.
+//! Refusing to order a column that text files gave both numbers and words.
 //!
 //! Such a column is text, in which `9.5` comes after `100`. It may be selected, and tested for equality.
 
@@ -56,10 +56,11 @@ pub fn check_is_no_mixture(value: &Expr, schema: &DFSchema) -> Result<()> {
             let Ok((_, field)) = value.to_field(schema) else { return Ok(()) };
             match field.metadata().get(NUMBERS_AND_WORDS) {
                 Some(word) if unpacked(field.data_type()).is_string() => Err(invalid!(
-                    "column '{:.80}' has both numbers and words such as `{word:.40}`, so it is text, in which 9.5 comes after 100; \
+                    "column '{:.80}' has both numbers and words{}, so it is text, in which 9.5 comes after 100; \
                      read its file with null set to each word that means a missing value, or with as_text set to the column. \
                      In SQL you can also TRY_CAST it to DOUBLE, or CAST it to TEXT",
-                    field.name()
+                    field.name(),
+                    if word.is_empty() { String::new() } else { format!(" such as `{word:.40}`") }
                 )),
                 _ => Ok(()),
             }

@@ -7,8 +7,8 @@ use arrow::array::{
     ArrayRef, BooleanBuilder, Float64Builder, Int64Builder, StringBuilder, UInt64Builder,
 };
 use arrow::datatypes::DataType;
-pub(crate) use skyweave_batch::is_placeholder;
 use skyweave_batch::is_sure_placeholder;
+pub(crate) use skyweave_batch::{is_label, is_placeholder};
 
 /// What the fields of a column have been like so far.
 #[derive(Clone, Copy)]
@@ -46,13 +46,6 @@ const PLUS: u8 = 32;
 /// The placeholders that every release has known.
 const FIRST_PLACEHOLDERS: [&str; 9] =
     ["null", "NULL", "Null", "None", "NA", "N/A", "n/a", "\\N", "--"];
-
-/// Whether a column of this name holds ids or flags, whose digits are not amounts.
-pub(super) fn is_label(name: &str) -> bool {
-    let name = name.to_lowercase();
-    let words = ["name", "designation", "source", "object", "hip", "code", "flag", "flg"];
-    name.starts_with("id") || name.ends_with("id") || words.iter().any(|word| name.contains(word))
-}
 
 impl Fit {
     /// The fit of a column with no values.

@@ -1,8 +1,9 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use skyweave_batch::{Recipe, fixed_bytes};
+use arrow::datatypes::DataType;
+use skyweave_batch::{Growth, Recipe};
 use skyweave_ledger::{Layout, NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::StagingId;
@@ -17,6 +18,10 @@ const MOST_UNMERGED: usize = 24;
 const BYTES_PER_NODE: u64 = 32 << 20;
 /// What the columns of those segments may take besides their values. See `Layout::overhead_bytes`.
 const OVERHEAD_PER_NODE: usize = 128 << 20;
+/// A segment that newer columns could swell to over this size, and to so many times its own, is merged
+/// only with others that have its own columns. It would leave no room in a merge for the rest.
+const SWOLLEN_BYTES: u64 = BYTES_PER_NODE / MOST_UNMERGED as u64;
+const SWOLLEN_TIMES: u64 = 4;
 const MOST_REWRITES: usize = 2048;
 const MOST_MERGED: usize = 512;
 
@@ -139,7 +144,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
 
     let mut shares = vec![Share::default(); state.members.iter().len()];
     let (mut rewrites, mut numbers, mut crowded) = (Vec::new(), 0.., BTreeSet::new());
-    for (is_division, old, OfCell { owner, overhead_bytes, segments }) in candidates {
+    for (is_division, old, OfCell { owner, overhead_bytes, segments, grown_bytes }) in candidates {
         let is_full = |node: &NodeId| {
             let share = shares[node.0 as usize];
             share.rewrites >= scope.per_node
@@ -157,15 +162,18 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         let cell = old[0].cell;
         let cells =
             if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
-        let bytes: u64 = old.iter().map(|segment| bytes_once_merged(owner, segment)).sum();
+        let shape = merged_shape(owner, &old);
+        let are_alike = old.iter().all(|segment| segment.shape == shape);
+        let bytes: u64 = match are_alike {
+            true => old.iter().map(|segment| segment.bytes).sum(),
+            false => grown_bytes[..old.len()].iter().sum(),
+        };
         for node in &nodes {
             let share = &mut shares[node.0 as usize];
             share.rewrites += 1;
             share.bytes += bytes;
             share.overhead_bytes += (old.len() + cells.len()) * overhead_bytes;
         }
-        let shape = merged_shape(owner, &old);
-        let are_alike = old.iter().all(|segment| segment.shape == shape);
         let mut recipe = Recipe {
             layout: owner.shapes.get(shape, owner.layout).clone(),
             shape,
@@ -203,17 +211,10 @@ fn merged_shape(owner: Owner<'_>, old: &[&Segment]) -> Shape {
     owner.shapes.at(newest.unwrap_or(Version(u64::MAX)))
 }
 
-/// The most that `segment` can grow to, when it is given nulls for the columns that it lacks.
-fn bytes_once_merged(owner: Owner<'_>, segment: &Segment) -> u64 {
-    let written = owner.shapes.get(segment.shape, owner.layout);
-    if written == owner.layout {
-        return segment.bytes;
-    }
-    let row_bytes = |layout: &Layout| -> usize {
-        layout.schema.fields().iter().map(|field| fixed_bytes(field.data_type())).sum()
-    };
-    let growth = row_bytes(owner.layout).saturating_sub(row_bytes(written));
-    segment.bytes + growth as u64 * u64::from(segment.rows())
+/// How the rows of each `shape` grow when they are given their catalog's latest columns.
+fn growth(owner: Owner<'_>, shape: Shape) -> Growth {
+    let as_struct = |layout: &Layout| DataType::Struct(layout.schema.fields().clone());
+    Growth::between(&as_struct(owner.shapes.get(shape, owner.layout)), &as_struct(owner.layout))
 }
 
 /// The nodes that have too many of the segments that are `waiting` to be rewritten together.
@@ -242,12 +243,14 @@ fn mergeable_segments(state: &State, only: Option<OwnerId>) -> usize {
     merged.filter(|&count| count >= FEWEST_MERGED).sum()
 }
 
-/// The segments that a catalog or a load has for one cell, the smallest first.
+/// The segments that a catalog or a load has for one cell and may merge together, the smallest first.
 struct OfCell<'a> {
     owner: Owner<'a>,
     /// What each takes in memory besides its values.
     overhead_bytes: usize,
     segments: Vec<&'a Segment>,
+    /// The most that each can grow to, if it is merged with any that have other columns.
+    grown_bytes: Vec<u64>,
 }
 
 /// The segments that `will_do`, by catalog or load and by cell. See [`Scope::only`].
@@ -262,12 +265,22 @@ fn by_cell<'a>(
     cut_by_the_tiling(state).filter(is_meant).flat_map(move |owner| {
         let overhead_bytes = owner.layout.overhead_bytes();
         let mut all = owner.segments.cut().filter(move |segment| will_do(segment)).peekable();
-        std::iter::from_fn(move || {
-            let cell = all.peek()?.cell;
-            let same = std::iter::from_fn(|| all.next_if(|segment| segment.cell == cell));
-            let mut segments: Vec<_> = same.collect();
-            segments.sort_by_key(|segment| segment.bytes);
-            Some(OfCell { owner, overhead_bytes, segments })
+        let mut growths = BTreeMap::new();
+        let cells = std::iter::from_fn(move || {
+            let (cell, mut kinds) = (all.peek()?.cell, BTreeMap::<_, Vec<_>>::new());
+            while let Some(segment) = all.next_if(|segment| segment.cell == cell) {
+                let &Segment { shape, bytes, .. } = segment;
+                let growth = growths.entry(shape).or_insert_with(|| growth(owner, shape));
+                let grown_bytes = bytes.saturating_add(growth.most_bytes(segment.rows(), bytes));
+                let is_swollen = grown_bytes > SWOLLEN_BYTES.max(SWOLLEN_TIMES * bytes);
+                kinds.entry(is_swollen.then_some(shape)).or_default().push((segment, grown_bytes));
+            }
+            Some(kinds.into_values())
+        });
+        cells.flatten().map(move |mut kind| {
+            kind.sort_by_key(|(segment, _)| segment.bytes);
+            let (segments, grown_bytes) = kind.into_iter().unzip();
+            OfCell { owner, overhead_bytes, segments, grown_bytes }
         })
     })
 }
@@ -281,10 +294,10 @@ impl<'a> OfCell<'a> {
 
     /// The most of the first segments that fit in one, and are `alike` in their bytes.
     fn fitting(&self, alike: impl Fn(u64, u64) -> bool) -> usize {
-        let (mut count, mut bytes, mut grown_bytes, mut are_alike) = (0, 0, 0, true);
+        let (mut count, mut bytes, mut grown_bytes, mut are_alike) = (0, 0, 0_u64, true);
         for (index, segment) in self.segments.iter().take(self.most_merged()).enumerate() {
             are_alike &= segment.shape == self.segments[0].shape;
-            grown_bytes += bytes_once_merged(self.owner, segment);
+            grown_bytes = grown_bytes.saturating_add(self.grown_bytes[index]);
             if (if are_alike { bytes + segment.bytes } else { grown_bytes }) > BYTES_PER_NODE {
                 break;
             }
