@@ -9,6 +9,7 @@ import skyweave
 from skyweave import InvalidInput, NotFound
 from tests.local_cluster import BINARY
 from tests.moving_skies import MOTION, groups_found, groups_of, ring, stars
+from tests.skies import all_sky
 
 
 @pytest.mark.parametrize(("radius", "at_epoch"), [(4, None), (4, 2030)])
@@ -65,3 +66,17 @@ def test_a_grouping_that_makes_no_sense_is_refused(sky, stored):
             sky.group(catalogs, 1, at_epoch=at_epoch)
     with pytest.raises(NotFound):
         sky.group([still, "nowhere"], 1)
+
+
+@pytest.mark.parametrize("rows", [10, 12_000], ids=["one round", "several rounds"])
+def test_groups_keep_their_ids_when_an_earlier_batch_is_replaced(sky, name, rows):
+    def later_groups(**more):
+        table = sky.group([name], 0.001, **more).to_arrow().sort_by("id")
+        return table[-rows:].to_pydict()
+
+    first = {"id": [1, 2], "ra": [10.0, 11.0], "dec": [5.0, 5.0]}
+    sky.ingest(name, first, key="first")
+    version = sky.ingest(name, all_sky(1, rows, first_id=100).select(list(first))).version
+    before = later_groups()
+    sky.ingest(name, first | {"id": [3, 4]}, key="mended", replaces="first")
+    assert later_groups() == later_groups(at=version) == before

@@ -178,6 +178,12 @@ impl Catalog {
         self.history.retractions.range((Excluded((version, Version(u64::MAX))), Unbounded)).copied()
     }
 
+    /// The version and the number of rows of each batch that had been retracted by `version`.
+    pub fn rows_retracted_by(&self, version: Version) -> impl Iterator<Item = (Version, u64)> {
+        let gone = self.retracted.iter().filter(move |(_, at)| **at <= version);
+        gone.filter_map(|(batch, _)| Some((*batch, self.withdrawn.get(batch)?.rows)))
+    }
+
     /// The batches that had been retracted by `version`.
     pub(crate) fn stretches_retracted_by(&self, version: Version) -> Stretches {
         let mut stretches = self.history.stretches.clone();

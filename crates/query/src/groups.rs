@@ -168,6 +168,11 @@ pub struct Chains {
 }
 
 impl Chains {
+    /// Counts the `rows` of a retracted batch, so that the groups of later ones keep their ids.
+    pub fn add_retracted(&mut self, catalog: usize, version: Version, rows: u64) {
+        self.parts.insert(Member { version: version.0, catalog: catalog as u8, place: 0 }, rows);
+    }
+
     /// Takes in a whole `round`.
     pub fn add(&mut self, round: &Round) {
         let mut counted = std::collections::BTreeSet::new();
@@ -183,7 +188,7 @@ impl Chains {
         }
     }
 
-    /// Call this once every round has been added.
+    /// Call this once, when every round has been added.
     pub fn finish(&mut self) {
         let mut before = 0;
         for rows in self.parts.values_mut() {

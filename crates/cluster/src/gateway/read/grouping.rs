@@ -89,11 +89,15 @@ impl Gateway {
         let (state, version) = self.pin(grouping.at).await?;
         let state = state.seen_by(ticket.principal.as_ref());
         let (mut layouts, mut snapshots) = (Vec::new(), Vec::new());
-        for name in &grouping.catalogs {
+        let mut chains = Chains::default();
+        for (number, name) in grouping.catalogs.iter().enumerate() {
             let catalog = state.catalogs.at(name, version)?;
             catalog.check_has_positions()?;
             layouts.push(catalog.layout_at(version).clone());
             snapshots.push(catalog.at(version));
+            for (batch, rows) in catalog.rows_retracted_by(version) {
+                chains.add_retracted(number, batch, rows);
+            }
         }
         let pairs =
             (0..layouts.len()).flat_map(|left| (0..layouts.len()).map(move |right| [left, right]));
@@ -103,7 +107,7 @@ impl Gateway {
             schema: Grouping::schema(&layouts),
             gateway: self.clone(),
             names: grouping.catalogs,
-            chains: RwLock::default(),
+            chains: RwLock::new((chains, None)),
             _lease: self.roster.lease(&state),
             pinned: (state, version),
             ticket,
@@ -121,8 +125,9 @@ impl Grouper {
         let [first, second, last] = [(); 3].map(|()| self.clone());
         let linked =
             stream::iter(rounds.clone()).map(move |cells| first.clone().step(cells, true, false));
+        let are_linked_first = lone.is_none();
         let finish = stream::once(async move {
-            second.chains.write().0.finish();
+            are_linked_first.then(|| second.chains.write().0.finish());
             stream::empty()
         });
         let labelled = stream::iter(rounds).map(move |cells| last.clone().step(cells, false, true));
