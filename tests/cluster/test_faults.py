@@ -61,6 +61,19 @@ def test_unreachable_sky_is_refused_or_marked_exactly(cluster, sky):
     brute_force.assert_same(pairs, [pair for pair in PAIRS if pair[0] not in left_out])
 
 
+def test_a_batchs_wide_match_can_be_read_without_its_unreachable_sky(cluster, sky):
+    sky.ingest("xray", xray := crowds(3)[:1])
+    sky.ingest("night", visit := crowds(3), key="visit")
+    cluster.send(cluster.processes(role="node")[2:])
+    partial = sky.match("night", "xray", 30, batch="visit", allow_partial=True)
+    pairs = partial.to_arrow()
+    cluster.start(cluster.processes(role="node")[2:])
+    inside = sky.search("night", region=skyweave.MOC(ranges=partial.missing)).to_arrow()
+    left_out = set(inside["id"].to_pylist())
+    wanted = [pair for pair in brute_force.match(visit, xray, 30) if pair[0] not in left_out]
+    brute_force.assert_same(pairs, wanted)
+
+
 def test_a_batch_with_too_few_racks_to_stand_on_is_refused_whole(cluster, sky):
     lost = [node for node in cluster.processes(role="node") if node["rack"] != racks(cluster)[0]]
     cluster.send(lost)

@@ -10,7 +10,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::NodeId;
 use skyweave_protocol::Wanted;
-use skyweave_query::slices_of;
+use skyweave_query::{Plan, slices_of};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
@@ -27,12 +27,16 @@ impl Gateway {
     /// The keys of those of `cells` that need a segment which no answering node has, in order.
     pub(super) async fn survey(&self, job: &Job, cells: Vec<Cell>) -> Result<Vec<Range<Key>>> {
         let (mut missing, mut cells) = (Vec::<Range<Key>>::new(), &cells[..]);
+        // Left rows that are to be spread are all read first, even those that no right row is near.
+        let search = job.plan.wide_radius().map(|_| job.plan.left_rows()).transpose()?;
+        let plans = Vec::from_iter([&job.plan].into_iter().chain(&search));
         while !cells.is_empty() {
-            let (asks, asked) = first_asks(job, cells);
+            let (asks, asked) = first_asks(&plans, cells);
             let (round, later) = cells.split_at(asked);
             let unseen = self.unseen(job, asks).await?;
             let is_missing = |&&cell: &&Cell| {
-                slices_of(&job.plan.units(cell)).any(|(_, slice)| unseen.contains(&slice.segment))
+                let units = Vec::from_iter(plans.iter().flat_map(|plan| plan.units(cell)));
+                slices_of(&units).any(|(_, slice)| unseen.contains(&slice.segment))
             };
             for cell in round.iter().filter(is_missing) {
                 let before = missing.pop_if(|last| last.end == cell.keys().start);
@@ -73,18 +77,22 @@ impl Gateway {
 }
 
 /// One round's asks, and how many of the first `cells` they are for, which is one at least.
-fn first_asks(job: &Job, cells: &[Cell]) -> (Asks, usize) {
+fn first_asks(plans: &[&Plan], cells: &[Cell]) -> (Asks, usize) {
     let (mut asks, mut copies) = (Asks::new(), 0);
     for (before, &cell) in cells.iter().enumerate() {
         if copies >= COPIES_IN_A_ROUND {
             return (asks, before);
         }
-        for (side, slice) in slices_of(&job.plan.units(cell)) {
-            for holder in &slice.holders {
-                asks.entry(holder.node).or_default().entry(slice.segment).or_insert_with(|| {
-                    copies += 1;
-                    Some(job.plan.task.columns_of(side, slice))
-                });
+        for plan in plans {
+            for (side, slice) in slices_of(&plan.units(cell)) {
+                for holder in &slice.holders {
+                    asks.entry(holder.node).or_default().entry(slice.segment).or_insert_with(
+                        || {
+                            copies += 1;
+                            Some(plan.task.columns_of(side, slice))
+                        },
+                    );
+                }
             }
         }
     }
