@@ -7,11 +7,14 @@ use skyweave_batch::Area;
 use skyweave_ledger::{Segment, Snapshot};
 use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
-use crate::unit::bundled;
+use crate::unit::{bundled, naming_bytes};
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
 
 /// A cell that is so many orders deeper than another is a 256th of it.
 const ORDERS_TO_A_TINY_PART: u8 = 4;
+
+/// So much of a request is planned in some milliseconds, before its memory is asked for.
+const MOST_NAMING_BYTES: usize = 4 << 20;
 
 /// A wider match wants nearly all of any log segment that is near.
 pub(crate) const WIDEST_RIM: Angle = Angle::from_arcsec(600.0);
@@ -61,6 +64,20 @@ impl Plan {
             return vec![self.units(cell)];
         }
         bundled(self.units(cell), usize::MAX)
+    }
+
+    /// The units of as many of the first `cells` as one request can name. With no radius, each cell
+    /// may name every right segment.
+    pub fn first_units(&self, cells: &mut impl Iterator<Item = Cell>) -> Vec<Unit> {
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        while bytes < MOST_NAMING_BYTES
+            && let Some(cell) = cells.next()
+        {
+            let units = self.units(cell);
+            bytes += naming_bytes(&units);
+            all.extend(units);
+        }
+        all
     }
 
     /// The units for the left rows that are at home in `cell`, or were spread to it.

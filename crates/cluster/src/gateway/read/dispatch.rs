@@ -186,15 +186,15 @@ impl Gateway {
             let is_silent = |node| gateway.load_of(&job, node).is_none();
             let assignment = backlog.lock().take(is_silent, efforts.as_deref_mut())?;
             drop(efforts);
-            let bundles = match assignment.cells[..] {
-                [cell] => job.plan.bundles(cell),
-                _ => vec![assignment.cells.iter().flat_map(|&cell| job.plan.units(cell)).collect()],
-            };
+            let (job, mut cells) = (job.clone(), assignment.cells.clone().into_iter());
+            let is_lone = cells.len() == 1;
+            let bundles = std::iter::from_fn(move || match is_lone {
+                true => cells.next().map(|cell| job.plan.bundles(cell)),
+                false => (cells.len() > 0).then(|| vec![job.plan.first_units(&mut cells)]),
+            });
             let mut assignment = Some(assignment);
             Some(
-                bundles
-                    .into_iter()
-                    .map(move |units| Bundle { units, assignment: assignment.take() }),
+                bundles.flatten().map(move |units| Bundle { units, assignment: assignment.take() }),
             )
         });
         bundles.flatten().filter(|bundle| !bundle.units.is_empty())
