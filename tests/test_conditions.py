@@ -192,3 +192,87 @@ def test_rounding_keeps_every_digit_of_a_long_id(sky, stored, kind):
     stars = stored({"id": pa.array([first, first + 1], kind), "ra": [1.0] * 2, "dec": [1.0] * 2})
     for function in ["abs", "round", "floor", "ceil"]:
         assert sky.search(stars, where=f"{function}(id) = {first + 1}").count() == 1, function
+
+
+@pytest.mark.parametrize(
+    "where",
+    ["abs(mag - right.mag) < 1", "left.mag < mag", "abs(mag - right.g) < 1", "mag < right_g"],
+)
+def test_a_name_that_both_sides_have_needs_its_side_beside_one_that_has(sky, stored, name, where):
+    left = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0], "mag": [10, 20]}
+    right = stored(left | {"mag": [10, 30], "g": [12, 20]})
+    with pytest.raises(skyweave.InvalidInput, match=r"'left.mag' or 'right.mag'"):
+        sky.match(left, right, 1, where=where).count()
+    with pytest.raises(skyweave.InvalidInput, match=r"'left.mag' or 'right.mag'"):
+        sky.ingest(name, left, match={right: skyweave.Match(1, where=where)})
+    for clear in ["left.mag < g", "mag < g", "mag < 25 AND right.g > 0"]:
+        assert sky.match(left, right, 1, where=clear).to_arrow()["left_id"].to_pylist() == [1]
+
+
+def test_an_earlier_matchs_numbers_are_not_taken_for_those_of_the_pair(sky):
+    right = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0002]}
+    left = right | {"dec": [0.0, 0.0], "sep_arcsec": [0.9, 0.1], "sep_sigma": [0.9, 0.1]}
+
+    def ids(where, **more):
+        return sky.match(left, right, 1, where=where, **more).to_arrow()["left_id"].to_pylist()
+
+    with pytest.raises(skyweave.InvalidInput, match=r"'pair.sep_arcsec' or 'left.sep_arcsec'"):
+        ids("sep_arcsec < 0.5")
+    assert ids("pair.sep_arcsec < 0.5") == ids("pair.sep_arcsec < left.sep_arcsec") == [1]
+    assert ids("left.sep_arcsec < 0.5") == ids({"left": "sep_arcsec < 0.5"}) == [2]
+    assert ids("sep_sigma < 0.5") == [2]
+    with pytest.raises(skyweave.InvalidInput, match=r"'left.sep_sigma'"):
+        ids("sep_sigma < 0.5", sigma=5, error=1, right_error=1)
+
+
+@pytest.mark.parametrize("kind", ["float32", "float64"])
+def test_a_magnitude_that_is_nan_passes_no_cut(sky, stored, kind):
+    mags = pa.array([float("nan"), 21, 19], kind)
+    places = {"id": [1, 2, 3], "ra": [1.0] * 3, "dec": [1.0] * 3}
+    stars = stored(places | {"mag": mags, "phot": pa.StructArray.from_arrays([mags], ["g"])})
+    for where in ["mag > 20", "20 <= phot.g", "NOT mag < 20", "mag NOT BETWEEN 0 AND 20"]:
+        assert sky.search(stars, where=where).to_arrow()["id"].to_pylist() == [2], where
+    assert sky.search(stars, where="mag > 20 OR isnan(mag)").count() == 2
+    assert sky.sql(f"SELECT id FROM {stars} WHERE mag > 20").count() == 2
+
+
+def test_a_condition_does_not_fail_on_a_row_that_its_other_terms_decide(sky, stored):
+    places = {"id": range(10), "ra": [10 + row / 100 for row in range(10)], "dec": [0.0] * 10}
+    stars = stored(places | {"v": [*range(1, 10), -999.0], "n": [*range(1, 10), 0]})
+    for where, ids in {
+        "v > 0 AND sqrt(v) < 2": [0, 1, 2],
+        "sqrt(v) < 2 AND v > 0": [0, 1, 2],
+        "n = 0 OR 10 % n = 0": [0, 1, 4, 9],
+        "NOT (10 % n = 0 OR n = 0)": [2, 3, 5, 6, 7, 8],
+        "(n <> 0 AND 10 % n = 0) OR id = 7": [0, 1, 4, 7],
+    }.items():
+        statement = f"SELECT id FROM {stars} WHERE {where}"
+        for answer in sky.search(stars, where=where), sky.sql(statement):
+            assert sorted(answer.to_arrow()["id"].to_pylist()) == ids, where
+    assert sky.search(stars, skyweave.Cone(10, 0, 0.035), where="sqrt(v) < 2").count() == 3
+    on_pairs = "right.n > left.id AND 10 % right.n > left.id"
+    assert sky.match(places, stars, 1, where=on_pairs).count() == 0
+    with pytest.raises(skyweave.InvalidInput, match="square root"):
+        sky.search(stars, where="id > 0 AND sqrt(v) < 2").count()
+
+
+@pytest.mark.parametrize("find", ["all", "nearest", "mutual"])
+def test_a_condition_does_not_fail_on_a_row_that_is_near_no_left_row(sky, stored, name, find):
+    def row(number, n):
+        return {"id": [number], "ra": [10 + number / 1000], "dec": [20.0], "n": [n]}
+
+    stars = stored(row(0, 2), *(row(number, 0) for number in range(1, 6)))
+    asked = {"find": find, "where": {"right": "10 % n = 0"}}
+    receipt = sky.ingest(name, row(0, 1), match={stars: skyweave.Match(1, **asked)})
+    assert len(receipt.matches[stars]) == sky.match(name, stars, 1, **asked).count() == 1
+    with pytest.raises(skyweave.InvalidInput, match="zero"):
+        sky.match(name, stars, 5, **asked).count()
+
+
+def test_a_visit_is_refused_for_a_condition_that_no_row_could_be_tested_by(sky, name):
+    row = {"id": [1], "ra": [10.0], "dec": [20.0], "mjd": [61000.0]}
+    sky.ingest(name, row)
+    for where in ["mjd > '2026-01-01'", "id < 0 OR mjd IN ('a')", "left.mjd - right.mjd < '1 day'"]:
+        with pytest.raises(skyweave.InvalidInput, match="cannot use the condition"):
+            sky.ingest(name, row, key="visit", match={name: skyweave.Match(1, where=where)})
+    assert sky.receipt(name, "visit") is None

@@ -74,3 +74,12 @@ def test_every_tiling_and_route_gives_the_same_bits(tmp_path, seed):
                 answers[0].filter(np.isin(answers[0]["left_id"], few["id"]))
             )
     assert found(answers[0]).keys() == true_pairs(left, right)
+
+
+def test_a_vague_row_that_every_star_chooses_has_its_rivals_searched_once():
+    """Searching them again for each star would take hours."""
+    ra, dec = np.random.default_rng(1).uniform(-0.5, 0.5, (2, 100_000))
+    field, source = {"ra": 50 + ra, "dec": dec}, {"ra": [50.0], "dec": [0.0]}
+    asked = {"sigma": 3, "find": "mutual", "error": 0.1, "right_error": 1000, "timeout": 100}
+    pairs = skyweave.match(field, source, **asked).to_arrow()
+    assert pairs["left_id"].to_pylist() == [np.hypot(ra, dec).argmin()]

@@ -19,7 +19,7 @@ class Prior:
         density: The number of right rows per square degree. By default it is measured around
             each left row, among the right rows that pass the match's `where`.
         order: It is measured in the left row's HEALPix pixel of this order. Those of order 8
-            are 14 arcminutes wide.
+            are 14 arcminutes wide. From that order on, sky that has no rows is left out.
 
     >>> xray = {"id": [1], "ra": [10.0], "dec": [20.0]}
     >>> stars = {"id": [7, 8], "ra": [10.0, 10.0], "dec": [20.0003, 19.9993]}

@@ -469,6 +469,8 @@ class Sky:
             at_epoch: Moves the rows by their proper motions before they are compared. Give a Julian
                 year, or `"left"` or `"right"` for the epoch of that row of each pair. A row with no
                 motion stays where it is. Regions and columns still have the stored positions.
+                If a table is given `epoch` or `pm`, the default is `"left"`, or `"right"` if only
+                the left rows can move.
             sigma: Keeps the pairs that are within so many standard deviations, by the errors of
                 both rows, and adds the column `sep_sigma`. The `radius` is then an optional cap.
             prior: A `Prior`, by which each pair gets the probabilities `p_match` and `p_any`. With

@@ -107,7 +107,11 @@ impl Answer {
             return Self::prepare(sky, question, uploads, call);
         }
         if let Question::Query(query) = &question {
-            let near = |(number, input): (usize, Input)| input.near_region_of(query, number);
+            let may_move = query.at_epoch.is_some()
+                || query.batch.is_some()
+                || uploads.iter().any(|input| input.names.motion.is_of_time());
+            let near =
+                |(number, input): (usize, Input)| input.near_region_of(query, number, may_move);
             uploads = uploads.into_iter().enumerate().map(near).collect();
         }
         if let Question::Query(query) = &question

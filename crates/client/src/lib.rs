@@ -78,6 +78,8 @@ pub use skyweave_protocol::{
 };
 pub use skyweave_query::{
     AtEpoch, Condition, Find, Grouping, Join, Keep, Language, Query, Question, Side, Source,
-    Statement, Uncertainty,
+    Statement, Uncertainty, implied_epoch,
 };
-pub use skyweave_sky::{Angle, Cell, Key, Position, Prior, Quantity, Radius, Region, TilingPolicy};
+pub use skyweave_sky::{
+    Angle, Cell, Crowding, Key, Position, Prior, Quantity, Radius, Region, TilingPolicy,
+};

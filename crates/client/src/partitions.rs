@@ -7,8 +7,8 @@ use crate::Input;
 
 impl Input {
     /// The same `upload` of `query`, without partitions that are far from its region. The table's id
-    /// must have been settled.
-    pub(crate) fn near_region_of(self, query: &Query, upload: usize) -> Self {
+    /// must have been settled. None is left out if the rows `may_move`.
+    pub(crate) fn near_region_of(self, query: &Query, upload: usize, may_move: bool) -> Self {
         let (Some(hats), Some(region), Some(join)) =
             (self.table.hats(), &query.region, &query.join)
         else {
@@ -20,7 +20,7 @@ impl Input {
         let is_column = |id: &String| self.table.schema().fields().find(id).is_some();
         if !is_filed_so
             || !self.names.id.as_ref().is_some_and(is_column)
-            || query.at_epoch.is_some()
+            || may_move
             // A prior's density counts the rows of a whole pixel, however far they are.
             || query.uncertainty.counted_order().is_some() && join.right == Source::Upload(upload)
             || join.radius == Radius::UNLIMITED

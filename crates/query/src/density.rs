@@ -1,8 +1,8 @@
 //! Planning the count of right rows around each left row, from which a prior takes its density.
 //!
 //! Rows are counted in HEALPix pixels of a fixed order, and never in cells, for a split would then change
-//! answers. A pixel may be larger than a cell. The ledger then counts the segments that lie wholly in it,
-//! and the node counts the others.
+//! answers. A pixel may be larger than a cell. If only the number of its rows matters, the ledger counts the
+//! segments that lie wholly in it, and the node counts the others.
 
 use std::sync::Arc;
 
@@ -20,7 +20,10 @@ impl Plan {
         let keys = |of: &Segment| {
             if of.log.is_none() && area.contains(of.cell) { of.cell } else { area }.keys()
         };
-        let is_one_count = area.order() == order && self.task.filters(Side::Right).next().is_none();
+        let prior = self.task.binding().query.uncertainty.prior;
+        let is_one_count = area.order() == order
+            && prior.is_some_and(|prior| !prior.looks_for_holes())
+            && self.task.filters(Side::Right).next().is_none();
         let (segments, usage) =
             (&self.sources[Side::Right as usize].segments, Some(Arc::new(Usage::Counted)));
         for segment in segments.overlapping(area).filter(|segment| segment.home_rows > 0) {

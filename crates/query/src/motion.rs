@@ -2,11 +2,29 @@
 
 use skyweave_batch::{DeclaredMotion, scale_of};
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{AtEpoch, GIVE_A_YEAR};
+use skyweave_ledger::{AtEpoch, GIVE_A_YEAR, Layout};
 use skyweave_sky::join::{Comparison, Limit, When};
 use skyweave_sky::{Quantity, Radius, YEARS};
 
 use crate::{Binding, Side, Source, Test};
+
+/// The epoch of a match that names none, but is given an epoch or a motion with one of its tables. As in
+/// a receipt, the right rows move to the left rows' epochs, unless only the left ones can move.
+pub fn implied_epoch([left, right]: [&Layout; 2]) -> Result<Option<AtEpoch>> {
+    for (moving, at_epoch) in [(right, AtEpoch::Left), (left, AtEpoch::Right)] {
+        if moving.motion.changes_with_time() || has_overlooked_motion(moving)? {
+            return Ok(Some(at_epoch));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether its rows would stay put although they plainly have proper motions.
+fn has_overlooked_motion(layout: &Layout) -> Result<bool> {
+    Ok(!layout.motion.has(Quantity::PmEast)
+        && (DeclaredMotion::check_none_is_text(&layout.schema).is_err()
+            || DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast)))
+}
 
 impl Binding {
     /// The epoch at which pairs are measured. With none, nothing moves.
@@ -115,8 +133,9 @@ impl Binding {
         for (side, layout) in self.sides() {
             let (motion, gives_epochs) = (&layout.motion, self.gives_epochs(side));
             if !motion.has(Quantity::Epoch) && (gives_epochs || motion.changes_with_time()) {
+                let other = if gives_epochs { ", or give its year as at_epoch" } else { "" };
                 return Err(invalid!(
-                    "the {side} side has no epoch, which a match with proper motion needs; give epoch with its table, or when its catalog is created"
+                    "the {side} side has no epoch, which a match with proper motion needs; give epoch with its table, or when its catalog is created{other}"
                 ));
             }
             if gives_epochs {
@@ -135,15 +154,11 @@ impl Binding {
         Ok(())
     }
 
-    /// Refuses a side whose rows would stay put although they plainly have proper motions.
     fn check_none_is_overlooked(&self, side: Side) -> Result<()> {
         let layout = &self.layouts[side as usize];
-        if layout.motion.has(Quantity::PmEast) {
-            return Ok(());
-        }
-        DeclaredMotion::check_none_is_text(&layout.schema)
-            .map_err(|error| error.within(format_args!("the {side} side")))?;
-        if DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast) {
+        if has_overlooked_motion(layout)? {
+            DeclaredMotion::check_none_is_text(&layout.schema)
+                .map_err(|error| error.within(format_args!("the {side} side")))?;
             return Err(invalid!(
                 "the {side} catalog has columns of proper motion, but was not created with pm, which cannot be added later; ingest its rows into a new catalog"
             ));

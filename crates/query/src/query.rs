@@ -14,8 +14,8 @@ pub struct Query {
     pub batch: Option<String>,
     /// What they are matched with, if anything.
     pub join: Option<Join>,
-    /// The epoch to which a match moves its rows. With none, nothing moves, except that a batch which
-    /// has declared its epoch is matched at that.
+    /// The epoch to which a match moves its rows. With none, nothing moves, unless a batch or a table
+    /// has declared its epoch or its motion.
     pub at_epoch: Option<AtEpoch>,
     /// What a match makes of its rows' errors.
     pub uncertainty: Uncertainty,

@@ -66,6 +66,14 @@ pub struct Widening {
     pub(crate) rows_counted: u64,
 }
 
+impl Widening {
+    /// No row that is needed is farther than this from every probing row.
+    pub(crate) fn greatest(&self) -> Angle {
+        let each = self.outliers.iter().map(|&(_, near, needed)| near + needed);
+        each.fold(self.usual, |most, reach| if reach > most { reach } else { most })
+    }
+}
+
 // None of its numbers is NaN.
 impl Eq for Widening {}
 

@@ -8,6 +8,7 @@ use skyweave_ledger::Layout;
 use tokio_util::sync::CancellationToken;
 
 use crate::filter::{Filter, terms_of};
+use crate::terms::Scope;
 use crate::{Query, Side, Source};
 
 impl Query {
@@ -30,17 +31,16 @@ impl Query {
             if *source != Source::Upload(upload) {
                 continue;
             }
-            let mut passed = vec![true; rows.num_rows()];
+            let scope = Scope { sides: vec![(side, layout)], scores: 0, is_match: true };
+            let mut passed = Vec::from_iter(doubted.values());
             for condition in
                 self.conditions.iter().filter(|of| of.side.is_none_or(|only| only == side))
             {
                 for term in terms_of(condition)? {
-                    if let Some(filter) =
-                        Filter::on_side(&term, side, layout, &CancellationToken::new())?
-                    {
+                    if let Some(filter) = Filter::over(&term, &scope, &CancellationToken::new())? {
                         let columns = filter.columns.iter().map(column).collect::<Result<_>>()?;
                         let tried = filter.batch(columns, rows.num_rows())?;
-                        filter.narrow_slice(&tried, Some(doubted), &mut passed)?;
+                        filter.narrow_slice(&tried, &mut passed, &|| Ok(()))?;
                     }
                 }
             }

@@ -13,7 +13,7 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use skyweave_error::Result;
-use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId};
+use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, Selection};
 
 use crate::{NumberFunction, Segments};
 
@@ -55,6 +55,20 @@ pub(crate) struct Sifted<'a> {
     pub(crate) inputs: Vec<Option<usize>>,
     /// Which of its columns has the ids.
     pub(crate) id: Option<usize>,
+    /// Whether its catalog's columns have ever changed, so that it may have them in other types.
+    pub(crate) has_evolved: bool,
+}
+
+impl Sifted<'_> {
+    /// The type in which it has a column that is text to the query. Text has no outline to tell by.
+    fn type_of_text(&self, column: usize) -> Result<DataType> {
+        if !self.has_evolved {
+            return Ok(DataType::Utf8);
+        }
+        let first =
+            self.segments.read_once(self.segment, &[column], &Selection::Rows([0].into()))?;
+        Ok(first[0].data_type().clone())
+    }
 }
 
 impl Sieve {
@@ -142,7 +156,10 @@ impl Comparison {
         let Some(column) = sifted.inputs[self.input] else { return Ok(None) };
         let passing = if self.values.data_type().is_string() {
             // Text has no bounds, and only ids have a table.
-            self.passing(&DataType::Utf8).filter(|_| Some(column) == id)
+            if Some(column) != id {
+                return Ok(None);
+            }
+            self.passing(&sifted.type_of_text(column)?)
         } else {
             let Some(outline) = segments.outline(segment, column)? else { return Ok(None) };
             let Some(passing) = self.passing(&outline.data_type) else { return Ok(None) };
@@ -181,7 +198,7 @@ impl Comparison {
         let compared = self.values.data_type();
         let is_comparable = stored == compared
             || (stored.is_string() && compared.is_string())
-            || (stored.is_integer() && compared.is_numeric())
+            || (stored.is_integer() && (compared.is_numeric() || compared.is_string()))
             || (stored.is_floating() && (compared.is_floating() || compared.is_integer()));
         let values = is_comparable.then(|| cast(&self.values, stored).ok())??;
         let cast_back = cast(&values, compared).ok()?;
@@ -217,8 +234,9 @@ fn input_of(value: &dyn PhysicalExpr, schema: &Schema) -> Option<usize> {
     }
     let inner = &***value.children().first()?;
     // Floats are made canonical to be compared, which changes only NaN and minus zero. Outlines
-    // allow for both.
-    if is_call_of(value, NumberFunction::Canonical) {
+    // allow for both. A NaN that is made null only passes less.
+    if is_call_of(value, NumberFunction::Canonical) || is_call_of(value, NumberFunction::NanAsNull)
+    {
         return input_of(inner, schema);
     }
     let to = value.downcast_ref::<CastExpr>()?.cast_type();
@@ -250,6 +268,7 @@ fn constant(value: &dyn PhysicalExpr) -> Option<ArrayRef> {
             || value.is::<CastExpr>()
             || value.is::<NegativeExpr>()
             || is_call_of(value, NumberFunction::Canonical)
+            || is_call_of(value, NumberFunction::NanAsNull)
             || is_call_of(value, NumberFunction::Subtract);
         is_cheap && value.children().into_iter().all(|child| is_constant(&**child))
     }

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
+use crate::terms::Scope;
 use crate::unit::naming_bytes;
 use crate::{Pushdown, Query, Side, Slice, Source, Stage, Unit};
 
@@ -151,7 +152,7 @@ pub enum Output {
 }
 
 /// The name and the UCD of each [`Output::Score`].
-const SCORES: [(&str, &str); 3] = [
+pub(crate) const SCORES: [(&str, &str); 3] = [
     ("sep_sigma", "stat.fit.residual"),
     ("p_match", "stat.probability"),
     ("p_any", "stat.probability"),
@@ -214,12 +215,14 @@ impl Task {
             return Self::assemble(binding, filters, pair_test.transpose()?.map(Arc::new));
         }
         check_size(&query.conditions)?;
-        let (sides, mut filters, mut on_pairs) = (binding.named_sides(), Vec::new(), Vec::new());
+        let (scores, is_match) = (score_count(query), query.join.is_some());
+        let scope = Scope { sides: binding.named_sides(), scores, is_match };
+        let (mut filters, mut on_pairs) = (Vec::new(), Vec::new());
         for condition in &query.conditions {
-            let compiled = Filter::compile(condition, &sides, &mut on_pairs, stop)?;
+            let compiled = Filter::compile(condition, &scope, &mut on_pairs, stop)?;
             filters.extend(compiled.into_iter().map(|(side, of)| (binding.holding(side), of)));
         }
-        let mut pair_test = Filter::on_pairs(on_pairs, &sides, stop)?;
+        let mut pair_test = Filter::on_pairs(on_pairs, &scope, stop)?;
         let inputs = pair_test.iter_mut().flat_map(|test| &mut test.inputs);
         inputs.for_each(|input| *input = binding.held(*input));
         Self::assemble(binding, filters.into(), pair_test.map(Arc::new))
@@ -397,6 +400,11 @@ impl Task {
     }
 }
 
+/// How many of the [`SCORES`] each pair of `query` has.
+fn score_count(query: &Query) -> usize {
+    query.uncertainty.prior.map_or(query.uncertainty.uses_errors().into(), |_| SCORES.len())
+}
+
 fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Output, Field)>> {
     let mut chosen: Vec<(Output, Field)> = Vec::new();
     let mut taken: HashMap<String, Output> = HashMap::new();
@@ -417,11 +425,7 @@ fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Outpu
             choose(Output::Column(side, layout.id), id.with_name(format!("{side}_id")));
         }
         choose(Output::Separation, separation_field());
-        let count = query
-            .uncertainty
-            .prior
-            .map_or(query.uncertainty.uses_errors().into(), |_| SCORES.len());
-        for (number, (name, ucd)) in SCORES.into_iter().enumerate().take(count) {
+        for (number, (name, ucd)) in SCORES.into_iter().enumerate().take(score_count(query)) {
             let field = Field::new(name, DataType::Float64, true);
             choose(Output::Score(number), field.with_metadata([("ucd".into(), ucd.into())].into()));
         }

@@ -10,7 +10,7 @@ use crate::source::Source;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Find {
     /// All of them. In a self-match each pair comes once, the smaller (id, index) on the left,
-    /// unless it is a pair only the other way round. [`Keep::Left`] and a prior have both ways.
+    /// unless it is a pair only the other way round. [`Keep::Left`] has both ways.
     All,
     /// The nearest so many. Ties go to the smaller (id, index).
     Nearest(usize),
@@ -156,7 +156,6 @@ impl<'a> Question<'a> {
         self.right.is_some()
             || self.find != Find::All
             || self.keep == Keep::Left
-            || self.astrometry.is_some_and(|astrometry| astrometry.prior.is_some())
             || (&self.left[left].id, left) < (&self.left[right].id, right)
     }
 }

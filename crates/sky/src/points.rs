@@ -18,6 +18,17 @@ pub struct Points<'a> {
 }
 
 impl Points<'_> {
+    /// The same without so many of the first `rows`.
+    #[must_use]
+    pub fn after(self, rows: usize) -> Self {
+        Self {
+            keys: &self.keys[rows..],
+            ra_deg: &self.ra_deg[rows..],
+            dec_deg: &self.dec_deg[rows..],
+            selected: self.selected.map(|selected| &selected[rows..]),
+        }
+    }
+
     /// The position of `row`.
     #[inline]
     pub fn position(&self, row: usize) -> Position {

@@ -8,7 +8,12 @@ use skyweave_error::{Result, invalid};
 use crate::{Agreement, Cell};
 
 const SQUARE_DEGREES_PER_FACE: f64 = 180.0 * 180.0 / (3.0 * PI);
-const SQUARE_ARCSEC_PER_SQUARE_DEGREE: f64 = 3600.0 * 3600.0;
+pub(crate) const SQUARE_ARCSEC_PER_SQUARE_DEGREE: f64 = 3600.0 * 3600.0;
+
+/// The area of a pixel of this `order`.
+pub(crate) fn square_degrees(order: u8) -> f64 {
+    SQUARE_DEGREES_PER_FACE / (1_u64 << (2 * order)) as f64
+}
 
 /// What is known of a match before any position is looked at.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,12 +56,21 @@ impl Prior {
         Ok(())
     }
 
+    /// Whether its pixels are small enough for all their rows to be looked at, to find their
+    /// [`Crowding`](crate::Crowding). The rows of larger ones are only counted.
+    pub fn looks_for_holes(&self) -> bool {
+        self.order >= Self::USUAL_ORDER
+    }
+
+    /// The rows per square degree in one of its pixels, if so many `rows` cover all of it.
+    pub fn mean_density(&self, rows: u64) -> f64 {
+        (rows + 1) as f64 / square_degrees(self.order)
+    }
+
     /// Turns the log-likelihoods of all of one row's candidates into their probabilities, and gives the
     /// sum of those. They must begin with the greatest, which also fixes the order of the sum.
-    pub fn weigh(&self, candidates: &mut [f64], rows_in_pixel: u64) -> f64 {
+    pub fn weigh(&self, candidates: &mut [f64], density: f64) -> f64 {
         let Some(&greatest) = candidates.first() else { return 0.0 };
-        let pixel = SQUARE_DEGREES_PER_FACE / (1_u64 << (2 * self.order)) as f64;
-        let density = self.density.unwrap_or((rows_in_pixel + 1) as f64 / pixel);
         let odds_of_none = (1.0 - self.completeness) / self.completeness;
         // Every weight is divided by the greatest, so that those of far candidates cannot all round to 0.
         let none = libm::exp(

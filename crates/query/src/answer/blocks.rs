@@ -46,13 +46,13 @@ impl Choice {
                 keys.least[block] < slice.keys.end && keys.greatest[block] >= slice.keys.start;
             in_keys && in_rows.contains(&block)
         }));
-        let mut rows = None;
+        let (mut rows, has_evolved) = (None, slice.places.is_some());
         for filter in task.filters(side) {
             let inputs = filter.columns.iter().map(|&it| slice.stored(it, layout)).collect();
             let (segment, id) = (slice.segment, slice.stored(layout.id, layout));
             let found = filter
                 .sieve()
-                .narrow(&mut are_wanted, &Sifted { segments, segment, inputs, id })?;
+                .narrow(&mut are_wanted, &Sifted { segments, segment, inputs, id, has_evolved })?;
             rows = rows.into_iter().chain(found).min_by_key(Vec::len);
         }
         Ok(Some(Self { keys, are_wanted, rows }))

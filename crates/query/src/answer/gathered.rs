@@ -10,9 +10,10 @@ use arrow::array::{Array, ArrayRef, UInt64Array};
 use arrow::compute::interleave;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_store::{SegmentId, array_bytes};
+use skyweave_store::SegmentId;
 
 use super::run::Run;
+use super::stored::Stored;
 use super::{COLUMNS_PER_PIECE, PIECE_BYTES};
 use crate::unit::are_of_a_kind;
 use crate::{Segments, Side, Slice, Task, Unit};
@@ -73,11 +74,13 @@ impl<'a> Gathered<'a> {
             HashMap::from([(task.layout(Side::Left).version(), Arc::new(versions) as _)]);
         let mut bytes = 0;
         for column in columns_read {
-            let arrays = runs.iter().map(|run| run.column(column)).collect::<Result<Vec<_>>>()?;
-            bytes += arrays.iter().map(|array| array_bytes(array)).sum::<usize>();
+            let stored = runs.iter().map(|run| run.stored(column)).collect::<Result<Vec<_>>>()?;
+            bytes += stored.iter().map(Stored::bytes).sum::<usize>();
             if bytes > PIECE_BYTES {
                 return Ok(None);
             }
+            let arrays = stored.iter().map(|it| it.convert(it.values.clone()));
+            let arrays = arrays.collect::<Result<Vec<_>>>()?;
             let arrays: Vec<&dyn Array> = arrays.iter().map(AsRef::as_ref).collect();
             columns.insert(column, interleave(&arrays, &order).map_err(Error::internal)?);
         }

@@ -1,11 +1,12 @@
 //! A unit's pairs with their probabilities. Each depends on all the candidates of its left row.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
 use skyweave_error::Result;
 use skyweave_sky::join::{MOST_MEASURED, Neighbour, RunRow};
-use skyweave_sky::{Angle, Cell, Prior, rows_in};
+use skyweave_sky::{Angle, Cell, Crowding, Key, Prior, rows_in};
 
 use super::nearest::{Ranked, Row};
 use super::{Effort, Job, halves};
@@ -19,6 +20,8 @@ struct Candidate {
     partner: Neighbour,
     sigma: f64,
     log_likelihood: f64,
+    /// It is not if a self-match has the pair the other way round. It is weighed all the same.
+    is_given: bool,
 }
 
 /// Rows of the answer, and the `sep_sigma`, `p_match` and `p_any` of each.
@@ -35,7 +38,7 @@ impl Job<'_> {
         let run = |number| self.right.run_near(number, self.left.points(), self.radius);
         let runs = (0..searched.count()).map(run).collect::<Result<Vec<_>>>()?;
         let right = Ranked::of(&runs)?;
-        let (candidates, mut rows_done) = self.candidates(&right, effort)?;
+        let (candidates, mut rows_done) = self.candidates(join, &right, effort)?;
         let Weighed { rows, scores } = self.weigh((&candidates, rows_done), join, prior, &right)?;
 
         let sent = match self.left.slice.usage.as_deref() {
@@ -76,7 +79,12 @@ impl Job<'_> {
 
     /// All the candidates of the first left rows, by row and then from the likeliest. It also gives how
     /// many rows those are.
-    fn candidates(&self, right: &Ranked<'_>, effort: &Effort) -> Result<(Vec<Candidate>, usize)> {
+    fn candidates(
+        &self,
+        join: &Join,
+        right: &Ranked<'_>,
+        effort: &Effort,
+    ) -> Result<(Vec<Candidate>, usize)> {
         let (mut all, mut rows_done, mut measured) =
             (Vec::<Candidate>::new(), self.left.rows.len(), 0);
         let Some(comparison) = self.comparison(Side::Left) else { return Ok((all, rows_done)) };
@@ -97,12 +105,22 @@ impl Job<'_> {
                 let mut pairs =
                     comparison.pairs(sides, done..rows_done, CANDIDATES_PER_PIECE, is_wanted);
                 self.test(&mut pairs, searched, Side::Left)?;
+                let mut are_given = vec![true; pairs.probing.len()];
+                if own.is_some()
+                    && join.is_every_pair()
+                    && !self.is_after(searched)
+                    && !are_given.is_empty()
+                {
+                    let rows = [&pairs.probing[..], &pairs.searched];
+                    self.drop_repeats(searched, rows, &pairs.separation_arcsec, &mut are_given)?;
+                }
                 all.extend(pairs.probing.iter().enumerate().map(|(pair, &row)| {
                     let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
                     let at = RunRow { run, row: pairs.searched[pair] };
                     let agreement = comparison.agreement(sides, [row, at.row], separation);
                     let (sigma, log_likelihood) = (agreement.sigma, agreement.log_likelihood());
-                    Candidate { row, partner: Neighbour { separation, at }, sigma, log_likelihood }
+                    let (partner, is_given) = (Neighbour { separation, at }, are_given[pair]);
+                    Candidate { row, partner, sigma, log_likelihood, is_given }
                 }));
                 (done, measured) = (pairs.rows_done, measured + pairs.measured);
                 if all.len() >= CANDIDATES_PER_PIECE {
@@ -134,8 +152,7 @@ impl Job<'_> {
         right: &Ranked<'_>,
     ) -> Result<Weighed> {
         let (left, mut weighed, mut chances) = (self.left.points(), Weighed::default(), Vec::new());
-        let counts = if candidates.is_empty() { Vec::new() } else { self.rows_in_pixels(rows)? };
-        let mut counts = &counts[..];
+        let mut densities = self.densities(candidates, prior)?.into_iter();
         for row in left.selected_rows().take_while(|&row| row < rows) {
             let count =
                 candidates.iter().take_while(|candidate| candidate.row as usize == row).count();
@@ -146,12 +163,9 @@ impl Job<'_> {
             if own.is_empty() || !matches!(join.keep, Keep::Matched | Keep::Left) {
                 continue;
             }
-            while counts.first().is_some_and(|(pixel, _)| pixel.keys().end <= left.keys[row]) {
-                counts = &counts[1..];
-            }
             chances.clear();
             chances.extend(own.iter().map(|candidate| candidate.log_likelihood));
-            let p_any = prior.weigh(&mut chances, counts.first().map_or(0, |(_, rows)| *rows));
+            let p_any = prior.weigh(&mut chances, densities.next().unwrap_or_default());
             let mut each = own.iter().zip(&chances);
             if join.find == Find::Best {
                 let tied = (0..own.len())
@@ -160,37 +174,45 @@ impl Job<'_> {
                 let best = tied.min_by(|&a, &b| rank(a).cmp(&rank(b))).unwrap_or_default();
                 each = own[best..=best].iter().zip(&chances[best..]);
             }
-            for (candidate, &p_match) in each {
+            for (candidate, &p_match) in each.filter(|(candidate, _)| candidate.is_given) {
                 weighed.push((row, Some(candidate.partner)), [candidate.sigma, p_match, p_any]);
             }
         }
         right.failure.get().cloned().map_or(Ok(weighed), Err)
     }
 
-    /// Each pixel that has any of the first `rows` left rows, in order, with its number of right rows.
-    fn rows_in_pixels(&self, rows: usize) -> Result<Vec<(Cell, u64)>> {
-        let Some(order) = self.task.binding().query.uncertainty.counted_order() else {
-            return Ok(Vec::new());
+    /// The right rows per square degree around each left row that has `candidates`, in order.
+    fn densities(&self, candidates: &[Candidate], prior: &Prior) -> Result<Vec<f64>> {
+        let left = self.left.points();
+        let rows = candidates.chunk_by(|a, b| a.row == b.row);
+        let keys = Vec::from_iter(rows.map(|own| left.keys[own[0].row as usize]));
+        let pixel_of = |key: &Key| Cell::containing(*key, prior.order);
+        let (None, Some(first)) = (prior.density, keys.first().map(pixel_of)) else {
+            return Ok(vec![prior.density.unwrap_or_default(); keys.len()]);
         };
-        let (left, known) = (self.left.points(), self.widening()?.rows_counted);
-        let each = left.selected_rows().take_while(|&row| row < rows);
-        let mut counts =
-            Vec::from_iter(each.map(|row| (Cell::containing(left.keys[row], order), known)));
-        counts.dedup();
-        let width = counts
-            .first()
-            .map_or_else(Angle::default, |(pixel, _)| pixel.radius() + pixel.radius());
-        for (number, slice) in self.right.slices.iter().enumerate() {
-            if slice.usage.as_deref() == Some(&Usage::Counted) {
-                let run = self.right.run_near(number, left, width)?;
-                let points = run.points();
-                for (pixel, count) in &mut counts {
-                    let inside = rows_in(points.keys, pixel.keys());
-                    *count += inside.filter(|&row| points.is_selected(row)).count() as u64;
-                }
+        let slices = self.right.slices.iter().enumerate();
+        let counted = slices.filter(|(_, slice)| slice.usage.as_deref() == Some(&Usage::Counted));
+        let run = |(number, _)| self.right.run_near(number, left, first.radius() + first.radius());
+        let runs = counted.map(run).collect::<Result<Vec<_>>>()?;
+        let (known, mut densities) = (self.widening()?.rows_counted, Vec::new());
+        for keys in keys.chunk_by(|a, b| pixel_of(a) == pixel_of(b)) {
+            self.segments.check_wanted()?;
+            let pixel = pixel_of(&keys[0]);
+            let inside = runs.iter().map(|run| run.points()).flat_map(|points| {
+                let rows = rows_in(points.keys, pixel.keys());
+                rows.filter(move |&row| points.is_selected(row)).map(move |row| points.keys[row])
+            });
+            if prior.looks_for_holes() {
+                let crowding = Crowding::of(pixel, inside);
+                densities.extend(keys.iter().map(|&key| crowding.density_at(key)));
+            } else {
+                densities.extend(repeat_n(
+                    prior.mean_density(known + inside.count() as u64),
+                    keys.len(),
+                ));
             }
         }
-        Ok(counts)
+        Ok(densities)
     }
 }
 

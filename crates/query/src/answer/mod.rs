@@ -12,6 +12,7 @@ mod run;
 mod scouting;
 mod searched;
 mod stacked;
+mod stored;
 
 use std::cell::{Cell, OnceCell};
 use std::ops::Range;
@@ -21,15 +22,15 @@ use arrow::compute::{concat_batches, filter};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
 use skyweave_sky::join::MOST_MEASURED;
-use skyweave_store::{array_bytes, batch_bytes, detach};
+use skyweave_store::{batch_bytes, detach};
 
-use crate::pace::widest_bytes;
 use crate::portion::share_of_cell;
 use crate::task::Output;
 use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit, slices_of};
 use gathered::{Gathered, groups};
 use run::{Run, once};
 use searched::Searched;
+use stored::Stored;
 
 /// A piece is cut off near this size, and the rest of its unit is answered separately.
 pub const PIECE_BYTES: usize = 16 << 20;
@@ -211,10 +212,10 @@ impl Task {
         }
         effort.add(filter_steps + STEPS_PER_JOIN * unit.right.len());
         effort.add_columns(self.columns_built(Side::Left).count());
-        left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region)?;
         }
+        left.selected = left.passing(Side::Left)?;
         if left.selected_rows() == 0 {
             return Ok(Piece::default());
         }
@@ -247,12 +248,12 @@ impl Task {
         let mut piece = Piece::default();
         self.add_rows(&mut piece, run.selected_rows(), || {
             let selected = run.selected.clone().map(BooleanArray::from);
-            let column = |_, column| match selected
-                .as_ref()
-                .filter(|selected| selected.false_count() > 0)
-            {
-                Some(selected) => filter(&run.output(column)?, selected).map_err(Error::internal),
-                None => detach(&run.output(column)?),
+            let selected = selected.filter(|selected| selected.false_count() > 0);
+            let column = |_, column| {
+                run.output(column, |values| match &selected {
+                    Some(selected) => filter(values, selected).map_err(Error::internal),
+                    None => detach(values),
+                })
             };
             self.batch(run.selected_rows(), column, None, &[])
         })?;
@@ -268,10 +269,10 @@ impl Task {
         if run.selected_rows() * least_row_bytes > 2 * PIECE_BYTES {
             return Ok(true);
         }
-        let columns = self.columns_built(Side::Left).map(|column| run.column(column));
+        let columns = self.columns_built(Side::Left).map(|column| run.stored(column));
         let columns = columns.collect::<Result<Vec<_>>>()?;
-        let all_bytes: usize = columns.iter().map(|column| array_bytes(column)).sum();
-        let row_bytes = || columns.iter().map(|column| widest_bytes(column)).sum::<usize>();
+        let all_bytes: usize = columns.iter().map(Stored::bytes).sum();
+        let row_bytes = || columns.iter().map(Stored::widest_bytes).sum::<usize>();
         Ok(all_bytes > 2 * PIECE_BYTES && run.selected_rows() * row_bytes() > 2 * PIECE_BYTES)
     }
 

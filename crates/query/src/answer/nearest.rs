@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_null_array};
-use arrow::compute::{interleave, take};
+use arrow::compute::interleave;
 use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
 use skyweave_sky::Points;
@@ -206,8 +206,17 @@ impl Job<'_> {
         right: &Ranked<'_>,
         effort: &Effort,
     ) -> Result<Option<Vec<Row>>> {
-        let partners: Vec<RunRow> =
-            rows.iter().filter_map(|(_, partner)| Some(partner.as_ref()?.at)).collect();
+        let (is_self_match, is_for_group) =
+            (self.task.is_self_match(), self.task.binding().is_for_group);
+        // Many left rows may choose one partner, whose rivals are searched only once for each batch.
+        let choice = |(row, partner): &Row| {
+            let RunRow { run, row: partner } = partner.as_ref()?.at;
+            Some((run, partner, is_for_group.then(|| left.of(*row).0)))
+        };
+        let mut choices = Vec::from_iter(rows.iter().filter_map(choice));
+        choices.sort_unstable();
+        choices.dedup();
+        let partners = Vec::from_iter(choices.iter().map(|&(run, row, _)| RunRow { run, row }));
         if partners.is_empty() {
             return Ok(Some(rows));
         }
@@ -221,14 +230,10 @@ impl Job<'_> {
         let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
         let runs = self.rivals.runs_near(points, self.radius)?;
         let rivals = Ranked::of(&runs)?;
-        let (is_self_match, is_for_group) =
-            (self.task.is_self_match(), self.task.binding().is_for_group);
-        let suitors =
-            Vec::from_iter(rows.iter().filter(|(_, of)| of.is_some()).map(|(row, _)| *row));
         // The other batches of a group are not on the left of this batch's match.
         let is_barred = |partner: usize, rival: Identity| {
             (is_self_match && rival == right.identity(partners[partner]))
-                || (is_for_group && rival.0 != left.of(suitors[partner]).0)
+                || choices[partner].2.is_some_and(|batch| rival.0 != batch)
         };
         let is_barred = (is_self_match || is_for_group).then_some(is_barred);
         let passing = |run: &Run<'_>, pairs: &Pairs| {
@@ -244,13 +249,11 @@ impl Job<'_> {
         if nearest.has_given_up() {
             return Ok(None);
         }
-        for (index, (row, partner)) in
-            rows.iter_mut().filter(|(_, partner)| partner.is_some()).enumerate()
-        {
-            if nearest.of(index).first().map(|rival| rivals.identity(rival.at))
-                != Some(left.of(*row))
-            {
-                *partner = None;
+        for row in &mut rows {
+            let index = choice(row).and_then(|choice| choices.binary_search(&choice).ok());
+            let chosen = index.and_then(|index| nearest.of(index).first());
+            if chosen.map(|rival| rivals.identity(rival.at)) != Some(left.of(row.0)) {
+                row.1 = None;
             }
         }
         Ok(Some(rows))
@@ -310,14 +313,14 @@ impl Job<'_> {
         let wanted: Vec<_> = wanted.into_iter().map(UInt32Array::from).collect();
         let column = |side, column: usize| {
             if side == Side::Left {
-                return take(&self.left.output(column)?, &left_rows, None).map_err(Error::internal);
+                return self.left.take(column, &left_rows);
             }
             let field = self.task.layout(side).schema.fields().get(column);
             let null = new_null_array(field.map_or(&DataType::UInt64, |of| of.data_type()), 1);
             // Text is copied out of its file, so no more of it is kept than is taken.
             let read = |(run, rows): (&&Run<'_>, &UInt32Array)| match rows.len() {
                 0 => Ok(null.clone()),
-                _ => take(&run.output(column)?, rows, None).map_err(Error::internal),
+                _ => run.take(column, rows),
             };
             let mut arrays: Vec<ArrayRef> =
                 right.runs.iter().zip(&wanted).map(read).collect::<Result<_>>()?;

@@ -5,8 +5,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Float64Array, UInt32Array};
-use arrow::compute::take;
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 use skyweave_sky::join::{Pairs, count_within, pairs_within};
 
 use super::run::Run;
@@ -105,7 +104,10 @@ impl Job<'_> {
         if stack.slice.rows.is_empty() {
             return Ok(Some(0));
         }
-        let right = &Run::load(self.task, Side::Right, &stack.slice, stack, None)?;
+        // A filter may fail on a row that is near no left row, which each slice by itself will tell.
+        let Ok(right) = &Run::load(self.task, Side::Right, &stack.slice, stack, None) else {
+            return Ok(None);
+        };
         let pair_bytes =
             BYTES_PER_PAIR + self.left.widest_output_bytes()? + right.widest_output_bytes()?;
         let enough = room_bytes.div_ceil(pair_bytes);
@@ -135,7 +137,7 @@ impl Job<'_> {
             let column = |side, column| {
                 let run = if side == Side::Left { left } else { right };
                 let rows = if side == prober { &probing } else { &searched };
-                take(&run.output(column)?, rows, None).map_err(Error::internal)
+                run.take(column, rows)
             };
             self.task.batch(
                 found,

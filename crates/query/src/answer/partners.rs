@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, UInt32Array};
-use arrow::compute::take;
 use skyweave_error::{Error, Result};
 use skyweave_sky::join::{MOST_MEASURED, Neighbour, Pairs, RunRow, pairs_within};
 use skyweave_sky::{Angle, Points};
@@ -61,7 +60,7 @@ impl Job<'_> {
             let column = |input: &Output| match *input {
                 Output::Column(side, column) => {
                     let rows = UInt32Array::from(rows[side as usize][these.clone()].to_vec());
-                    take(&runs[side as usize].column(column)?, &rows, None).map_err(Error::internal)
+                    runs[side as usize].take(column, &rows)
                 }
                 Output::Score(_) => Err(Error::internal("a test reads a score")),
                 Output::Separation => {
@@ -70,7 +69,7 @@ impl Job<'_> {
                 }
             };
             let columns = self.task.pair_inputs().iter().map(column).collect::<Result<_>>()?;
-            test.narrow(columns, None, passed, self.segments)?;
+            test.narrow(columns, passed, self.segments)?;
         }
         Ok(passed)
     }
@@ -99,7 +98,7 @@ impl Job<'_> {
 
     /// A self-match meets each pair both ways round. If it passes both ways, only the one with the
     /// smaller id on the left is kept.
-    fn drop_repeats(
+    pub(super) fn drop_repeats(
         &self,
         right: &Run<'_>,
         [left_rows, right_rows]: [&[u32]; 2],
@@ -164,12 +163,7 @@ impl Job<'_> {
                 if measured > MOST_MEASURED && partners.len() > 1 {
                     return Ok(None);
                 }
-                let probing = Points {
-                    keys: &left.keys[done..],
-                    ra_deg: &left.ra_deg[done..],
-                    dec_deg: &left.dec_deg[done..],
-                    selected: Some(&is_alone[done..]),
-                };
+                let probing = Points { selected: Some(&is_alone), ..left }.after(done);
                 let mut pairs = if let Some(comparison) = self.comparison(Side::Left) {
                     let sides = [&self.classed(&self.left)?, &self.classed(run)?];
                     comparison.pairs(sides, done..partners.len(), enough, |row, _| is_alone[row])

@@ -5,24 +5,29 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, NullArray, UInt32Array, UInt64Array};
 use arrow::buffer::ScalarBuffer;
+use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Float64Type, UInt64Type};
-use skyweave_batch::as_type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_sky::{Key, Points, Region, rows_in};
+use skyweave_sky::join::pairs_within;
+use skyweave_sky::{Angle, Key, Points, Region, rows_in};
 use skyweave_store::{BLOCK_ROWS, Outline, Selection, array_bytes};
 
 use super::blocks::Choice;
 use super::compared::Compared;
 use super::rank::{Identities, Ids, Ranks};
+use super::stored::Stored;
+use super::{BYTES_PER_PAIR, PIECE_BYTES};
 use crate::filter::Filter;
-use crate::pace::widest_bytes;
+use crate::guarding::in_any_order;
 use crate::{Segments, Side, Slice, Task};
 
 /// The largest polygon takes under a second over this many rows, and the work can be stopped between them.
 const ROWS_PER_COSTLY_TEST: usize = 4096;
+
+const PAIRS_AT_ONCE: usize = PIECE_BYTES / BYTES_PER_PAIR;
 
 /// Single rows are read in place of whole blocks only if they are at most one in this many.
 pub(super) const ROWS_PER_PICKED: usize = 4;
@@ -68,6 +73,30 @@ impl<'a> Run<'a> {
         if !run.rows.is_empty() {
             run.selected = run.passing(side)?;
         }
+        Ok(run)
+    }
+
+    /// All the rows of `slice`, of which only those within `reach` of `probing` are filtered and selected.
+    pub(super) fn load_near(
+        task: &'a Task,
+        side: Side,
+        slice: &'a Slice,
+        segments: &'a dyn Segments,
+        (probing, reach): (Points<'_>, Angle),
+    ) -> Result<Self> {
+        let mut run = Self::open(task, side, slice, segments, None)?;
+        let is_wide = reach > Angle::WIDEST_WINDOW;
+        let (mut are_near, mut done) = (vec![is_wide; run.rows.len()], 0);
+        while !is_wide && done < probing.keys.len() {
+            segments.check_wanted()?;
+            let is_new = |_, row: usize| !are_near[row];
+            let pairs =
+                pairs_within(probing.after(done), run.points(), reach, PAIRS_AT_ONCE, is_new);
+            pairs.searched.iter().for_each(|&row| are_near[row as usize] = true);
+            done += pairs.rows_done;
+        }
+        run.selected = Some(are_near);
+        run.selected = run.passing(side)?;
         Ok(run)
     }
 
@@ -137,35 +166,73 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Which rows are in the snapshot and pass the filters of `side`, unless that is sure to be all.
+    /// Which of the selected rows are in the snapshot and pass the filters of `side`, unless that is
+    /// sure to be all its rows.
     pub(super) fn passing(&self, side: Side) -> Result<Option<Vec<bool>>> {
-        let mut passing: Option<Vec<bool>> = None;
+        let mut passing = self.selected.clone();
         if let (Some(shown), Some(versions)) = (&self.slice.shown, self.versions()?) {
-            passing = Some(versions.iter().map(|&of| shown.contains(Version(of))).collect());
-        }
-        let shown = passing.clone().map(BooleanArray::from);
-        for filter in self.task.filters(side) {
             let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
-            filter.narrow(self.inputs(filter)?, shown.as_ref(), passing, self.segments)?;
+            passing
+                .iter_mut()
+                .zip(&versions)
+                .for_each(|(is, &of)| *is &= shown.contains(Version(of)));
         }
+        in_any_order(self.task.filters(side), |filter| {
+            let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
+            self.with_inputs(filter, |rows, inputs| match &mut passing[rows] {
+                passing if passing.contains(&true) => {
+                    filter.narrow(inputs?, passing, self.segments)
+                }
+                _ => Ok(()),
+            })
+        })?;
         Ok(passing)
     }
 
     /// In a self-match, which rows could be on the other side too, unless that is sure to be all.
     pub(super) fn swappable(&self) -> Result<Option<&[bool]>> {
         let other = if self.side == Side::Left { Side::Right } else { Side::Left };
+        if self.task.filters(other).next().is_none() && self.slice.shown.is_none() {
+            return Ok(None);
+        }
         once(&self.known.swappable, || self.passing(other)).map(Option::as_deref)
     }
 
     /// About how many nanoseconds the filters of its own side could take.
     pub(super) fn filter_steps(&self) -> Result<usize> {
-        self.task.filters(self.side).try_fold(0, |steps: usize, filter| {
-            Ok(steps.saturating_add(filter.steps(self.inputs(filter)?, self.rows.len())?))
-        })
+        let mut steps = 0_usize;
+        for filter in self.task.filters(self.side) {
+            self.with_inputs(filter, |rows, inputs| {
+                // A row that is too large to convert may yet be ruled out by another filter.
+                let more = inputs.map_or(Ok(0), |inputs| filter.steps(inputs, rows.len()))?;
+                steps = steps.saturating_add(more);
+                Ok(())
+            })?;
+        }
+        Ok(steps)
     }
 
-    fn inputs(&self, filter: &Filter) -> Result<Vec<ArrayRef>> {
-        filter.columns.iter().map(|&column| self.column(column)).collect()
+    /// Calls `each` with the inputs of `filter`, for as many rows at a time as fit once converted.
+    fn with_inputs(
+        &self,
+        filter: &Filter,
+        mut each: impl FnMut(Range<usize>, Result<Vec<ArrayRef>>) -> Result<()>,
+    ) -> Result<()> {
+        let stored =
+            filter.columns.iter().map(|&it| self.stored(it)).collect::<Result<Vec<_>>>()?;
+        let mut pending = Vec::from_iter(Some(0..self.rows.len()));
+        while let Some(rows) = pending.pop() {
+            let bytes: usize = stored.iter().map(|it| it.growth_bytes(rows.clone())).sum();
+            if bytes > PIECE_BYTES && rows.len() > 1 {
+                let middle = rows.start.midpoint(rows.end);
+                pending.extend([middle..rows.end, rows.start..middle]);
+                continue;
+            }
+            self.segments.check_wanted()?;
+            let input = |it: &Stored<'_>| it.convert(it.values.slice(rows.start, rows.len()));
+            each(rows.clone(), stored.iter().map(input).collect())?;
+        }
+        Ok(())
     }
 
     /// Only the rows in `region`.
@@ -250,22 +317,29 @@ impl<'a> Run<'a> {
             .map_or(self.rows.len(), |selected| selected.iter().filter(|&&is| is).count())
     }
 
+    /// A column of all its rows. One that may be wide is better [taken](Self::take) in parts.
     pub(super) fn column(&self, column: usize) -> Result<ArrayRef> {
         if let Some(converted) = self.known.converted.borrow().get(&column) {
             return Ok(converted.clone());
         }
-        let stored =
-            self.whole_column(column)?.map(|of| of.slice(self.rows.start, self.rows.len()));
-        let field = self.task.layout(self.side).schema.fields().get(column);
-        let kind = field.filter(|_| self.slice.places.is_some()).map(|field| field.data_type());
-        let converted = match (stored, kind) {
-            (Some(stored), Some(kind)) if stored.data_type() != kind => as_type(&stored, kind)?,
-            (Some(stored), _) => return Ok(stored),
-            (None, Some(kind)) => new_null_array(kind, self.rows.len()),
-            (None, None) => return Err(Error::internal("a segment lacks its keys")),
-        };
+        let stored = self.stored(column)?;
+        if stored.is_as_wanted() {
+            return Ok(stored.values);
+        }
+        let converted = stored.convert(stored.values.clone())?;
         self.known.converted.borrow_mut().insert(column, converted.clone());
         Ok(converted)
+    }
+
+    pub(super) fn stored(&self, column: usize) -> Result<Stored<'a>> {
+        let field = self.task.layout(self.side).schema.fields().get(column);
+        let wanted = field.filter(|_| self.slice.places.is_some()).map(AsRef::as_ref);
+        let values = match self.whole_column(column)? {
+            Some(whole) => whole.slice(self.rows.start, self.rows.len()),
+            None if wanted.is_some() => Arc::new(NullArray::new(self.rows.len())),
+            None => return Err(Error::internal("a segment lacks its keys")),
+        };
+        Ok(Stored::new(values, wanted))
     }
 
     /// One row of a column that has no nulls, if the run is long and an outline shows that all are alike.
@@ -295,13 +369,24 @@ impl<'a> Run<'a> {
         self.slice.stored(column, self.task.layout(self.side)).map(read).transpose()
     }
 
-    /// A column for the answer. Every row has a version there, however its segment tells them.
-    pub(super) fn output(&self, column: usize) -> Result<ArrayRef> {
+    /// A column for the answer, of the rows that `choose` takes from it. Only those are converted.
+    /// Every row has a version there, however its segment tells them.
+    pub(super) fn output(
+        &self,
+        column: usize,
+        choose: impl FnOnce(&ArrayRef) -> Result<ArrayRef>,
+    ) -> Result<ArrayRef> {
         if column != self.task.layout(self.side).version() {
-            return self.column(column);
+            let stored = self.stored(column)?;
+            return stored.convert(choose(&stored.values)?);
         }
         let alike = || vec![self.slice.versions.oldest.0; self.rows.len()].into();
-        Ok(Arc::new(UInt64Array::new(self.versions()?.unwrap_or_else(alike), None)))
+        choose(&(Arc::new(UInt64Array::new(self.versions()?.unwrap_or_else(alike), None)) as _))
+    }
+
+    /// The same of these `rows`.
+    pub(super) fn take(&self, column: usize, rows: &UInt32Array) -> Result<ArrayRef> {
+        self.output(column, |values| take(values, rows, None).map_err(Error::internal))
     }
 
     pub(super) fn ranks(&self) -> Result<&Ranks> {
@@ -354,7 +439,9 @@ impl<'a> Run<'a> {
         let bytes = |column| {
             Ok(match self.fixed_width(column) {
                 Some(width) => width as f64,
-                None if self.slice.places.is_some() => mean_bytes(&self.column(column)?),
+                None if self.slice.places.is_some() => {
+                    self.stored(column)?.bytes() as f64 / self.rows.len().max(1) as f64
+                }
                 None => self.whole_column(column)?.map_or(0.0, |whole| mean_bytes(&whole)),
             })
         };
@@ -364,7 +451,7 @@ impl<'a> Run<'a> {
 
     /// The most that any of them adds. One long value may be repeated for each of many partners.
     pub(super) fn widest_output_bytes(&self) -> Result<usize> {
-        let widest = |column| Ok(widest_bytes(&self.column(column)?));
+        let widest = |column| Ok(self.stored(column)?.widest_bytes());
         self.outputs().map(|it| self.fixed_width(it).map_or_else(|| widest(it), Ok)).sum()
     }
 

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Float64Array, UInt32Array};
-use arrow::compute::take;
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 
 use super::run::Run;
 use crate::radii::ROWS_PER_SCOUT;
@@ -22,7 +21,7 @@ impl Task {
         }
         let radii = Float64Array::from_iter_values(rows.iter().map(|&row| radii[row]));
         let rows = UInt32Array::from_iter_values(rows.into_iter().map(|row| row as u32));
-        let column = |_, column| take(&run.output(column)?, &rows, None).map_err(Error::internal);
+        let column = |_, column| run.take(column, &rows);
         self.add_rows(&mut piece, rows.len(), || {
             self.batch(rows.len(), column, Some(Arc::new(radii)), &[])
         })?;

@@ -5,13 +5,14 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use arrow::datatypes::UInt64Type;
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_sky::join::{rows_near, with_rows_near_outliers};
 use skyweave_sky::{Angle, Points};
 use skyweave_store::{BLOCK_ROWS, STRIP_ROWS, Selection};
 
 use super::blocks::Choice;
 use super::run::{ROWS_PER_PICKED, Run, once, values};
+use crate::reach::Widening;
 use crate::{Segments, Side, Slice, Task};
 
 /// With fewer rows than this for each left row, picking out the near ones would cost more than it saves.
@@ -65,12 +66,26 @@ impl<'a> Searched<'a> {
     }
 
     /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`.
+    ///
+    /// Which other rows are read depends on how they are stored, so those cannot make a filter fail.
     pub(super) fn run_near(
         &self,
         number: usize,
         probing: Points<'_>,
         radius: Angle,
     ) -> Result<Rc<Run<'a>>> {
+        let Self { task, side, segments, slices, .. } = *self;
+        match self.run_around(number, probing, radius) {
+            Err(Error::InvalidInput { .. }) if !task.binding().has_no_radius() => {
+                let reach = slices[number].widening().map_or(radius, Widening::greatest);
+                Run::load_near(task, side, &slices[number], segments, (probing, reach)).map(Rc::new)
+            }
+            run => run,
+        }
+    }
+
+    /// The same, with whichever other rows it is cheapest to read too.
+    fn run_around(&self, number: usize, probing: Points<'_>, radius: Angle) -> Result<Rc<Run<'a>>> {
         let Self { task, side, segments, slices, .. } = *self;
         let slice = &slices[number];
         let Opened { choice, blocks_asked_for, shared, .. } = &self.opened[number];

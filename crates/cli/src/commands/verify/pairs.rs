@@ -61,7 +61,8 @@ impl Pairs {
             .map_err(|error| asked.blame(error))?,
         };
         let [left, right] = &asked.sides.sources;
-        let (at_epoch, uncertainty) = (self.question.at_epoch, self.question.uncertainty());
+        let at_epoch = self.question.at_epoch.or(rows::implied_epoch(&asked, &watch)?);
+        let uncertainty = self.question.uncertainty();
         let has_stars = at_epoch.is_some() || uncertainty.uses_errors();
         let read = |side| rows::sources(side, has_stars, &asked, &watch);
         let (right, right_stars) = (left != right).then(|| read(right)).transpose()?.unzip();

@@ -8,7 +8,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringAr
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, Schema, SchemaRef, UInt64Type};
 use arrow::error::ArrowError;
-use skyweave_client::{Query, Sky, Source, Version, on_own_thread, open_table};
+use skyweave_client::{AtEpoch, Query, Sky, Source, Version, on_own_thread, open_table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_reference::{self as reference, Claim, Id, Scores, Star};
 
@@ -39,6 +39,19 @@ pub(super) fn sources(
             sources_in_catalog(at, name, None, has_stars, watch)
         }
     }
+}
+
+/// The epoch of a match that names none.
+pub(super) fn implied_epoch(asked: &Asked, watch: &Watch) -> Result<Option<AtEpoch>> {
+    let sides = &asked.sides;
+    if !sides.files.iter().any(|file| file.input.names.motion.is_of_time()) {
+        return Ok(None);
+    }
+    let [left, right] = sides.sources.each_ref().map(|side| match side {
+        Source::Upload(index) => Ok(sides.files[*index].layout().clone()),
+        Source::Catalog(name) => sides.sky.layout_at(name, asked.answer.version(), watch.call()),
+    });
+    skyweave_client::implied_epoch([&*left?, &*right?])
 }
 
 /// Every row of a catalog. Its ids keep their type, unless they are to have another `id_type`.

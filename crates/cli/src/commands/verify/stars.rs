@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch};
 use skyweave_batch::Measures;
-use skyweave_client::{Cell, Layout, Position, Prior, Quantity};
+use skyweave_client::{Cell, Crowding, Layout, Position, Prior, Quantity};
 use skyweave_error::Result;
 use skyweave_reference::{self as reference, Star};
 
@@ -48,19 +48,28 @@ pub(super) fn of(
     Ok((0..rows.num_rows()).map(star).collect())
 }
 
-/// The right rows per square degree around each left row. HEALPix defines these, so they use its library.
+/// The right rows per square degree around each left row. Keys define these, so they use the engine's.
 pub(super) fn densities(
     prior: &Prior,
     [left, right]: [&[reference::Source]; 2],
 ) -> Result<Vec<f64>> {
-    let pixel = |row: &reference::Source| {
-        Position::new(row.ra_deg, row.dec_deg).map(|at| Cell::containing(at.key(), prior.order))
-    };
-    let mut counts = HashMap::<Cell, f64>::new();
-    for row in right {
-        *counts.entry(pixel(row)?).or_default() += 1.0;
+    if let Some(density) = prior.density {
+        return Ok(vec![density; left.len()]);
     }
-    let area = 360.0 * 360.0 / std::f64::consts::PI / 12.0 / 4_f64.powi(prior.order.into());
-    let measured = |pixel| (counts.get(&pixel).unwrap_or(&0.0) + 1.0) / area;
-    left.iter().map(|row| Ok(prior.density.unwrap_or(measured(pixel(row)?)))).collect()
+    let key = |row: &reference::Source| Position::new(row.ra_deg, row.dec_deg).map(|at| at.key());
+    let mut pixels = HashMap::<Cell, Vec<_>>::new();
+    for key in right.iter().map(key) {
+        let key = key?;
+        pixels.entry(Cell::containing(key, prior.order)).or_default().push(key);
+    }
+    let mut known = HashMap::new();
+    let mut measured = |key| {
+        let pixel = Cell::containing(key, prior.order);
+        let keys = pixels.get(&pixel).map_or(&[][..], Vec::as_slice);
+        if !prior.looks_for_holes() {
+            return prior.mean_density(keys.len() as u64);
+        }
+        known.entry(pixel).or_insert_with(|| Crowding::of(pixel, keys.to_vec())).density_at(key)
+    };
+    left.iter().map(|row| key(row).map(&mut measured)).collect()
 }

@@ -239,7 +239,7 @@ impl Gateway {
     /// Checks a query and compiles it. If that could take long, it is done in its user's turn.
     pub(in crate::gateway) async fn bind(
         &self,
-        query: Query,
+        mut query: Query,
         uploads: &[Heading],
         (state, version): (&State, Version),
         want: Want,
@@ -248,8 +248,17 @@ impl Gateway {
         if uploads.len() > 2 {
             return Err(invalid!("a query has two sides; send no more tables than that with it"));
         }
-        let intakes = self.intakes(&query, uploads, state)?;
-        let layouts = layouts(&query, &intakes, state, version)?;
+        let describe = |query: &Query| {
+            let intakes = self.intakes(query, uploads, state)?;
+            Ok::<_, skyweave_error::Error>((layouts(query, &intakes, state, version)?, intakes))
+        };
+        if query.at_epoch.is_none()
+            && uploads.iter().any(|heading| heading.names.motion.is_of_time())
+            && let [left, right] = &describe(&query)?.0[..]
+        {
+            query.at_epoch = skyweave_query::implied_epoch([left, right])?;
+        }
+        let (layouts, intakes) = describe(&query)?;
         let binding = Binding {
             is_of_batches: query.batch.is_some(),
             is_for_group: false,

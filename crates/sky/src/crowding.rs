@@ -1,0 +1,76 @@
+//! The density of the rows in a pixel that their survey may cover only in part.
+//!
+//! All keys have the same area, so n rows divide a pixel's keys into n + 1 gaps, and their density is the
+//! number of gaps over the area of the gaps. Among rows that fall at random, a gap of many times the
+//! usual size hardly ever occurs. Such a gap is a **hole**: sky that was not observed, which is left out.
+//! journal/0532-the-density-of-a-small-field.md has the other ways that were considered.
+
+use crate::probability::{SQUARE_ARCSEC_PER_SQUARE_DEGREE, square_degrees};
+use crate::{Cell, Key};
+
+/// Narrower gaps, as between the detections of one star, say nothing of how far apart stars usually are.
+const LEAST_WIDE_GAP_ARCSEC2: f64 = 16.0;
+
+/// A pixel has holes if a gap is over this many times the median of the wide ones. By chance, one gap
+/// in 65,000 is.
+const MEDIANS_PER_SURE_HOLE: u64 = 16;
+
+/// An edge also leaves many smaller holes. Leaving out the gaps of this size that are chance adds 2%.
+const MEDIANS_PER_HOLE: u64 = 8;
+
+/// The median of fewer is too uncertain to tell a hole by.
+const FEWEST_WIDE_GAPS: usize = 8;
+
+/// In a pixel with holes, the density is that of so many wide gaps around the place in question. So
+/// the sparse surroundings of a cluster are not taken to be as crowded as the cluster.
+const WIDE_GAPS_AROUND: usize = 64;
+
+/// How the rows of one pixel are spread.
+pub struct Crowding {
+    /// The pixel's first key, those of its rows in order, and its end.
+    edges: Vec<Key>,
+    /// The edges at which wide gaps begin. There are none if the pixel has no hole.
+    wide: Vec<usize>,
+}
+
+impl Crowding {
+    /// That of the rows with these `keys`, which are all in `pixel`.
+    pub fn of(pixel: Cell, keys: impl IntoIterator<Item = Key>) -> Self {
+        let ends = pixel.keys();
+        let mut edges = Vec::from_iter([ends.start].into_iter().chain(keys).chain([ends.end]));
+        edges.sort();
+        let key_arcsec2 = square_degrees(Cell::DEEPEST_ORDER) * SQUARE_ARCSEC_PER_SQUARE_DEGREE;
+        let least = (LEAST_WIDE_GAP_ARCSEC2 / key_arcsec2) as u64;
+        let wide =
+            (0..edges.len() - 1).filter(|&gap| edges[gap + 1] - edges[gap] > least).collect();
+        let mut crowding = Self { edges, wide };
+        if crowding.holes(&crowding.wide, MEDIANS_PER_SURE_HOLE).is_empty() {
+            crowding.wide.clear();
+        }
+        crowding
+    }
+
+    /// The rows per square degree around `key`.
+    pub fn density_at(&self, key: Key) -> f64 {
+        let before = self.wide.partition_point(|&gap| self.edges[gap] <= key);
+        let end = (before + WIDE_GAPS_AROUND / 2).max(WIDE_GAPS_AROUND).min(self.wide.len());
+        let around = &self.wide[end.saturating_sub(WIDE_GAPS_AROUND)..end];
+        let first = around.first().map_or(0, |&gap| gap);
+        let last = around.last().map_or(self.edges.len() - 1, |gap| gap + 1);
+        let holes = self.holes(around, MEDIANS_PER_HOLE);
+        let keys = self.edges[last] - self.edges[first] - holes.iter().sum::<u64>();
+        (last - first - holes.len()) as f64 / (keys as f64 * square_degrees(Cell::DEEPEST_ORDER))
+    }
+
+    /// The sizes of those `wide` gaps that are over so many `medians` of them.
+    fn holes(&self, wide: &[usize], medians: u64) -> Vec<u64> {
+        if wide.len() < FEWEST_WIDE_GAPS {
+            return Vec::new();
+        }
+        let mut sizes =
+            Vec::from_iter(wide.iter().map(|&gap| self.edges[gap + 1] - self.edges[gap]));
+        let median = *sizes.select_nth_unstable(wide.len() / 2).1;
+        sizes.retain(|&size| size > medians * median);
+        sizes
+    }
+}

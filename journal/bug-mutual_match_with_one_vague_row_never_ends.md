@@ -1,0 +1,13 @@
+# A mutual match with one vague row never ended
+
+**Found by** an independent tester of matches.
+
+**How it showed.** 100,000 stars and one source with an error of 0.3 degrees gave no answer in 30 s.
+
+**Cause.** Every star chose that source, whose rivals were then searched again for each star.
+
+**Fix.** The rivals of each chosen row are searched once in a piece. The same match now takes 0.08 s of processor time.
+
+**Test.** `test_a_vague_row_that_every_star_chooses_has_its_rivals_searched_once`.
+
+**Cost.** A mutual match sorts the partners of each piece.
