@@ -57,10 +57,15 @@ def catalogs(sky):
 
 @pytest.mark.parametrize("at_epoch", [None, 2016.0, "left", "right"])
 def test_catalogs_and_tables_give_the_pairs_of_brute_force(sky, catalogs, at_epoch):
+    def given(form, prefix=""):
+        """A table that is given its motion would be moved."""
+        still = {prefix + name: value for name, value in form.items() if name != "pm_error"}
+        return declaring(form, prefix) if at_epoch else still
+
     for kind in KINDS:
         wanted = within(LEFT, RIGHT, distances(at_epoch), 3, at_epoch, **kind)
-        for left, ours in [(catalogs[0], {}), (LEFT, declaring(ELLIPSES))]:
-            for right, theirs in [(catalogs[1], {}), (RIGHT, declaring(AXES, "right_"))]:
+        for left, ours in [(catalogs[0], {}), (LEFT, given(ELLIPSES))]:
+            for right, theirs in [(catalogs[1], {}), (RIGHT, given(AXES, "right_"))]:
                 asked = {"sigma": 3, "at_epoch": at_epoch} | kind | ours | theirs
                 check(pairs := sky.match(left, right, **asked).to_arrow(), wanted)
                 whole, *rows = places(pairs)

@@ -62,9 +62,34 @@ def test_a_self_match_pairs_no_row_with_itself(sky, catalogs, find):
     check(pairs.to_arrow(), expected(LEFT, LEFT, 5, 2040, find))
 
 
-def test_nothing_moves_unless_an_epoch_is_asked_for(sky, catalogs):
+def test_nothing_moves_unless_a_match_is_given_an_epoch_or_a_motion(sky, catalogs):
     plain = sky.match(LEFT.select([0, 1, 2]), RIGHT.select([0, 1, 2]), 5).to_arrow()
-    check(sky.match(LEFT, catalogs[1], 5, **MOTION).to_arrow(), found(plain))
+    for left in LEFT, catalogs[0]:
+        check(sky.match(left, catalogs[1], 5).to_arrow(), found(plain))
+
+
+def test_a_match_uses_the_epochs_and_motions_that_it_is_given(sky, catalogs):
+    wanted = expected(LEFT, RIGHT, 5, "left")
+    check(sky.match(LEFT, catalogs[1], 5, **MOTION).to_arrow(), wanted)
+    check(sky.match(catalogs[0], RIGHT, 5, **RIGHT_MOTION).to_arrow(), wanted)
+    for keep in "matched", "both":
+        assert len(sky.match(IN_2026, GAIA, 1, epoch=2026, keep=keep).to_arrow()) == 1
+        assert len(sky.match(GAIA, IN_2026, 1, right_epoch=2026, keep=keep).to_arrow()) == 1
+    with pytest.raises(InvalidInput, match=r"left side has no epoch.*at_epoch"):
+        sky.match(IN_2026, GAIA, 1, right_pm=("pmra", "pmdec")).count()
+
+
+def test_a_star_is_found_in_a_region_though_its_partition_of_hats_is_far(sky, name, tmp_path):
+    ra, dec = np.random.default_rng(1).uniform(0, 0.4, (2, 4000)) + np.array([[10], [5]])
+    north = np.zeros(4000)
+    ra[0], dec[0], north[0] = 10.2, 5.05, 30_000
+    table = {"id": np.arange(4000), "ra": ra, "dec": dec, "pmra": 0 * ra, "pmdec": north}
+    sky.ingest(f"{name}_stars", table | {"ref_epoch": np.full(4000, 1990.0)})
+    sky.export(f"{name}_stars", hats := tmp_path / "hats", margin=1, rows_per_partition=100)
+    sky.ingest(name, visit := {"id": [1], "ra": [10.2], "dec": [5.35]}, key="visit", epoch=2026)
+    for left, more in [(name, {"batch": "visit"}), (visit, {"epoch": 2026})]:
+        pairs = sky.match(left, hats, 0.1, region=skyweave.Cone(10.2, 5.35, 0.005), **more)
+        assert pairs.to_arrow()["right_id"].to_pylist() == [0]
 
 
 @pytest.mark.filterwarnings("ignore:.*pmsafe.*")

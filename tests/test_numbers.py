@@ -187,6 +187,8 @@ def test_a_statement_gives_what_another_engine_does(sky, catalog, text):
 @pytest.mark.parametrize("condition", CONDITIONS)
 def test_a_search_keeps_the_rows_that_another_engine_does(sky, catalog, condition):
     found = sky.search(catalog, where=condition).to_arrow().select(["id"])
+    # Unlike in SQL, a NaN is not above every number.
+    condition += {"y >= 20": " AND NOT isnan(y)", "-x > 0": " AND NOT isnan(x)"}.get(condition, "")
     assert rows_of(found) == rows_of(expected(f"SELECT id FROM t WHERE {condition}"))
 
 

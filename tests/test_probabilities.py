@@ -1,6 +1,7 @@
 """Probabilities follow their formula, whatever the cells, and are right as often as they say."""
 
 import subprocess
+from statistics import median_high
 
 import numpy as np
 import pyarrow.compute as pc
@@ -19,19 +20,34 @@ LEFT = with_errors(stars(1, 602, fast=[10_400] * 3)[:-2], vague=[30, 200])
 RIGHT = with_errors(stars(2, 4002, fast=[10_400] * 3)[:-2], vague=[3600, 40])
 
 
+def densities(left, right, order, shown):
+    """The right rows per square degree around each left row, as docs/motion.md defines them."""
+    ours, theirs = (
+        lonlat_to_healpix(
+            Longitude(side["ra"].to_numpy(), "deg"), Latitude(side["dec"].to_numpy(), "deg"), 29
+        ).astype(int)
+        for side in (left, right)
+    )
+    size, key_area = 4 ** (29 - order), 360**2 / np.pi / 12 / 4**29
+
+    def around(key):
+        inside = np.sort(theirs[(theirs // size == key // size) & shown] % size)
+        starts, gaps = np.r_[0, inside], np.diff(np.r_[0, inside, size]) * key_area
+        wide = np.flatnonzero(gaps > 16 / 3600**2)
+        if order < 8 or len(wide) < 8 or gaps.max() <= 16 * median_high(gaps[wide]):
+            return len(gaps) / gaps.sum()
+        first = np.clip((starts[wide] <= key % size).sum() - 32, 0, max(len(wide) - 64, 0))
+        wide = wide[first : first + 64]
+        near = gaps[wide[0] : wide[-1] + 1]
+        return 1 / near[near <= 8 * median_high(gaps[wide])].mean()
+
+    return np.array([around(key) for key in ours])
+
+
 def probabilities(left, right, forms, prior, sigma, shown=True):
     """`p_match` of every pair at 2016, with NaN for those that are no candidates."""
     distances, areas = sigmas(left, right, forms, 2016.0)
-    ours, theirs = (
-        lonlat_to_healpix(
-            Longitude(side["ra"].to_numpy(), "deg"),
-            Latitude(side["dec"].to_numpy(), "deg"),
-            prior.order,
-        )
-        for side in (left, right)
-    )
-    counts = ((ours[:, None] == theirs) & shown).sum(axis=1, keepdims=True)
-    density = prior.density or (counts + 1) / (360**2 / np.pi / 12 / 4**prior.order)
+    density = prior.density or densities(left, right, prior.order, shown)[:, None]
     is_candidate = (distances <= sigma) & shown & (separations(left, right, 2016.0) > 0)
     share = prior.completeness
     weights = share * np.exp(-(distances**2) / 2) / (2 * np.pi * areas * density / 3600**2)
@@ -83,9 +99,28 @@ def test_probabilities_are_those_of_the_formula(sky, name, catalogs, prior, wher
     assert receipt.matches[catalogs[1]].sort_by(order).equals(uploads.to_arrow().sort_by(order))
 
 
-def test_in_a_self_match_each_row_weighs_all_the_others(sky, catalogs):
-    pairs = sky.match(catalogs[0], catalogs[0], sigma=4, at_epoch=2016, prior=Prior(0.2))
-    check(pairs.to_arrow(), probabilities(LEFT, LEFT, [CIRCLES] * 2, Prior(0.2), 4))
+def test_in_a_self_match_each_row_weighs_all_the_others_and_each_pair_comes_once(
+    sky, name, catalogs
+):
+    asked = {"sigma": 4, "at_epoch": 2016, "prior": Prior(0.2)}
+    both_ways = sky.match(catalogs[0], catalogs[0], keep="left", **asked).to_arrow()
+    check(both_ways, probabilities(LEFT, LEFT, [CIRCLES] * 2, Prior(0.2), 4), keep="left")
+    order = [("left_id", "ascending"), ("right_id", "ascending")]
+    once = both_ways.filter(pc.field("left_id") < pc.field("right_id")).sort_by(order)
+    assert sky.match(catalogs[0], catalogs[0], **asked).to_arrow().sort_by(order).equals(once)
+    receipt = sky.ingest(name, LEFT, **declaring(CIRCLES), match={name: Match(**asked)})
+    assert receipt.matches[name].sort_by(order).equals(once)
+
+
+@pytest.mark.parametrize("stars", [200, 750, 20_000], ids=["1.5 arcmin", "3 arcmin", "15 arcmin"])
+def test_a_field_that_fills_no_pixel_gets_about_the_probabilities_of_its_true_density(stars):
+    sides = known_sky(300_000, stars, stars, completeness=0.5)
+    asked = {"sigma": 5, "find": "best", "error": "e", "right_error": "e"}
+    measured, known = (
+        pc.mean(skyweave.match(*sides, prior=Prior(0.5, density), **asked).to_arrow()["p_match"])
+        for density in (None, 300_000)
+    )
+    assert measured.as_py() == pytest.approx(known.as_py(), abs=0.04)
 
 
 def test_a_tie_goes_to_the_smaller_id_and_far_candidates_do_not_round_to_nothing():
@@ -167,6 +202,7 @@ def test_the_commands_give_the_same_probabilities(tmp_path):
         ("--sigma 3 --at-epoch right --keep left", "sep_sigma"),
         ("--sigma 3 -r 20 --at-epoch left --completeness 0.8 --find best", "p_match"),
         ("-r 5 --completeness 0.8 --density 1e6", "p_any"),
+        ("-r 5", "sep_arcsec"),
     ],
 )
 def test_verify_accepts_the_answer_and_finds_one_wrong_number(tmp_path, asked, spoiled):
