@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from astropy.coordinates import SkyCoord
+from astropy.io import fits
 from astropy.table import Table
 
 import skyweave
@@ -120,3 +121,100 @@ def test_a_printed_catalog_may_be_sent_again_and_be_added_to(sky, name, tmp_path
         (path := tmp_path / "a.csv").write_text(f"{PARTS}\n{number},12,30,0.0,-,12,30,0\n")
         sky.ingest(name, path, key=f"table{number}")
     assert sky.search(name).to_arrow()["dec"].to_pylist() == [-12.5] * 2
+
+
+def position_in(path, text, **options):
+    path.write_text(text)
+    with skyweave.open(path.with_name(f"store{len(list(path.parent.iterdir()))}")) as store:
+        store.ingest("stars", path, **options)
+        found = store.match("stars", {"id": [1], "ra": [187.5], "dec": [-10.5]}, 0.01)
+        return found.count()
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        ("id,ra,dec\n1,12.5,-10:30:00\n", {"unit": "hour"}),
+        ("id,ra,dec\n1,12:30:00,-10.5\n", {"unit": "hour"}),
+        ("id,ra_hmsdms,dec_hmsdms\n1,12:30:00,-10:30:00\n", {"ra": "ra_hmsdms"}),
+        ("id,ra,dec\n1,187.5,\u221210.5\n2,unknown,unknown\n", {"skip_invalid": True}),
+        (f"{PARTS}\n1,12,30,00,-,10,30,00\n2,05,01,09,+,05,01,02\n", {}),
+        ("id,ra_deg,dec_deg,dec_d,dec_m\n1,187.5,-10.5,-10,30\n", {}),
+    ],
+)
+def test_each_half_of_a_position_is_read_as_it_was_meant(tmp_path, text, options):
+    assert position_in(tmp_path / "a.csv", text, **options) == 1
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,ra_h,ra_min,ra_s,dec_d,dec_min,dec_s\n1,12,30,48.0,10,30,36\n",
+        "id,RAh,RAm,RAsec,DE-,DEd,DEm,DEsec\n1,12,30,48.0,+,10,30,36\n",
+        "id,ra_deg,ra_min,dec_deg,dec_min\n1,187,30,10,30\n",
+    ],
+)
+def test_no_part_of_a_position_is_left_out_or_taken_for_the_whole(tmp_path, text):
+    with pytest.raises(InvalidInput, match=r"sexagesimal|name both"):
+        position_in(tmp_path / "a.csv", text)
+
+
+@pytest.mark.parametrize(
+    ("ra", "dec", "unit"),
+    [("rad_ra", "rad_dec", "rad"), ("hours_ra", "deg_dec", "hour"), ("radRA", "radDec", "rad")],
+)
+def test_a_name_may_begin_with_its_unit(ra, dec, unit):
+    with pytest.raises(InvalidInput, match=f"set unit to '{unit}'"):
+        count({ra: [1.0], dec: [1.0]}, ra=ra, dec=dec)
+
+
+def test_a_catalog_remembers_that_its_sexagesimal_ras_were_degrees(sky, name):
+    sky.ingest(name, {"id": [1], "ra": ["187:30:00"], "dec": ["1:0:0"]}, unit="deg")
+    later = {"id": [2], "ra": ["010:30:00"], "dec": ["1:0:0"]}
+    with pytest.raises(InvalidInput, match="first batch had it in degrees"):
+        sky.ingest(name, later)
+    sky.ingest(name, later, unit="deg")
+    sky.ingest(name, later, unit="hour")
+    sky.ingest(name, {"id": [3], "ra": [5.0], "dec": [1.0]})
+    assert sorted(sky.search(name).to_arrow()["ra"].to_pylist()) == [5, 10.5, 157.5, 187.5]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,RA (B50),Dec (B50)\n1,187.5,10.5\n",
+        "# 1 ID\n# 2 RA Right ascension (B1950) [deg]\n# 3 DEC\n1 187.5 10.5\n",
+        "# 1 ID\n# 2 RA Right Ascension 1950 (degrees)\n# 3 DEC\n1 187.5 10.5\n",
+        "# 1 ID\n# 2 RA RA (Equinox=B1950.0) at Epoch=J2000\n# 3 DEC\n1 187.5 10.5\n",
+    ],
+)
+def test_a_position_that_is_described_as_of_1950_is_refused(tmp_path, text):
+    with pytest.raises(InvalidInput, match="equinox 1950"):
+        position_in(tmp_path / "a.cat", text)
+
+
+@pytest.mark.parametrize("ending", ["fits", "fits.gz"])
+@pytest.mark.parametrize(
+    ("card", "frame"), [(("RADESYS", "FK4"), "FK4"), (("CTYPE1", "GLON-CAR"), "GALACTIC")]
+)
+def test_the_world_coordinates_of_sextractor_are_in_their_images_frame(
+    tmp_path, card, frame, ending
+):
+    cards = np.array([[fits.Card(*card).image, "END".ljust(80)]])
+    cards = fits.Column("Field Header Card", "160A", dim="(80,2)", array=cards)
+    names = ["X_WORLD", "Y_WORLD", "ALPHA_J2000", "DELTA_J2000"]
+    sources = Table([PLACES.ra.deg, PLACES.dec.deg] * 2, names=names)
+    image = fits.BinTableHDU.from_columns([cards], name="LDAC_IMHEAD")
+    whole = fits.HDUList([fits.PrimaryHDU(), image, fits.BinTableHDU(sources, name="LDAC_OBJECTS")])
+    whole.writeto(path := tmp_path / f"a.{ending}")
+    assert count(path) == 3
+    with pytest.raises(InvalidInput, match=frame):
+        count(path, ra="X_WORLD", dec="Y_WORLD")
+
+
+def test_an_alert_is_at_its_detection_whatever_a_broker_has_added():
+    place = {"ra": PLACES.ra.deg[1], "dec": PLACES.dec.deg[1]}
+    neighbour = {"gaia_ra": [5.0], "gaia_dec": [5.0]}
+    assert count({"candidate": [place]} | neighbour) == 1
+    with pytest.raises(InvalidInput, match="set ra to"):
+        count({"source": [place]} | neighbour)

@@ -14,9 +14,9 @@ use skyweave_ledger::Layout;
 
 use crate::frames::{STATED_FRAME, check_frame, check_implied_frame, implied_frame};
 use crate::ids::{IdSurvey, may_name_a_group};
-use crate::labels::{unit_in_name, words_in};
+use crate::labels::{minutes_beside, unit_in_name};
 use crate::motion_units::{check_errors_are_not_gaias, unsure_columns};
-use crate::stated::{CONVERTED_FROM, PositionUnit};
+use crate::stated::{CONVERTED_FROM, PositionUnit, SEXAGESIMAL_IN};
 use crate::units::{degrees_per_unit, unit_of};
 use crate::{ColumnNames, Purpose};
 
@@ -65,18 +65,16 @@ pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
 pub fn check_position(schema: &Schema, position: [&Field; 2]) -> Result<()> {
     position.into_iter().try_for_each(check_frame)?;
     position.into_iter().try_for_each(check_implied_frame)?;
-    // Printed catalogs have RAh, RAm and RAs. The first is in hours, but it is not the whole RA.
-    let minutes =
-        words_in(position[0].name()).concat().strip_suffix("rah").map(|of| format!("{of}ram"));
-    let is_minutes = |field: &&_| minutes == Some(words_in(Field::name(field)).concat());
-    let mut fields = schema.fields().iter().map(AsRef::as_ref);
-    if let Some(minutes) = minutes.as_ref().and_then(|_| fields.find(is_minutes)) {
-        return Err(invalid!(
-            "column '{}' has only the hours of a sexagesimal RA, and '{}' its minutes; \
-             add up the parts in decimal degrees",
-            position[0].name(),
-            minutes.name()
-        ));
+    for half in position {
+        if let Some(minutes) = minutes_beside(half, schema) {
+            return Err(invalid!(
+                "column '{}' has only the hours or the degrees of a sexagesimal angle, and '{}' its \
+                 minutes; add up the parts in decimal degrees, or call them RAh, RAm, RAs, DE-, DEd, \
+                 DEm and DEs",
+                half.name(),
+                minutes.name()
+            ));
+        }
     }
     check_degrees(position)
 }
@@ -181,7 +179,16 @@ fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
         if implied_frame(&unstated).is_none() {
             check_implied_frame(given)?;
         }
-        if let (None, Some(unit)) = (unit_of(given), stored.metadata().get(CONVERTED_FROM)) {
+        let first_unit = stored.metadata().get(CONVERTED_FROM);
+        if first_unit.is_some_and(|unit| unit == "deg") {
+            if given.metadata().get(SEXAGESIMAL_IN).is_some_and(String::is_empty) {
+                return Err(invalid!(
+                    "column '{}' is sexagesimal, as an RA in hours is, but the catalog's first batch \
+                     had it in degrees; set unit to 'hour' or to 'deg' to say which it has",
+                    given.name()
+                ));
+            }
+        } else if let (None, Some(unit)) = (unit_of(given), first_unit) {
             let unit: PositionUnit = unit.parse()?;
             return Err(invalid!(
                 "column '{}' has no unit, and the catalog's first batch had it in {}; {}",

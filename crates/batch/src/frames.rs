@@ -88,7 +88,18 @@ fn old_equinox(field: &Field) -> Option<String> {
         return None;
     }
     let description = field.metadata().get("description").map(|text| text.to_lowercase());
-    let description = description.filter(|text| !says_icrs(text)).unwrap_or_default();
+    let description = description.map(|text| words_in(&text).join(" ")).unwrap_or_default();
+    // An epoch of 2000 says nothing against an equinox that is spelt out.
+    let equinox = description.split_once("equinox ").map(|(_, rest)| rest.trim_start_matches('b'));
+    let description = match equinox.is_some_and(|rest| rest.starts_with('1')) {
+        true => description.replace("epoch j2000", "").replace("epoch 2000", ""),
+        false => description,
+    };
+    let description = if says_icrs(&description) { "" } else { &description };
+    let described = Vec::from_iter(description.split(' '));
+    if ["b50", "ra50", "de50", "dec50"].iter().any(|short| name.ends_with(short)) {
+        return Some("of equinox 1950".into());
+    }
     let is_given = |year: &&str| {
         let in_name = name.split_once(year).is_some_and(|(before, after)| {
             let is_epoch = before.ends_with("ep") || before.ends_with("epoch");
@@ -96,10 +107,12 @@ fn old_equinox(field: &Field) -> Option<String> {
                 && !before.ends_with(char::is_numeric)
                 && !after.starts_with(|c| ('1'..='9').contains(&c))
         });
-        in_name
-            || ["b", "(", "equinox "]
-                .iter()
-                .any(|mark| description.contains(&format!("{mark}{year}")))
+        let is_year = |(at, word): (usize, &&str)| match word.strip_suffix(year) {
+            Some("") => at == 0 || !["ep", "epoch"].contains(&described[at - 1]),
+            Some(mark) => ["b", "j", "eq"].contains(&mark),
+            None => false,
+        };
+        in_name || described.iter().enumerate().any(is_year)
     };
     match OLD_EQUINOXES.into_iter().find(is_given) {
         Some(year) => Some(format!("of equinox {year}")),

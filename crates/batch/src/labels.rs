@@ -1,6 +1,6 @@
 //! What a column's UCD and name say about it as a position.
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, Schema};
 
 use crate::names::Role;
 use crate::stated::PositionUnit;
@@ -63,7 +63,14 @@ pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUn
     let is_in = |ending: &Option<String>, units: &str| {
         units.split(' ').any(|unit| ending.as_deref() == Some(unit))
     };
+    let (ra_start, dec_start) = (
+        before_axis(ra.name(), "rightascension alpha ra"),
+        before_axis(dec.name(), "declination delta decl dec de"),
+    );
     let named = [
+        (ra, PositionUnit::Hours, is_in(&ra_start, HOURS) && ra_start != dec_start),
+        (ra, PositionUnit::Radians, is_in(&ra_start, RADIANS)),
+        (dec, PositionUnit::Radians, is_in(&dec_start, RADIANS)),
         // Declinations are never in hours, so `ra_h` and `dec_h` are positions in the H band.
         (ra, PositionUnit::Hours, is_in(&ra_ending, HOURS) && ra_ending != dec_ending),
         (ra, PositionUnit::Radians, is_in(&ra_ending, RADIANS)),
@@ -92,10 +99,36 @@ fn is_described_in(field: &Field, units: &[&str]) -> bool {
     has(units) && !has(&["deg", "degs", "degree", "degrees"])
 }
 
+/// The column of minutes that shows `half` of a position to be only its whole hours or degrees, as
+/// `RAm` does for `RAh`.
+pub(crate) fn minutes_beside<'a>(half: &Field, schema: &'a Schema) -> Option<&'a Field> {
+    let name = words_in(half.name()).concat();
+    // A table may have a whole position in `dec_deg`, and its parts as well.
+    let endings = if half.data_type().is_integer() { "hours hour hr h degrees deg d" } else { "h" };
+    let stem = endings.split(' ').find_map(|ending| name.strip_suffix(ending))?;
+    let find = |ending: &str| {
+        let is_it = |field: &&Field| words_in(field.name()).concat() == format!("{stem}{ending}");
+        schema.fields().iter().map(AsRef::as_ref).find(is_it)
+    };
+    ["m", "min", "arcmin", "minutes"].into_iter().find_map(find).filter(|_| find("max").is_none())
+}
+
+fn without_frame(name: &str) -> String {
+    let idle = ["j2000", "2000", "icrs", "fk5", "decimal"];
+    idle.iter().fold(words_in(name).concat(), |name, word| name.replace(word, ""))
+}
+
+/// The word before the one for the axis, if that ends a name: `hours` in `target_hours_ra`.
+fn before_axis(name: &str, axes: &str) -> Option<String> {
+    let whole = without_frame(name);
+    let start = axes.split(' ').find_map(|axis| whole.strip_suffix(axis))?;
+    let last_word = words_in(name).into_iter().rfind(|word| start.ends_with(word));
+    Some(last_word.unwrap_or_else(|| start.to_owned()))
+}
+
 /// What follows the word for the axis in a name, apart from the frame: `hours` in `RA_J2000 (hours)`.
 fn after_axis(name: &str, axes: &str) -> Option<String> {
-    let idle = ["j2000", "2000", "icrs", "fk5", "decimal"];
-    let name = idle.iter().fold(words_in(name).concat(), |name, word| name.replace(word, ""));
+    let name = without_frame(name);
     let endings = axes
         .split(' ')
         .flat_map(|axis| name.match_indices(axis).map(|(start, axis)| &name[start + axis.len()..]));

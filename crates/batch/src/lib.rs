@@ -68,7 +68,7 @@ pub use placeholders::{is_label, is_placeholder, is_sure_placeholder};
 pub use recut::{OldSegments, Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
-pub use stated::{Icrs, PositionUnit, Stated};
+pub use stated::{Icrs, PositionUnit, SEXAGESIMAL_IN, Stated};
 pub use types::stored_type;
 pub use units::{
     clashing_units, degrees_per_unit, is_degrees, mas_per_year, unit_of, unrecorded_unit,

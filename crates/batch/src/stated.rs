@@ -10,6 +10,11 @@ use crate::frames::{OTHER_FRAME, STATED_FRAME};
 /// The key of a field's metadata that names the unit which it was converted from at its sender's word.
 pub(crate) const CONVERTED_FROM: &str = "converted_from";
 
+/// The key of a field's metadata that marks degrees which a reader made from sexagesimal values, and
+/// which have therefore used up any stated unit. It is not stored. For an RA it gives the unit that
+/// the values were said to be in, and is empty if nothing said so.
+pub const SEXAGESIMAL_IN: &str = "sexagesimal_in";
+
 /// A unit in which positions may be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PositionUnit {
@@ -91,7 +96,7 @@ impl Stated {
             labels.remove(OTHER_FRAME);
             labels.insert(STATED_FRAME.into(), "ICRS".into());
         }
-        let unit = match self.unit {
+        let unit = match self.unit.filter(|_| !labels.contains_key(SEXAGESIMAL_IN)) {
             None => return,
             Some(PositionUnit::Hours) if is_ra => PositionUnit::Hours,
             Some(PositionUnit::Radians) => PositionUnit::Radians,

@@ -6,6 +6,8 @@ use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, Field};
 
+use crate::stated::{CONVERTED_FROM, SEXAGESIMAL_IN};
+
 /// A longer unit is compared only as text.
 const LONGEST_BYTES: usize = 200;
 
@@ -43,6 +45,9 @@ pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     let mut metadata = field.metadata().clone();
     // Each batch may have another.
     metadata.remove(crate::EPOCH_OF_FILE);
+    if let Some(unit) = metadata.remove(SEXAGESIMAL_IN).filter(|unit| unit == "deg") {
+        metadata.insert(CONVERTED_FROM.into(), unit);
+    }
     metadata.extend(inner_measures_of(field).into_iter().map(|(key, unit)| (key, unit.into())));
     metadata
 }

@@ -32,8 +32,6 @@ pub struct Table {
     hats: Option<Arc<HatsCatalog>>,
     origin: Arc<Origin>,
     is_lent: bool,
-    /// Whether its position was made from sexagesimal values, which used up any stated unit.
-    pub(crate) has_parsed_position: bool,
 }
 
 /// Where a table's rows are read from. It is empty for a table that is not in files.
@@ -122,7 +120,6 @@ impl Table {
             hats: None,
             origin: Arc::default(),
             is_lent: false,
-            has_parsed_position: false,
         }
     }
 
@@ -293,7 +290,6 @@ impl Table {
     /// what the table declares, and needs the columns to be RA and declination, in that order.
     pub fn with_degrees_in(&self, columns: &[usize], stated: Stated) -> Result<Self> {
         let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
-        let stated = Stated { unit: stated.unit.filter(|_| !self.has_parsed_position), ..stated };
         let source = Arc::new(InDegrees::new(self.source.clone(), &columns, stated)?);
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })

@@ -16,6 +16,8 @@ use crate::positions::names_a_position;
 pub(super) struct Commented {
     pub(super) names: Vec<String>,
     pub(super) units: Vec<String>,
+    /// There are none unless the columns are numbered.
+    pub(super) descriptions: Vec<String>,
     pub(super) delimiter: u8,
 }
 
@@ -56,13 +58,7 @@ impl Commented {
 
     /// SExtractor numbers its columns, and skips the numbers of an array's further elements.
     fn of_sextractor(lines: &[&str], row: &[Cow<str>]) -> Option<Self> {
-        let mut columns = Vec::new();
-        for line in lines {
-            let mut words = line.split_whitespace();
-            let Some(Ok(number)) = words.next().map(str::parse::<u16>) else { continue };
-            let unit = line.strip_suffix(']').and_then(|line| line.rsplit_once('['));
-            columns.push((usize::from(number), words.next()?, unit.map_or("", |(_, unit)| unit)));
-        }
+        let columns = Vec::from_iter(lines.iter().filter_map(|line| numbered_column(line)));
         let &(last, ..) = columns.last().filter(|_| columns.len() > 1)?;
         let is_row =
             row.len() >= last && row.iter().any(|field| is_number(field)) && !names_a_position(row);
@@ -72,13 +68,23 @@ impl Commented {
         }
         let mut found = Self { delimiter: b' ', ..Self::default() };
         let ends = columns.iter().skip(1).map(|column| column.0).chain([row.len().max(last) + 1]);
-        for (&(number, name, unit), end) in columns.iter().zip(ends) {
+        for (&(number, [name, description, unit]), end) in columns.iter().zip(ends) {
             found.names.push(name.to_owned());
             found.names.extend((1..end - number).map(|element| format!("{name}_{element}")));
             found.units.resize(found.names.len(), unit.to_owned());
+            found.descriptions.resize(found.names.len(), description.to_owned());
         }
         Some(found)
     }
+}
+
+/// The number, the name, the description and the unit in a comment such as `2 RA  Right ascension  [deg]`.
+fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
+    let (number, rest) = line.split_once(char::is_whitespace)?;
+    let (name, rest) = rest.trim().split_once(char::is_whitespace).unwrap_or((rest.trim(), ""));
+    let with_unit = rest.strip_suffix(']').and_then(|rest| rest.rsplit_once('['));
+    let (description, unit) = with_unit.unwrap_or((rest, ""));
+    Some((number.parse::<u16>().ok()?.into(), [name, description.trim(), unit]))
 }
 
 /// The fields of one line, or none if it is not sound.

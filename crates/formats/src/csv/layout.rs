@@ -31,6 +31,8 @@ pub(crate) struct Layout {
     pub(crate) names: Vec<String>,
     /// The unit of each column, which may be empty. There are none without a line of units.
     units: Vec<String>,
+    /// What SExtractor's numbered comments say of each column. Other tables have none.
+    pub(super) descriptions: Vec<String>,
     /// What the comments declare, if they are those of ECSV.
     pub(crate) declared: Option<ecsv::Header>,
     pub(super) delimiter: u8,
@@ -72,7 +74,8 @@ impl Layout {
         let text = &*as_text(rest);
         let declared = ecsv_header(&comments, file)?;
         if declared.is_none()
-            && let Some(Commented { names, units, delimiter }) = Commented::find(&comments, text)
+            && let Some(Commented { names, units, descriptions, delimiter }) =
+                Commented::find(&comments, text)
             && names.len() <= most_columns
         {
             let (is_ruled, header_bytes, first_line) = (false, comments_bytes, line);
@@ -80,6 +83,7 @@ impl Layout {
                 comments,
                 names,
                 units,
+                descriptions,
                 declared,
                 delimiter,
                 is_ruled,
@@ -148,7 +152,17 @@ impl Layout {
         let names = names.iter().enumerate().map(name).collect();
         let header_bytes = comments_bytes + end;
         let first_line = 1 + newlines(&head[..header_bytes]);
-        Ok(Self { comments, names, units, declared, delimiter, is_ruled, header_bytes, first_line })
+        Ok(Self {
+            comments,
+            names,
+            units,
+            descriptions: Vec::new(),
+            declared,
+            delimiter,
+            is_ruled,
+            header_bytes,
+            first_line,
+        })
     }
 
     /// The columns of a table that is not ECSV, in the file's order, with all that the file says
@@ -156,7 +170,10 @@ impl Layout {
     pub(super) fn fields(&self, data_type: impl Fn(usize) -> DataType) -> Vec<Field> {
         let field = |(position, name)| {
             let unit = self.unit(position).map(|unit| ("unit".to_owned(), unit.to_owned()));
-            Field::new(name, data_type(position), true).with_metadata(unit.into_iter().collect())
+            let description = self.descriptions.get(position).filter(|text| !text.is_empty());
+            let description = description.map(|text| ("description".to_owned(), text.clone()));
+            let labels = unit.into_iter().chain(description).collect();
+            Field::new(name, data_type(position), true).with_metadata(labels)
         };
         let mut fields: Vec<_> = self.names.iter().enumerate().map(field).collect();
         Declarations::in_comments(&self.comments).label(&mut fields);

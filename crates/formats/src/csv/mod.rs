@@ -22,7 +22,7 @@ pub(crate) use blocks::{Block, Sheet};
 pub use memory::read_csv;
 pub(crate) use read::Files;
 pub(crate) use survey::{COMMENT_OR_ROW, looks_like_a_row};
-pub(crate) use values::{Column, Fit, is_placeholder};
+pub(crate) use values::{Column, Fit, is_placeholder, number};
 pub(crate) use write::write;
 pub use write::{csv_header, csv_rows};
 

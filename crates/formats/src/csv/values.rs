@@ -278,7 +278,7 @@ impl Column {
 }
 
 /// The number in `field`, which may be missing, unless it holds something else.
-fn number<T: FromStr>(field: &str) -> Option<Option<T>> {
+pub(crate) fn number<T: FromStr>(field: &str) -> Option<Option<T>> {
     match field.parse() {
         Ok(value) => Some(Some(value)),
         Err(_) if field.is_empty() || is_placeholder(field) => Some(None),

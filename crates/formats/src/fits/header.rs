@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use super::BLOCK_BYTES;
 use super::datasum::DataSum;
+use crate::frames::{FRAME_KEYWORDS, OtherFrame};
 use crate::text::decode;
 
 const CARD_BYTES: usize = 80;
@@ -69,11 +70,35 @@ impl Header {
         self.values.contains_key("SIMPLE")
     }
 
-    /// Takes these `keys` from the file's `primary` header, unless this one has any of them itself.
-    pub(super) fn inherit(&mut self, primary: &Self, keys: &[&str]) {
-        if keys.iter().all(|key| self.text(key).is_none()) {
-            let given = |&key: &&str| Some((key.to_owned(), primary.text(key)?.to_owned()));
-            self.values.extend(keys.iter().filter_map(given));
+    /// The header whose `cards` are the data of a table, as in FITS_LDAC.
+    pub(super) fn of_cards(cards: &[u8]) -> io::Result<Self> {
+        let mut all = format!("{:CARD_BYTES$}", "XTENSION=").into_bytes();
+        all.extend(cards.iter().map(|&byte| byte.max(b' ')));
+        all.resize(all.len().next_multiple_of(CARD_BYTES), b' ');
+        all.extend(b"END");
+        all.resize(all.len().next_multiple_of(BLOCK_BYTES), b' ');
+        let mut header = Self::read(&mut &all[..])?.unwrap_or_default();
+        // An image that is not equatorial says so only by its axes.
+        let axis = header.text("CTYPE1").unwrap_or_default().get(..3).unwrap_or_default();
+        let system = match axis {
+            "GLO" | "GLA" => "GALACTIC",
+            "SLO" | "SLA" => "SUPERGALACTIC",
+            "ELO" | "ELA" | "HLO" | "HLA" => "ECLIPTIC",
+            _ => return Ok(header),
+        };
+        header.values.insert("RADESYS".into(), system.into());
+        Ok(header)
+    }
+
+    /// Takes the frame that an `outer` header declares, unless this one declares any itself.
+    pub(super) fn inherit_frame(&mut self, outer: &Self) {
+        let [frame @ .., _epoch] = FRAME_KEYWORDS;
+        let own = OtherFrame::of_keywords(|key| self.text(key).map(str::to_owned));
+        if own.is_none() && frame.iter().all(|key| self.text(key).is_none()) {
+            for key in FRAME_KEYWORDS {
+                let given = self.text(key).or(outer.text(key)).map(str::to_owned);
+                self.values.extend(given.map(|value| (key.to_owned(), value)));
+            }
         }
     }
 

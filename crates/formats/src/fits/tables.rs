@@ -11,12 +11,14 @@ use skyweave_error::{Result, invalid};
 
 use super::header::Header;
 use super::{BLOCK_BYTES, MOST_COLUMNS, unsound};
-use crate::frames::FRAME_KEYWORDS;
 use crate::input::{Contents, InputFile};
 use crate::positions::count_axes;
 
 /// In FITS_LDAC, a table of this name holds the header of an image, and comes before its sources.
 const LDAC_CARDS: &str = "LDAC_IMHEAD";
+
+/// An image's frame is looked for in so much of its header.
+const LDAC_CARDS_BYTES: u64 = 8_000_000;
 
 /// A table of a file, binary or not.
 pub(super) struct Extension {
@@ -118,11 +120,13 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         return Err(invalid!("{file} is not FITS; check its format"));
     };
     let (mut start, mut data_bytes) = (primary.bytes, primary.data_bytes());
-    let mut tables = Vec::new();
+    let (mut tables, mut are_cards) = (Vec::new(), false);
     for number in 1.. {
         let bytes = data_bytes.ok_or_else(|| unsound(file, "size"))?;
+        let cards_bytes = if are_cards { bytes.min(LDAC_CARDS_BYTES) } else { 0 };
+        let cards = read_up_to(cards_bytes, &mut contents).map_err(failed)?;
         if file.is_gzipped()? {
-            file.skip(&mut contents, bytes)?;
+            file.skip(&mut contents, bytes - cards.len() as u64)?;
         } else if bytes > 0 {
             contents = file.contents_from(start + bytes)?;
         }
@@ -143,8 +147,10 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         }
         start += bytes + padding_bytes + header.bytes;
         data_bytes = header.data_bytes();
+        are_cards = header.text("EXTNAME") == Some(LDAC_CARDS);
         if matches!(header.text("XTENSION"), Some("BINTABLE" | "A3DTABLE" | "TABLE")) {
-            header.inherit(&primary, &FRAME_KEYWORDS);
+            header.inherit_frame(&Header::of_cards(&cards).map_err(failed)?);
+            header.inherit_frame(&primary);
             tables.push(Extension { number, header, start });
         }
     }

@@ -74,13 +74,13 @@ impl Table {
         let may_add_up = usual.is_empty() && may_be(&names.ra, "ra") && may_be(&names.dec, "dec");
         if may_add_up && let Some(rules) = sexagesimal::from_parts(&schema) {
             table = table.deriving(rules.map(|rule| (None, rule)).into())?;
-            table.has_parsed_position = true;
         } else if names.ra.is_none()
             && names.dec.is_none()
             && usual.len() < 2
-            && let Some(pair) = own_names::only_pair(&schema, &usual)
-                .filter(|pair| pair.iter().all(is_rows_own))
-                .or_else(|| nested::position(&schema))
+            && let Some(pair) = nested::position(
+                &schema,
+                own_names::only_pair(&schema, &usual).filter(|pair| pair.iter().all(is_rows_own)),
+            )
         {
             [names.ra, names.dec] = pair.map(Some);
         }

@@ -15,8 +15,9 @@ use crate::derived::Rule;
 const DETECTIONS: [&str; 2] = ["candidate", "diaSource"];
 
 /// The paths of the position in an alert's detection, or in the only structure that has one, if
-/// its name shows that this is the row's own.
-pub(super) fn position(schema: &Schema) -> Option<[String; 2]> {
+/// its name shows that this is the row's own. A `rival` pair of plain columns, such as a broker's
+/// `gaia_ra` and `gaia_dec`, is taken only if there is neither, and leaves a doubt beside the second.
+pub(super) fn position(schema: &Schema, rival: Option<[String; 2]>) -> Option<[String; 2]> {
     let position_in = |outer: &FieldRef| {
         let DataType::Struct(members) = outer.data_type() else { return None };
         let found = ColumnNames::default().positions(&Schema::new(members.clone()));
@@ -28,8 +29,12 @@ pub(super) fn position(schema: &Schema) -> Option<[String; 2]> {
     if found.len() > 1 {
         found.retain(|(name, _)| DETECTIONS.contains(&name.as_str()));
     }
-    let (name, pair) = found.pop().filter(|_| found.is_empty())?;
-    mean_own(&words_in(&name)).then_some(pair)
+    match found.pop().filter(|(name, _)| found.is_empty() && mean_own(&words_in(name))) {
+        Some((name, pair)) => {
+            (rival.is_none() || DETECTIONS.contains(&name.as_str())).then_some(pair)
+        }
+        None => rival,
+    }
 }
 
 /// Copies the field at `path` into a column of that name, unless there is such a column already.

@@ -42,7 +42,11 @@ pub(super) fn is_rows_own(field: &Field) -> bool {
     let is_of_a_field = says("pointing boresight")
         || (says("field tile plate exposure image") && says("center centre"));
     let is_declared = field.metadata().contains_key("ucd");
-    !is_of_a_field && axis_of(field).is_some_and(|(_, rest)| is_declared || mean_own(&rest))
+    // `s_ra` is the Virtual Observatory's name for a position, but `ra_s` holds its seconds.
+    let is_seconds = words_in(field.name()).iter().skip(1).any(|word| word == "s");
+    !is_of_a_field
+        && !is_seconds
+        && axis_of(field).is_some_and(|(_, rest)| is_declared || mean_own(&rest))
 }
 
 /// Whether a position that has these `words` in its name is known to be its row's own.
@@ -91,7 +95,7 @@ fn axis_of(field: &Field) -> Option<(usize, Vec<String>)> {
 }
 
 /// The words of a name, in lower case. A capital after a small letter starts one, as a digit does.
-pub(super) fn words_in(name: &str) -> Vec<String> {
+pub(crate) fn words_in(name: &str) -> Vec<String> {
     let (mut spaced, mut last) = (String::new(), ' ');
     for letter in name.replace("R.A", "RA").chars() {
         if (letter.is_uppercase() && last.is_lowercase())

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, Schema};
-use skyweave_batch::{PositionUnit, convertible, is_placeholder, unit_of};
+use skyweave_batch::{PositionUnit, SEXAGESIMAL_IN, convertible, is_placeholder, unit_of};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::Table;
+use crate::csv::number;
 use crate::derived::Rule;
 
 /// What may follow the hours or degrees, the minutes and the seconds, besides spaces.
@@ -73,16 +74,20 @@ pub(super) fn parse_text(
     let schema = table.schema();
     let halves = Vec::from_iter(position.into_iter().filter(|&column| table.is_text(column)));
     let names = Vec::from_iter(halves.iter().map(|&column| schema.field(column).name().as_str()));
-    let (mut table, mut rules) = (table.with_text_in(&names)?, Vec::new());
+    let (table, mut rules) = (table.with_text_in(&names)?, Vec::new());
     for column in halves {
         let field = schema.field(column);
         if starts_as_sexagesimal(&table, field)? {
             let axis = axis_of(field, column == position[0], unit)?;
-            rules.push((Some(column), parsing(column, field, axis, may_lack)));
-            table.has_parsed_position = true;
+            let said = match axis {
+                Axis::RaInDegrees => "deg",
+                Axis::RaInHours if unit.is_some() || unit_of(field).is_some() => "hour",
+                _ => "",
+            };
+            rules.push((Some(column), parsing(column, in_degrees(field, said), axis, may_lack)));
         } else if may_lack {
             let field = Some(field.clone().with_data_type(DataType::Float64));
-            let make = Arc::new(|given: &[ArrayRef], _| as_type(&given[0], &DataType::Float64));
+            let make = Arc::new(|given: &[ArrayRef], _| as_numbers(&given[0]));
             rules.push((Some(column), Rule { field, needs: vec![column], make }));
         }
     }
@@ -98,7 +103,8 @@ fn starts_as_sexagesimal(table: &Table, field: &Field) -> Result<bool> {
     for batch in table.select(&[field.name()])?.read()? {
         let texts = as_type(batch?.column(0), &DataType::Utf8)?;
         let texts = || texts.as_string::<i32>().iter().flatten().take(1000).map(str::trim);
-        let decimal = texts().filter(|text| text.parse().is_ok_and(f64::is_finite)).count();
+        let decimal =
+            texts().filter(|text| number(text).flatten().is_some_and(f64::is_finite)).count();
         let sexagesimal = texts()
             .filter_map(|text| Axis::RaInHours.parse(text).or(Axis::Declination.parse(text)))
             .count();
@@ -113,6 +119,8 @@ fn starts_as_sexagesimal(table: &Table, field: &Field) -> Result<bool> {
 fn axis_of(field: &Field, is_ra: bool, stated: Option<PositionUnit>) -> Result<Axis> {
     let declared = unit_of(field).unwrap_or_default().trim_matches(['"', '\'']).to_lowercase();
     let name = field.name();
+    // astropy calls the usual style `hmsdms`.
+    let [hms, dms] = ["hms", "dms"].map(|style| name.to_lowercase().contains(style));
     match stated {
         Some(PositionUnit::Radians) => {
             Err(invalid!("column '{name}' is sexagesimal, and so not in radians; leave out unit"))
@@ -123,14 +131,14 @@ fn axis_of(field: &Field, is_ra: bool, stated: Option<PositionUnit>) -> Result<A
             "column '{name}' is sexagesimal, as an RA in hours is, but its unit is degrees; \
              set unit to 'hour' or to 'deg' to say which it has"
         )),
-        None if declared.starts_with('d') || name.to_lowercase().contains("dms") => {
+        None if declared.starts_with('d') || (dms && !hms && !declared.starts_with('h')) => {
             Ok(Axis::RaInDegrees)
         }
         _ => Ok(Axis::RaInHours),
     }
 }
 
-fn parsing(column: usize, field: &Field, axis: Axis, may_lack: bool) -> Rule {
+fn parsing(column: usize, field: Field, axis: Axis, may_lack: bool) -> Rule {
     let name = field.name().clone();
     let make = move |given: &[ArrayRef], rows: Range<u64>| {
         let parse = |(row, text): (u64, Option<&str>)| {
@@ -139,7 +147,9 @@ fn parsing(column: usize, field: &Field, axis: Axis, may_lack: bool) -> Rule {
             // An angle in another form is not skipped, for it casts doubt on how the rest were read.
             let is_other_angle = || {
                 Axis::RaInDegrees.parse(text).is_some()
-                    || text.parse().is_ok_and(|number: f64| (-90.0..=360.0).contains(&number))
+                    || number(text)
+                        .flatten()
+                        .is_some_and(|number: f64| (-90.0..=360.0).contains(&number))
             };
             if degrees.is_some()
                 || (may_lack && !is_other_angle())
@@ -162,7 +172,7 @@ fn parsing(column: usize, field: &Field, axis: Axis, may_lack: bool) -> Rule {
         let degrees = zip(rows, texts.as_string::<i32>()).map(parse);
         Ok(Arc::new(degrees.collect::<Result<Float64Array>>()?) as ArrayRef)
     };
-    Rule { field: Some(in_degrees(field)), needs: vec![column], make: Arc::new(make) }
+    Rule { field: Some(field), needs: vec![column], make: Arc::new(make) }
 }
 
 /// The columns `ra` and `dec` of a table that has the parts `RAh`, `RAm`, `RAs`, `DE-`, `DEd`, `DEm`
@@ -171,14 +181,15 @@ pub(super) fn from_parts(schema: &Schema) -> Option<[Rule; 2]> {
     let find = |name: &str| schema.fields().find(name).map(|(column, _)| column);
     let parts = |[whole, minutes, seconds]: [&str; 3]| {
         let all = Vec::from_iter([find(whole)?, find(minutes)?].into_iter().chain(find(seconds)));
-        all.iter().all(|&column| schema.field(column).data_type().is_numeric()).then_some(all)
+        // Leading zeros make text of a CSV's numbers.
+        let may_be_numbers = |kind: &DataType| kind.is_numeric() || kind.is_string();
+        all.iter().all(|&column| may_be_numbers(schema.field(column).data_type())).then_some(all)
     };
-    // A few catalogs have tenths or hundredths in columns of their own, which would be lost.
-    if ["RAdm", "RAds", "RAcs", "DEdm", "DEds", "DEcs"].iter().any(|name| find(name).is_some()) {
+    if schema.fields().iter().any(|field| is_further_part(field.name())) {
         return None;
     }
     let rule = |name: &'static str, axis, parts: Vec<usize>, sign: Option<usize>| {
-        let field = Some(in_degrees(schema.field(parts[0])).with_name(name));
+        let field = Some(in_degrees(schema.field(parts[0]), "hour").with_name(name));
         let count = parts.len();
         let make = move |given: &[ArrayRef], _| add_parts(axis, &given[..count], given.get(count));
         Rule { field, needs: parts.into_iter().chain(sign).collect(), make: Arc::new(make) }
@@ -189,9 +200,19 @@ pub(super) fn from_parts(schema: &Schema) -> Option<[Rule; 2]> {
     ])
 }
 
+/// Whether a column is named as seconds, tenths or the like that [`from_parts`] would leave out.
+fn is_further_part(name: &str) -> bool {
+    const PARTS: &str = "s ss sec secs second seconds as asec arcs arcsec ds cs ms mas dm cm";
+    let plain = name.to_lowercase().replace(['_', ' '], "");
+    let mut endings = ["ra", "de", "dec"].iter().filter_map(|axis| plain.strip_prefix(axis));
+    // The last two are surveys.
+    !["RAs", "DEs", "DES", "RASS"].contains(&name)
+        && endings.any(|ending| PARTS.split(' ').any(|part| part == ending))
+}
+
 /// A row whose parts make no angle gets a null.
 fn add_parts(axis: Axis, parts: &[ArrayRef], signs: Option<&ArrayRef>) -> Result<ArrayRef> {
-    let parts = parts.iter().map(|part| as_type(part, &DataType::Float64));
+    let parts = parts.iter().map(as_numbers);
     let parts = parts.collect::<Result<Vec<_>>>()?;
     let signs = signs.map(|signs| as_type(signs, &DataType::Utf8)).transpose()?;
     let angle = |row: usize| {
@@ -212,11 +233,22 @@ fn add_parts(axis: Axis, parts: &[ArrayRef], signs: Option<&ArrayRef>) -> Result
 }
 
 /// The column keeps its description and its frame, which may yet show that it is not ICRS.
-fn in_degrees(field: &Field) -> Field {
+fn in_degrees(field: &Field, said_unit: &str) -> Field {
     let mut field = field.clone().with_data_type(DataType::Float64);
     field.metadata_mut().insert("unit".into(), "deg".into());
+    field.metadata_mut().insert(SEXAGESIMAL_IN.into(), said_unit.into());
     field.metadata_mut().remove("xtype");
     field
+}
+
+/// Text is read as in a CSV, and a word in it becomes NaN.
+fn as_numbers(values: &ArrayRef) -> Result<ArrayRef> {
+    if values.data_type().is_numeric() {
+        return as_type(values, &DataType::Float64);
+    }
+    let texts = as_type(values, &DataType::Utf8)?;
+    let read = |text: Option<&str>| number(text?.trim()).unwrap_or(Some(f64::NAN));
+    Ok(Arc::new(Float64Array::from_iter(texts.as_string::<i32>().iter().map(read))))
 }
 
 fn as_type(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {

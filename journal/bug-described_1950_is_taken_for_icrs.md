@@ -1,0 +1,15 @@
+# Positions described as of 1950 were taken for ICRS
+
+**This is fixed.**
+
+**Found by** an independent tester of files.
+
+**How it showed.** "Right Ascension 1950", `RA (B50)` and SExtractor's "Right ascension (B1950)" all passed, 0.7 degrees off.
+
+**The cause.** The year counted only after three marks, and SExtractor's descriptions were thrown away.
+
+**The fix.** It counts as any word of a description, except after "epoch". An epoch of 2000 no longer outweighs an equinox that is spelt out. Numbered comments give their descriptions.
+
+**Its test** is `test_a_position_that_is_described_as_of_1950_is_refused` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
+
+**The cost.** None is known.

@@ -1,0 +1,15 @@
+# `rad_ra` was taken for degrees
+
+**This is fixed.**
+
+**Found by** a review of what the journal had left open.
+
+**How it showed.** Positions in `rad_ra` or `hours_ra` were stored as degrees.
+
+**The cause.** Only what follows the axis in a name was looked at.
+
+**The fix.** The word before it counts in the same way.
+
+**Its test** is `test_a_name_may_begin_with_its_unit` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
+
+**The cost.** A `rad_ra` that means a radio position needs `unit="deg"`.
