@@ -150,3 +150,14 @@ def test_motions_with_words_among_them_are_not_ignored(store, tmp_path, motions)
         store.match(path, other, 1, at_epoch=2026).count()
     assert store.match(path, other, 1, at_epoch=2026, null="n.d.").count() == 1
     assert store.match(path, other, 1).count() == 1
+
+
+@pytest.mark.parametrize(
+    ("angle", "speed"),
+    [("Angle[mas]", "Angular Velocity[mas/year]"), ("milliarcseconds", "milliarcsec/year")],
+)
+def test_motions_and_errors_may_have_their_units_spelt_out(store, angle, speed):
+    stars = star(1, 2016.0, sigma=[30.0])
+    said = {"pm": ("pmra", f"pmdec:{speed}"), "error": f"sigma:{angle}", "right_error": 0.04}
+    found = store.match(stars, seen_in_2026(2015.5), sigma=3, at_epoch=2026, **said).to_arrow()
+    assert found["sep_sigma"].to_pylist() == pytest.approx([2])

@@ -75,3 +75,36 @@ def test_an_empty_table_is_not_left_out_of_its_folder(select, tmp_path, ending):
     (tmp_path / f"b.{ending}").touch()
     with pytest.raises(InvalidInput, match=rf"b\.{ending} is empty"):
         select(tmp_path)
+
+
+def test_a_name_with_a_space_does_not_shift_numbered_columns(read):
+    with pytest.raises(InvalidInput, match="has 5 fields where the header has 4"):
+        read("a.cat", "# 1 NAME\n# 2 RA\n# 3 DEC\n# 4 MAG\nNGC 253 11.8 -25.2 7.1\n")
+
+
+@pytest.mark.parametrize("header", ["# {} {} {}\n", "# 1 {}\n# 2 {}\n# 3 {}\n"])
+@pytest.mark.parametrize("second", ["MAG_AUTO RA DEC", "RA DEC FLUX_AUTO"])
+def test_a_second_table_under_other_commented_names_is_refused(read, header, second):
+    first = header.format("RA", "DEC", "MAG_AUTO") + "1.5 2.5 3.5\n"
+    assert len(read("a.cat", f"{first}# 2 more follow\n{first}")) == 2
+    with pytest.raises(InvalidInput, match="starts a second table"):
+        read("a.cat", first + header.format(*second.split()) + "1.5 2.5 3.5\n")
+
+
+@pytest.mark.parametrize("header", ["#,rad,rad\nid,ra,dec\n", "id,ra,dec\n# -,[rad],[rad]\n"])
+def test_radians_in_a_comment_are_not_passed_over(read, header):
+    assert read("a.csv", f"{header}1,1.0,1.0\n")["ra"].to_pylist() == pytest.approx([57.29578])
+    with pytest.raises(InvalidInput, match="which column each is for"):
+        read("a.txt", "# id ra dec\n#    rad rad\n1 1.0 1.0\n")
+
+
+@pytest.mark.parametrize("count", [2, 1_000_000])
+def test_the_empty_rows_at_the_end_of_a_spreadsheet_are_no_rows(read, count):
+    text = "id,ra,dec\r\n1,2.5,3.5\r\n,,\r\n3,2.5,3.5\r\n" + ",,\r\n" * count
+    assert read("a.csv", text)["id"].to_pylist() == [1, None, 3]
+    assert len(read("a.csv", "a,b\n1,2\n,\n")) == 2
+
+
+def test_tabs_may_stand_among_spaces(read):
+    found = read("a.txt", "id ra dec\n1\t2.5 3.5\n2 \t 4.5\t5.5\t\n")
+    assert found.to_pydict() == {"id": [1, 2], "ra": [2.5, 4.5], "dec": [3.5, 5.5]}

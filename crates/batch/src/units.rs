@@ -167,6 +167,9 @@ pub fn is_degrees(unit: &str) -> bool {
 
 /// The scale, and each name's power. So `mas / yr`, `mas yr-1` and `mas.yr**-1` have the same.
 fn factors(unit: &str) -> Option<(f64, BTreeMap<String, i32>)> {
+    // The Gaia archive used to put the quantity before a unit, as in `Angle[mas]`.
+    let bracketed = ["Angle[", "Angular Velocity["].iter().find_map(|kind| unit.strip_prefix(kind));
+    let unit = bracketed.and_then(|rest| rest.strip_suffix(']')).unwrap_or(unit);
     let unit = Some(unit).filter(|unit| unit.len() <= LONGEST_BYTES)?.replace('^', "**");
     let unit = unit.strip_prefix("10**").map_or(unit.clone(), |rest| format!("1e{rest}"));
     // `nanomaggy` does not start with a number.
@@ -180,7 +183,7 @@ fn factors(unit: &str) -> Option<(f64, BTreeMap<String, i32>)> {
         if !word.is_empty() {
             let name = word.trim_end_matches(|last| matches!(last, '0'..='9' | '-' | '+'));
             let power: i16 = if name == word { 1 } else { word[name.len()..].parse().ok()? };
-            let name = Some(name.to_owned()).filter(|name| !name.is_empty())?;
+            let name = Some(short_name(name).to_owned()).filter(|name| !name.is_empty())?;
             *powers.entry(name).or_default() += i32::from(power) * if is_inverted { -1 } else { 1 };
         }
         match &piece[word.len()..] {
@@ -191,6 +194,16 @@ fn factors(unit: &str) -> Option<(f64, BTreeMap<String, i32>)> {
         is_divisor = piece.ends_with('/') || (is_divisor && piece == " ");
     }
     Some((scale, powers))
+}
+
+fn short_name(name: &str) -> &str {
+    match name.strip_suffix('s').unwrap_or(name) {
+        "milliarcsec" | "milliarcsecond" => "mas",
+        "arcsec" | "arcsecond" => "arcsec",
+        "arcmin" | "arcminute" => "arcmin",
+        "year" => "yr",
+        _ => name,
+    }
 }
 
 #[cfg(test)]

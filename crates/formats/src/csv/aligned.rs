@@ -13,7 +13,7 @@ use std::ops::Range;
 use super::records::{Flaw, is_rule};
 use super::subheading::Line;
 
-const UNPLACED_UNITS: Flaw = "gives units, but it is not clear which column each is for; \
+pub(super) const UNPLACED_UNITS: Flaw = "gives units, but it is not clear which column each is for; \
     write `-` for a blank one, and put quotes round one that has spaces or quotes";
 
 /// Divides the line that may give units by the rule under it, if that lines up with the `names`.

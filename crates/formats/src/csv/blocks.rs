@@ -7,6 +7,7 @@ use std::iter;
 use memchr::memchr_iter;
 use skyweave_error::Result;
 
+use super::commented::names_other_columns;
 use super::layout::{Layout, NOT_TEXT, SUBSTITUTE, as_text, flawed, loss_in, newlines};
 use super::records::{Flaw, Records, is_rule, whole_records_bytes};
 use super::{delimiter_of, is_placeholder};
@@ -62,6 +63,14 @@ impl Sheet {
         Ok(Self { file, is_vizier: layout.is_vizier(), layout, reads_null_words, limits })
     }
 
+    fn records_of<'text>(&self, text: &'text str) -> Records<'text> {
+        let mut records = Records::new(text, self.layout.delimiter);
+        records.reads_null_words = self.reads_null_words;
+        // ECSV does not quote a value for having a tab.
+        records.divides_at_tabs &= self.layout.declared.is_none();
+        records
+    }
+
     /// The blocks of rows, up to the first error.
     pub(crate) fn blocks(&self) -> impl Iterator<Item = Result<Block>> + Send + use<> {
         let (file, delimiter, limits) = (self.file.clone(), self.layout.delimiter, self.limits);
@@ -69,11 +78,11 @@ impl Sheet {
             fill(&mut Vec::new(), self.layout.header_bytes, &mut contents, &file)?;
             Ok((contents, Block { text: Vec::new(), first_line: self.layout.first_line }))
         });
-        let mut state = Some(start);
+        let (mut state, has_filling) = (Some(start), self.layout.may_end_in_filling());
         iter::from_fn(move || {
             let block = state.take()?.and_then(|(mut contents, mut block)| {
                 state = block
-                    .extend(&mut contents, delimiter, limits, &file)?
+                    .extend(&mut contents, (delimiter, has_filling), limits, &file)?
                     .map(|next| Ok((contents, next)));
                 Ok(block)
             });
@@ -87,7 +96,7 @@ impl Sheet {
         let Some(text) = is_long.then(|| as_text(&block.text)) else {
             return vec![block];
         };
-        let (mut records, mut fields) = (Records::new(&text, self.layout.delimiter), Vec::new());
+        let (mut records, mut fields) = (self.records_of(&text), Vec::new());
         let (mut blocks, mut start, mut first_line) = (Vec::new(), 0, block.first_line);
         while start < text.len() {
             let is_full = (0..most_rows).all(|_| records.next_into(&mut fields) == Ok(true));
@@ -111,8 +120,7 @@ impl Sheet {
         let line_at = |position: usize| block.first_line + newlines(&bytes[..position]);
         let text = as_text(bytes);
         let (is_all_text, text) = (matches!(text, Cow::Borrowed(_)), &*text);
-        let (mut records, mut fields) = (Records::new(text, self.layout.delimiter), Vec::new());
-        records.reads_null_words = self.reads_null_words;
+        let (mut records, mut fields) = (self.records_of(text), Vec::new());
         loop {
             let found = records.next_into(&mut fields);
             let line = || line_at(records.record_start);
@@ -165,7 +173,7 @@ impl Sheet {
 
     /// What is wrong with the table, if a `comment` among its rows shows that it is not one whole.
     fn flaw_in(&self, comment: &str) -> Option<Flaw> {
-        if comment.starts_with("# %ECSV") {
+        if comment.starts_with("# %ECSV") || names_other_columns(comment, &self.layout) {
             Some(
                 "starts a second table, as where two files were joined; keep them apart in a folder",
             )
@@ -203,15 +211,30 @@ impl Block {
     fn extend(
         &mut self,
         contents: &mut Contents,
-        delimiter: u8,
+        (delimiter, has_filling): (u8, bool),
         limits: Limits,
         file: &InputFile,
     ) -> Result<Option<Self>> {
+        // Filling is left for the next block, until it is known that no row follows it.
+        let rows_bytes = |text: &[u8]| {
+            let is_filling = |line: &&[u8]| {
+                line.iter().all(|byte| *byte == delimiter || b" \r\n".contains(byte))
+            };
+            let lines = text.split_inclusive(|&byte| byte == b'\n').rev();
+            text.len()
+                - lines
+                    .take_while(|line| has_filling && is_filling(line))
+                    .map(<[u8]>::len)
+                    .sum::<usize>()
+        };
         while self.text.len() < limits.record_bytes {
             let more_bytes = limits.block_bytes.max(self.text.len());
             if fill(&mut self.text, more_bytes, contents, file)? {
+                self.text.truncate(rows_bytes(&self.text));
                 return Ok(None);
-            } else if let Some(bytes) = whole_records_bytes(&self.text, delimiter) {
+            } else if let Some(whole_bytes) = whole_records_bytes(&self.text, delimiter)
+                && let bytes @ 1.. = rows_bytes(&self.text[..whole_bytes])
+            {
                 let text = self.text.split_off(bytes);
                 return Ok(Some(Self { text, first_line: self.first_line + newlines(&self.text) }));
             }

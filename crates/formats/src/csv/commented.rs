@@ -6,10 +6,11 @@
 //! ```
 
 use std::borrow::Cow;
+use std::iter::zip;
 
-use super::layout::DELIMITERS;
+use super::layout::{DELIMITERS, Layout};
 use super::records::Records;
-use super::subheading::{is_number, is_usual, unit_in};
+use super::subheading::{is_number, is_usual, is_word, unit_in};
 use crate::positions::names_a_position;
 
 #[derive(Default)]
@@ -53,7 +54,7 @@ impl Commented {
             units.clear();
         }
         let names = split(header)?.into_iter().map(Cow::into_owned).collect();
-        Some(Self { names, units, delimiter })
+        Some(Self { names, units, descriptions: Vec::new(), delimiter })
     }
 
     /// SExtractor numbers its columns, and skips the numbers of an array's further elements.
@@ -67,7 +68,13 @@ impl Commented {
             return None;
         }
         let mut found = Self { delimiter: b' ', ..Self::default() };
-        let ends = columns.iter().skip(1).map(|column| column.0).chain([row.len().max(last) + 1]);
+        // SExtractor writes only numbers. Beside words, a spare field may be half of `NGC 253`.
+        let width = if row.iter().any(|field| is_word(field) && field.parse::<f64>().is_err()) {
+            last
+        } else {
+            row.len().max(last)
+        };
+        let ends = columns.iter().skip(1).map(|column| column.0).chain([width + 1]);
         for (&(number, [name, description, unit]), end) in columns.iter().zip(ends) {
             found.names.push(name.to_owned());
             found.names.extend((1..end - number).map(|element| format!("{name}_{element}")));
@@ -78,6 +85,28 @@ impl Commented {
     }
 }
 
+/// Whether a `comment` among the rows of a table with this `layout` names or numbers the columns in
+/// another way, as the header of a second table would.
+pub(super) fn names_other_columns(comment: &str, layout: &Layout) -> bool {
+    let (comment, names) = (comment.trim().trim_start_matches('#').trim(), &layout.names);
+    let is_known = |name: &str| names.iter().any(|known| known.eq_ignore_ascii_case(name));
+    if !layout.descriptions.is_empty()
+        && let Some((number @ 1.., [name, _, unit])) = numbered_column(comment)
+        && (is_known(name)
+            || is_word(name) && name.contains('_') && !name.contains(char::is_lowercase))
+    {
+        return names.get(number - 1).is_none_or(|known| known != name)
+            || layout.unit(number - 1).unwrap_or_default() != unit;
+    }
+    [layout.delimiter, b',', b' '].into_iter().map(|mark| fields_in(comment, mark)).any(|other| {
+        other.len() == names.len()
+            && other.iter().all(|name| is_word(name))
+            && zip(&other, names).any(|(name, known)| !name.eq_ignore_ascii_case(known))
+            && (other.iter().all(|name| is_known(name))
+                || layout.are_names_in_comments && names_a_position(&other))
+    })
+}
+
 /// The number, the name, the description and the unit in a comment such as `2 RA  Right ascension  [deg]`.
 fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
     let (number, rest) = line.split_once(char::is_whitespace)?;
@@ -85,6 +114,20 @@ fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
     let with_unit = rest.strip_suffix(']').and_then(|rest| rest.rsplit_once('['));
     let (description, unit) = with_unit.unwrap_or((rest, ""));
     Some((number.parse::<u16>().ok()?.into(), [name, description.trim(), unit]))
+}
+
+/// The fields of a `comment` that lists nothing but units, if hours or radians are among them. It
+/// cannot be passed over, for the positions would then be taken for degrees.
+pub(super) fn angles_listed_in(comment: &str, delimiter: u8) -> Option<Vec<String>> {
+    let comment = comment.trim_start().strip_prefix('#')?;
+    let units = |mark| {
+        Vec::from_iter(fields_in(comment, mark).iter().map(|it| unit_in(it, false).to_owned()))
+    };
+    [delimiter, b' '].into_iter().map(units).find(|units| {
+        units.len() > 1
+            && units.iter().all(|unit| unit.is_empty() || is_usual(unit))
+            && units.iter().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
+    })
 }
 
 /// The fields of one line, or none if it is not sound.

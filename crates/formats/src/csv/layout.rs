@@ -8,8 +8,8 @@ use arrow::datatypes::{DataType, Field};
 use memchr::memchr_iter;
 use skyweave_error::{Error, Result, invalid};
 
-use super::aligned::{align_units, check_units_are_placed};
-use super::commented::{Commented, fields_in};
+use super::aligned::{UNPLACED_UNITS, align_units, check_units_are_placed};
+use super::commented::{Commented, angles_listed_in, fields_in};
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{
     Line, Subheading, holds_numbers, is_number, is_usual, is_word, lines_after, unit_in,
@@ -29,6 +29,7 @@ pub(crate) struct Layout {
     /// and their columns there.
     pub(crate) comments: String,
     pub(crate) names: Vec<String>,
+    pub(super) are_names_in_comments: bool,
     /// The unit of each column, which may be empty. There are none without a line of units.
     units: Vec<String>,
     /// What SExtractor's numbered comments say of each column. Other tables have none.
@@ -47,6 +48,30 @@ impl Layout {
     /// Reads the `head` of `file`, which `is_all` of it or else goes on. `expected` gives the
     /// delimiter to assume, from the text that starts with the names.
     pub(super) fn of(
+        (head, is_all): (&[u8], bool),
+        file: &InputFile,
+        expected: impl FnOnce(&str) -> u8,
+        most_columns: usize,
+    ) -> Result<Self> {
+        let mut layout = Self::of_header((head, is_all), file, expected, most_columns)?;
+        if layout.declared.is_some() || !layout.units.is_empty() {
+            return Ok(layout);
+        }
+        let lines = zip(1.., head.split(|&byte| byte == b'\n'));
+        let mut above_rows =
+            lines.take_while(|(line, text)| *line < layout.first_line || text.starts_with(b"#"));
+        let listed =
+            |(line, text)| Some((line, angles_listed_in(&as_text(text), layout.delimiter)?));
+        if let Some((line, units)) = above_rows.find_map(listed) {
+            if units.len() != layout.names.len() {
+                return Err(flawed(file, line, UNPLACED_UNITS));
+            }
+            layout.units = units;
+        }
+        Ok(layout)
+    }
+
+    fn of_header(
         (head, is_all): (&[u8], bool),
         file: &InputFile,
         expected: impl FnOnce(&str) -> u8,
@@ -84,6 +109,7 @@ impl Layout {
                 names,
                 units,
                 descriptions,
+                are_names_in_comments: true,
                 declared,
                 delimiter,
                 is_ruled,
@@ -96,6 +122,7 @@ impl Layout {
             None => delimiter_in(text, expected(text)),
         };
         let (mut records, mut names) = (Records::new(text, delimiter), Vec::new());
+        records.divides_at_tabs &= declared.is_none();
         records.next_into(&mut names).map_err(|flaw| flawed(file, line, flaw))?;
         let mut end = records.position;
         let is_ended = text[..end].ends_with('\n');
@@ -157,6 +184,7 @@ impl Layout {
             names,
             units,
             descriptions: Vec::new(),
+            are_names_in_comments: false,
             declared,
             delimiter,
             is_ruled,
@@ -182,6 +210,12 @@ impl Layout {
 
     pub(super) fn unit(&self, position: usize) -> Option<&str> {
         self.units.get(position).map(String::as_str).filter(|unit| !unit.is_empty())
+    }
+
+    /// Whether lines of delimiters alone at the table's end are a spreadsheet's filling. Each row of a
+    /// table of positions has some value, but in another table they may be rows of nulls.
+    pub(super) fn may_end_in_filling(&self) -> bool {
+        self.declared.is_none() && names_a_position(&self.names)
     }
 
     pub(super) fn is_vizier(&self) -> bool {

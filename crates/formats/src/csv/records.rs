@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use memchr::{memchr, memchr2, memrchr};
+use memchr::{memchr, memchr2, memchr3, memrchr};
 
 /// What the archives write for a missing value, in a column of any type.
 pub(super) const NULL_WORDS: [&str; 2] = ["null", "NULL"];
@@ -20,6 +20,8 @@ pub(super) struct Records<'text> {
     pub(super) record_start: usize,
     /// Whether one of the [`NULL_WORDS`] without quotes is given as an empty field.
     pub(super) reads_null_words: bool,
+    /// Whether a tab is as good as a space between two fields.
+    pub(super) divides_at_tabs: bool,
     /// Whether that record starts with `#`. It may then be a comment, in which quotes mean nothing,
     /// so it ends with its line, and has no fields unless they are sound.
     pub(super) is_hashed: bool,
@@ -35,6 +37,7 @@ impl<'text> Records<'text> {
             position: 0,
             record_start: 0,
             reads_null_words: false,
+            divides_at_tabs: delimiter == b' ',
             is_hashed: false,
             has_line_break: false,
         }
@@ -125,7 +128,7 @@ impl<'text> Records<'text> {
     fn skip_padding(&mut self) -> Option<u8> {
         loop {
             let byte = *self.text.as_bytes().get(self.position)?;
-            if !is_padding(byte) {
+            if !is_padding(byte) && (byte != b'\t' || !self.divides_at_tabs) {
                 return Some(byte);
             }
             self.position += 1;
@@ -134,7 +137,11 @@ impl<'text> Records<'text> {
 
     fn bare(&mut self) -> &'text str {
         let rest = &self.text[self.position..];
-        let length = memchr2(self.delimiter, b'\n', rest.as_bytes()).unwrap_or(rest.len());
+        let length = match self.delimiter {
+            b' ' if self.divides_at_tabs => memchr3(b' ', b'\t', b'\n', rest.as_bytes()),
+            delimiter => memchr2(delimiter, b'\n', rest.as_bytes()),
+        };
+        let length = length.unwrap_or(rest.len());
         self.position += length;
         let last = rest.as_bytes()[..length].iter().rposition(|&byte| !is_padding(byte));
         let field = &rest[..last.map_or(0, |last| last + 1)];

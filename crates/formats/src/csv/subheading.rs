@@ -10,8 +10,9 @@ const SAMPLE_ROWS: usize = 20;
 
 /// Units that show a line to be one of units even if no rule follows it. None is a single letter,
 /// for that could be a band or a spectral class.
-const USUAL_UNITS: &str = "deg degree degrees rad radian radians hour hours hourangle arcmin \
-    arcsec mas mas/yr arcsec/yr mag Jy mJy uJy nJy pc kpc Mpc km/s m/s yr day days Msun solMass";
+const USUAL_UNITS: &str = "deg degs degree degrees rad rads radian radians hr hrs hour hours \
+    hourangle arcmin arcsec mas mas/yr arcsec/yr mag Jy mJy uJy nJy \
+    pc kpc Mpc km/s m/s yr day days Msun solMass";
 
 const WORDS_ABOVE_NUMBERS: Flaw = "has only words above columns of numbers; if it names the \
     columns, delete the lines above it, and if it gives units, put it right under the names with a \
