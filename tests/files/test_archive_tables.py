@@ -44,9 +44,15 @@ def values(table):
         ],
     ],
 )
-def test_the_samples_of_astropy_have_the_values_that_it_reads(select, name, options):
-    expected = astropy.io.ascii.read(str(SAMPLES / name), **options)
-    assert select(SAMPLES / name).to_arrow().to_pydict() == values(expected)
+def test_the_samples_of_astropy_have_the_values_that_it_reads(select, tmp_path, name, options):
+    expected = astropy.io.ascii.read(str(path := SAMPLES / name), **options)
+    if name == "cds/multi/lp944-20.dat":
+        # astropy has cut this sample short, and left the whole table's count in its ReadMe.
+        (tmp_path / "ReadMe").write_text(
+            path.with_name("ReadMe").read_text().replace("14390", "18")
+        )
+        (path := tmp_path / path.name).write_bytes((SAMPLES / name).read_bytes())
+    assert select(path).to_arrow().to_pydict() == values(expected)
 
 
 @pytest.mark.filterwarnings("ignore")

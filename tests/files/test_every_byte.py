@@ -108,3 +108,15 @@ def test_the_empty_rows_at_the_end_of_a_spreadsheet_are_no_rows(read, count):
 def test_tabs_may_stand_among_spaces(read):
     found = read("a.txt", "id ra dec\n1\t2.5 3.5\n2 \t 4.5\t5.5\t\n")
     assert found.to_pydict() == {"id": [1, 2], "ra": [2.5, 4.5], "dec": [3.5, 5.5]}
+
+
+def test_ids_that_look_like_fractions_come_back_as_they_were_written(read):
+    found = read("a.csv", "id,name,centroid,host_id\n1.1,1E5,1.10,7.0\n1.10,2E3,2.5,\n")
+    assert list(found.to_pydict().values()) == [
+        ["1.1", "1.10"],
+        ["1E5", "2E3"],
+        [1.1, 2.5],
+        [7, None],
+    ]
+    declared = "#Column\tImage\t(A4)\tImage\t[ucd=meta.id]\nImage\n \n----\n1.1 \n1.10\n"
+    assert read("a.tsv", declared)["Image"].to_pylist() == ["1.1", "1.10"]

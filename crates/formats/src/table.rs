@@ -325,10 +325,13 @@ impl Table {
         Ok(Self { source, selection, ..self.clone() })
     }
 
-    /// The same table, but if it is CSV, any leading zeros of the ids in this column are kept.
+    /// The same table, but if it is CSV, the ids in this column keep their zeros and their points.
     pub fn with_ids_in(self, name: Option<&str>) -> Result<Self> {
-        let needs_text =
-            |name: &&str| self.source.doubt_about(name).is_some_and(|of| of != Doubt::Plus);
+        let schema = self.schema();
+        let needs_text = |name: &&str| {
+            self.source.doubt_about(name).is_some_and(|of| of != Doubt::Plus)
+                || schema.field_with_name(name).is_ok_and(|field| field.data_type().is_floating())
+        };
         match name.filter(needs_text) {
             Some(name) => self.with_text_in(&[name]),
             None => Ok(self),

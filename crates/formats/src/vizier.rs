@@ -21,6 +21,8 @@ pub(crate) struct Declarations {
     frames: Vec<OtherFrame>,
     /// The metadata of each column, by its name.
     labels: HashMap<String, Vec<(String, String)>>,
+    /// The columns whose format is like `A4`.
+    of_characters: HashSet<String>,
 }
 
 impl Declarations {
@@ -31,11 +33,22 @@ impl Declarations {
             let Some((keyword, rest)) = line.split_once(['\t', ' ']) else { continue };
             match keyword.trim_end_matches(':').to_lowercase().as_str() {
                 "coosys" => found.frames.extend(frame_in(rest)),
-                "column" => found.labels.extend(labels_in(rest)),
+                "column" => {
+                    found.labels.extend(labels_in(rest));
+                    let mut words = rest.split_whitespace();
+                    let name = words.next().filter(|_| {
+                        words.next().is_some_and(|it| it.starts_with("(A") || it.starts_with("(a"))
+                    });
+                    found.of_characters.extend(name.map(str::to_owned));
+                }
                 _ => {}
             }
         }
         found
+    }
+
+    pub(crate) fn is_of_characters(&self, name: &str) -> bool {
+        self.of_characters.contains(name)
     }
 
     /// Gives each of a file's `fields` what is declared for it.

@@ -13,6 +13,7 @@ mod records;
 mod strays;
 mod subheading;
 mod survey;
+mod typing;
 mod values;
 mod write;
 
@@ -22,6 +23,7 @@ pub(crate) use blocks::{Block, Sheet};
 pub use memory::read_csv;
 pub(crate) use read::Files;
 pub(crate) use survey::{COMMENT_OR_ROW, looks_like_a_row};
+pub(crate) use typing::field_for;
 pub(crate) use values::{Column, Fit, is_placeholder, number};
 pub(crate) use write::write;
 pub use write::{csv_header, csv_rows};

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use skyweave_batch::{NUMBERS_AND_WORDS, is_named_as_motion};
+use skyweave_batch::NUMBERS_AND_WORDS;
 use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
 use super::layout::flawed;
 use super::strays::Census;
 use super::survey::{Rows, Survey};
+use super::typing::{Hints, names_an_id, type_of};
 use super::values::{Column, Fit, is_label};
 use crate::batch::{Batches, assemble};
 use crate::columns::{self, FileColumns};
@@ -21,6 +22,7 @@ use crate::parallel::{Job, in_order};
 use crate::recipe;
 use crate::sequential::Jobs;
 use crate::source::{Doubt, Selection, Source};
+use crate::vizier::Declarations;
 
 pub(crate) struct Files {
     schema: SchemaRef,
@@ -126,13 +128,10 @@ impl Files {
         let has_unit = |column: usize| {
             parts.iter().any(|part| part.sheet.layout.unit(part.positions[column]).is_some())
         };
+        let declared = Declarations::in_comments(&sheets[0].layout.comments);
         let data_type = |(column, fit): (usize, &Fit)| {
-            if is_named_as_motion(&names[column]) {
-                return fit.type_of_amounts();
-            }
-            let are_padded_numbers =
-                || has_unit(column) || (!is_label(&names[column]) && fit.shows_numbers());
-            if fit.is_padded() && !are_padded_numbers() { DataType::Utf8 } else { fit.data_type() }
+            let is_of_characters = declared.is_of_characters(&names[column]);
+            type_of(&names[column], *fit, Hints { has_unit: has_unit(column), is_of_characters })
         };
         let types: Vec<_> = fits.iter().enumerate().map(data_type).collect();
         let earlier: Vec<_> = earlier_fits.iter().map(|fit| fit.literal_type()).collect();
@@ -150,7 +149,9 @@ impl Files {
                 && let Some(word) = census.word_among_numbers(shows_amounts)
             {
                 Some((Doubt::Mixed, Some(word)))
-            } else if fit.is_padded() && kind.is_numeric() {
+            } else if (fit.is_padded() && kind.is_numeric())
+                || (kind.is_floating() && names_an_id(&names[column]))
+            {
                 Some((Doubt::Zeros, None))
             } else {
                 (fit.has_plus() && kind.is_integer()).then_some((Doubt::Plus, None))

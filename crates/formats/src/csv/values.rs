@@ -42,6 +42,10 @@ const LITERAL_TEXT: u8 = 8;
 /// A minus sign or a decimal point, which a label of digits would not have.
 const NUMERIC_SIGN: u8 = 16;
 const PLUS: u8 = 32;
+/// A number that would not come back from a double as it was written, such as `1.10` or `1E5`.
+const RESPELT: u8 = 64;
+/// One such as `7.0`, which a double would not tell from `7`.
+const POINT_ZERO: u8 = 128;
 
 /// The placeholders that every release has known.
 const FIRST_PLACEHOLDERS: [&str; 9] =
@@ -67,7 +71,12 @@ impl Fit {
                     && leading_digits(fraction) == fraction.len() =>
             {
                 self.every &= FLOAT;
-                self.some |= NUMERIC_SIGN;
+                let is_respelt = matches!(fraction, [] | [_, .., b'0'])
+                    || matches!(digits, [b'0', _, ..])
+                    || digits.len() + fraction.len() > 1 + f64::DIGITS as usize;
+                self.some |= NUMERIC_SIGN
+                    | bit_if(is_respelt, RESPELT)
+                    | bit_if(fraction == b"0", POINT_ZERO);
             }
             _ => self.admit_rarer(field, unsigned),
         }
@@ -102,6 +111,7 @@ impl Fit {
             Ok(value) if value.is_nan() => self.some |= NAN,
             // `12e345` is a name. Only `inf`, spelt out, may be other than finite.
             Ok(value) => {
+                self.some |= RESPELT;
                 self.every &= bit_if(value.is_finite() || unsigned[0].is_ascii_alphabetic(), FLOAT);
             }
             Err(_) if boolean(field).is_some() => self.every &= BOOLEAN,
@@ -163,6 +173,11 @@ impl Fit {
 
     pub(super) fn has_nan(self) -> bool {
         self.some & NAN != 0
+    }
+
+    /// Whether doubles would lose the way in which some value is written.
+    pub(super) fn would_be_respelt(self) -> bool {
+        self.some & RESPELT != 0 || (self.some & POINT_ZERO != 0 && self.most_digits > 0)
     }
 
     /// Whether some whole number has a `+`.

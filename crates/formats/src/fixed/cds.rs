@@ -15,7 +15,7 @@ use arrow::datatypes::DataType;
 use glob::Pattern;
 use skyweave_error::{Result, invalid};
 
-use super::{BLOCK_BYTES, Heading, Span};
+use super::{BLOCK_BYTES, Gaps, Heading, Span};
 use crate::format::Format;
 use crate::input::InputFile;
 use crate::text::decode;
@@ -23,7 +23,7 @@ use crate::text::decode;
 /// The description in the first `lines` of `file`, or else in a `ReadMe` beside it.
 pub(super) fn heading(file: &InputFile, lines: &[&str]) -> Result<Option<Heading>> {
     if let Some(title) = lines.iter().position(|line| is_title(line)) {
-        let spans = spans(&lines[title..], file)?;
+        let heading = described(&lines[title..], file)?;
         // Notes may follow the description. The rows come after the last rule.
         let end = lines.iter().rposition(|line| is_rule(line)).unwrap_or(title) + 1;
         if lines.get(end).is_some_and(|line| line.starts_with("(End)"))
@@ -34,11 +34,11 @@ pub(super) fn heading(file: &InputFile, lines: &[&str]) -> Result<Option<Heading
         if lines[title..end]
             .split(|line| is_rule(line))
             .skip(3)
-            .any(|notes| are_rows(notes, &spans))
+            .any(|notes| are_rows(notes, &heading.spans))
         {
             return Err(invalid!("{file} has a line of dashes below some of its rows; delete it"));
         }
-        return Ok(Some(Heading { spans, lines: end }));
+        return Ok(Some(Heading { lines: end, ..heading }));
     } else if Format::of(&file.path).is_ok() {
         return Ok(None);
     }
@@ -50,7 +50,17 @@ pub(super) fn heading(file: &InputFile, lines: &[&str]) -> Result<Option<Heading
     let lines = Vec::from_iter(text.lines());
     let title =
         lines.iter().position(|line| is_title(line) && line.split([' ', ',', ':']).any(is_named));
-    title.map(|title| Ok(Heading { spans: spans(&lines[title..], &readme)?, lines: 0 })).transpose()
+    // The summary above the descriptions gives each file's name, its width and its rows.
+    let summary = lines.iter().take_while(|line| !is_title(line));
+    let stated_rows =
+        summary.skip_while(|line| !line.starts_with("File Summary")).find_map(|line| {
+            let mut words = line.split_whitespace();
+            words.next().filter(|&listed| listed == name.trim_end_matches(".gz"))?;
+            words.next()?.parse::<usize>().ok().and(words.next()?.parse().ok())
+        });
+    title
+        .map(|title| Ok(Heading { stated_rows, ..described(&lines[title..], &readme)? }))
+        .transpose()
 }
 
 /// Whether these `lines` have numbers where the `spans` say, and nothing else there.
@@ -73,7 +83,7 @@ fn is_rule(line: &str) -> bool {
 }
 
 /// The columns of the description that these `lines` of `file` start with.
-fn spans(lines: &[&str], file: &InputFile) -> Result<Vec<Span>> {
+fn described(lines: &[&str], file: &InputFile) -> Result<Heading> {
     let unsound = |line: &str| {
         invalid!(
             "{file} has no sound description of its columns at `{:.60}`; correct it",
@@ -91,12 +101,14 @@ fn spans(lines: &[&str], file: &InputFile) -> Result<Vec<Span>> {
             _ => columns.push(column(line).ok_or_else(|| unsound(line))?),
         }
     }
+    let gaps = Gaps::between(columns.iter().map(|(span, _)| span.place.clone()));
     // These only fill the space between the others.
     columns.retain(|(span, _)| span.field.name() != "---");
     if columns.is_empty() {
         return Err(unsound(lines[0]));
     }
-    Ok(columns.into_iter().map(|(span, explanation)| explained(span, &explanation)).collect())
+    let spans = columns.into_iter().map(|(span, explanation)| explained(span, &explanation));
+    Ok(Heading { spans: spans.collect(), gaps, counts_bytes: true, stated_rows: None, lines: 0 })
 }
 
 /// The column that `line` describes, and the start of its explanation.

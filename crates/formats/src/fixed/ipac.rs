@@ -10,7 +10,7 @@
 
 use arrow::datatypes::DataType;
 
-use super::{Heading, Span};
+use super::{Gaps, Heading, Span};
 use crate::frames::OtherFrame;
 
 /// What the first `lines` of a file say, if they are such a header.
@@ -33,15 +33,23 @@ pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
         span.stands_apart = true;
         span.null = Some(cell(3, column).unwrap_or("null").to_owned());
         span.label("unit", cell(2, column).unwrap_or_default().trim_matches('-'));
-        let kind = match cell(1, column) {
-            Some(declared) => type_named(declared.trim_matches([' ', '-']))?,
-            None => type_that_fits(&mut span, &lines[start + 1..]),
-        };
-        span.field.set_data_type(kind);
+        match cell(1, column) {
+            Some(kind) => span.field.set_data_type(type_named(kind.trim_matches([' ', '-']))?),
+            None => (span.field, span.is_guessed) = (span.field_for(&lines[start + 1..]), true),
+        }
         frame.as_ref().inspect(|frame| frame.mark_by_default(&mut span.field));
         spans.push(span);
     }
-    (!spans.is_empty()).then_some(Heading { spans, lines: start + cells.len() })
+    let stated_rows = keyword(&lines[..start], "RowsRetrieved").and_then(|rows| rows.parse().ok());
+    // Each column looks under its own bars.
+    let gaps = Gaps::between(std::iter::once(0..bar + 1));
+    (!spans.is_empty()).then_some(Heading {
+        spans,
+        gaps,
+        counts_bytes: false,
+        stated_rows,
+        lines: start + cells.len(),
+    })
 }
 
 /// A type may be cut down to its first letters.
@@ -56,17 +64,9 @@ fn type_named(name: &str) -> Option<DataType> {
     types.into_iter().find(|(names, _)| is_meant(names)).map(|(_, kind)| kind)
 }
 
-/// The narrowest type for the first `rows` of a column that declares none.
-fn type_that_fits(span: &mut Span, rows: &[&str]) -> DataType {
-    let fits = |kind: &DataType| {
-        span.field.set_data_type(kind.clone());
-        span.decode(rows).is_ok()
-    };
-    [DataType::Int64, DataType::Float64].into_iter().find(fits).unwrap_or(DataType::Utf8)
-}
-
 fn keyword(lines: &[&str], key: &str) -> Option<String> {
     let mut pairs = lines.iter().filter_map(|line| line.strip_prefix('\\')?.split_once('='));
     let (_, value) = pairs.find(|(name, _)| name.trim_end().eq_ignore_ascii_case(key))?;
-    Some(value.trim_matches([' ', '\'', '"']).to_owned())
+    // A remark may follow the value, as in FITS.
+    Some(value.split('/').next()?.trim_matches([' ', '\'', '"']).to_owned())
 }

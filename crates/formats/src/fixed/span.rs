@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field};
 
-use crate::csv::Column;
+use crate::csv::{Column, field_for};
 
 pub(crate) struct Span {
     pub(crate) field: Field,
@@ -17,12 +17,21 @@ pub(crate) struct Span {
     pub(crate) stands_apart: bool,
     /// How many digits are decimals in a number that has no point, as in Fortran.
     pub(crate) implied_decimals: u8,
+    /// Whether its type was found from the first rows, and so may not suit later ones.
+    pub(crate) is_guessed: bool,
 }
 
 impl Span {
     pub(crate) fn new(name: &str, data_type: DataType, place: Range<usize>) -> Self {
         let field = Field::new(name, data_type, true);
-        Self { field, place, null: None, stands_apart: false, implied_decimals: 0 }
+        Self {
+            field,
+            place,
+            null: None,
+            stands_apart: false,
+            implied_decimals: 0,
+            is_guessed: false,
+        }
     }
 
     /// The type of a Fortran format, such as `F9.5`.
@@ -48,6 +57,12 @@ impl Span {
             || (length < self.place.end && self.field.data_type().is_numeric())
     }
 
+    /// The column as these `rows` show it to be.
+    pub(super) fn field_for(&self, rows: &[&str]) -> Field {
+        let values = rows.iter().map(|line| characters_at(line, self.place.clone()).trim_ascii());
+        field_for(self.field.name(), values.filter(|&value| Some(value) != self.null.as_deref()))
+    }
+
     /// Its values in these `rows`, or else the first row that has a flaw, and the flaw.
     pub(crate) fn decode(&self, rows: &[&str]) -> Result<ArrayRef, (usize, String)> {
         let (name, kind) = (self.field.name(), self.field.data_type());
@@ -57,12 +72,7 @@ impl Span {
             null.and_then(|null| null.parse::<f64>().ok()).filter(|_| kind.is_numeric());
         let mut column = Column::new(kind, rows.len(), false);
         for (row, line) in rows.iter().enumerate() {
-            let is_ascii = line.as_bytes()[..line.len().min(end + 1)].is_ascii();
-            let offset = |at: usize| match is_ascii {
-                true => at.min(line.len()),
-                false => line.char_indices().nth(at).map_or(line.len(), |(offset, _)| offset),
-            };
-            let cut = |start, end| line[offset(start)..offset(end)].trim_ascii();
+            let cut = |start, end| characters_at(line, start..end).trim_ascii();
             let text = cut(start, end);
             if self.stands_apart
                 && !(cut(start - 1, start).is_empty() && cut(end, end + 1).is_empty())
@@ -86,6 +96,22 @@ impl Span {
                 (row, format!("has `{text:.40}` in `{name}`, where its header says {wanted}; correct either"))
             })?;
         }
+        if self.is_guessed && kind.is_numeric() && self.field_for(rows).data_type().is_string() {
+            let flaw = format!(
+                "begins rows whose `{name}` would change as numbers; give the header a line of types"
+            );
+            return Err((0, flaw));
+        }
         Ok(column.finish())
     }
+}
+
+/// As much of that `place` as `line` has.
+pub(super) fn characters_at(line: &str, place: Range<usize>) -> &str {
+    let is_ascii = line.as_bytes()[..line.len().min(place.end)].is_ascii();
+    let offset = |at: usize| match is_ascii {
+        true => at.min(line.len()),
+        false => line.char_indices().nth(at).map_or(line.len(), |(offset, _)| offset),
+    };
+    &line[offset(place.start)..offset(place.end)]
 }
