@@ -44,7 +44,8 @@ pub(crate) fn find(address: &str) -> Result<Option<Found>> {
     let find = || async {
         let mut reply = ask(address, &(0..1)).await?;
         match (reply.status(), range_in(&reply)) {
-            (StatusCode::NOT_FOUND | StatusCode::GONE, _) => Ok(None),
+            // The download services of archives call a name that they do not know a bad request.
+            (StatusCode::NOT_FOUND | StatusCode::GONE | StatusCode::BAD_REQUEST, _) => Ok(None),
             (StatusCode::PARTIAL_CONTENT, Some((_, size_bytes))) => {
                 let file = WebFile { address: address.into(), size_bytes, stamp: stamp_of(&reply) };
                 Ok(Some(Found::InParts(Arc::new(file))))
@@ -68,9 +69,12 @@ impl WebFile {
         let address = &self.address;
         let get = || async {
             let reply = ask(address, &piece).await?;
+            // A server may answer with the whole file if that is what was asked for.
+            let whole = (reply.status() == StatusCode::OK && piece == (0..self.size_bytes))
+                .then(|| (0, reply.content_length().unwrap_or(self.size_bytes)));
             if !reply.status().is_success() {
                 return Err(refusal(address, reply.status()));
-            } else if range_in(&reply) != Some((piece.start, self.size_bytes))
+            } else if range_in(&reply).or(whole) != Some((piece.start, self.size_bytes))
                 || stamp_of(&reply) != self.stamp
             {
                 return Err(invalid!("{address} changed after it was opened; open it again"));
