@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable, Iterator, KeysView, Mapping, Set
+from contextlib import suppress
 from itertools import compress
 from numbers import Real
 from typing import TYPE_CHECKING, Any
@@ -24,6 +25,10 @@ _FROM_ASTROPY = {"table_meta_yaml": "datatype: []"}
 def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names | None]) -> pa.Table:
     """An astropy table, in the frame that its keywords declare. A `SkyCoord` has its own."""
     keywords = {str(key).upper(): value for key, value in table.meta.items()}
+    if isinstance(of_ipac := keywords.get("KEYWORDS"), Mapping):
+        for key, entry in of_ipac.items():
+            value = entry.get("value") if isinstance(entry, Mapping) else entry
+            keywords.setdefault(str(key).upper(), str(value).partition("/")[0].strip(" '\""))
     # A keyword may come with its comment.
     keywords = {key: v[0] if isinstance(v, tuple) and v else v for key, v in keywords.items()}
     keywords = {key: str(v).strip() for key, v in keywords.items() if isinstance(v, str | Real)}
@@ -61,7 +66,7 @@ def table_of(
         for name in [name for name in position if name not in bare]:
             if (factor := _degrees_in(name, units[name])) != 1:
                 names.check_may_convert(known)
-                arrays[name] = _scaled(name, arrays[name], factor)
+                arrays[name] = _scaled(name, arrays[name], factor, names)
                 # Beside an RA in hours, a declination can only be in degrees.
                 if name != position[0] or round(factor, 9) != 15:
                     unsure = {half: {"other_half_in": str(units[name])} for half in bare}
@@ -103,9 +108,16 @@ def _degrees_in(name: str, unit: Any) -> float:
     return unit.to("deg")
 
 
-def _scaled(name: str, array: pa.Array, factor: float) -> pa.Array:
+def _scaled(name: str, array: pa.Array, factor: float, names: Names) -> pa.Array:
+    """A value that stands for a missing one is looked for first, in the column's own unit."""
     import pyarrow.compute as pc
 
+    for text in (text for column, text in names.null or () if column in (None, name)):
+        # Such a null may be a word, or beyond the column's type.
+        with suppress(ValueError):
+            array = pc.if_else(
+                pc.equal(array, pa.scalar(float(text)).cast(array.type)), None, array
+            )
     try:
         return pc.multiply(array.cast(pa.float64(), safe=False), factor)
     except pa.ArrowInvalid as cause:

@@ -78,6 +78,8 @@ def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
     # A column that is renamed or computed may come from any other.
     agreement = _Agreement(whole, read if {*read} <= {*whole.names} else whole.names)
     is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
+    unproven = {name for name, kind, *_ in _meaning_of(scanner.projected_schema) if kind == "unit"}
+    unproven &= {*read} & {*whole.names}
     for batch, file in scanner.scan_batches():
         if is_instance(file, "pyarrow.dataset", "FileFragment"):
             if is_labelled:
@@ -85,7 +87,33 @@ def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
                 agreement.check("the first file", whole)
                 is_labelled = False
             agreement.check(file.path, file.physical_schema)
+            unproven -= {name for name in unproven if _is_as_stored(name, batch[name], file)}
         yield batch
+
+
+def _is_as_stored(name: str, values: pa.Array, file: Any) -> bool:
+    """Whether these values show that a scanner gives a column as its `file` has it.
+
+    Zeros and missing values show nothing, for they are the same in any unit.
+    """
+    import pyarrow.compute as pc
+
+    def numbers(column: pa.Array) -> pa.Array:
+        while isinstance(column, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray):
+            column = column.flatten()
+        is_numeric = pa.types.is_integer(column.type) or pa.types.is_floating(column.type)
+        return column.cast(pa.float32(), safe=False) if is_numeric else pa.array([], pa.float32())
+
+    unseen = numbers(values)
+    if not len(unseen := unseen.filter(pc.greater(pc.abs(unseen), 0))[:1000]):
+        return False
+    for stored in file.to_batches(columns=[name]):
+        if not len(unseen := unseen.filter(pc.invert(pc.is_in(unseen, numbers(stored[name]))))):
+            return True
+    raise InvalidInput(
+        f"the scanner's '{name}' has other values than in {file.path}, so that file's unit may not "
+        "be theirs; give a new name to a column that you compute"
+    )
 
 
 class _Agreement:

@@ -56,7 +56,10 @@ impl Input {
             .then(|| ColumnNames::positions_by_name(&self.table.schema()))
             .and_then(|columns| self.table.converting_instead(&columns));
         let both = by_name.as_ref().and_then(Table::as_read_earlier);
-        [self.table.as_read_earlier(), by_name, both].into_iter().flatten().collect()
+        let earlier = self.table.as_read_earlier();
+        // This release stores that of the same table if it has come without its notes.
+        let masked = earlier.as_ref().and_then(|table| table.with_bare_masks().ok()?);
+        [earlier, masked, by_name, both].into_iter().flatten().collect()
     }
 
     fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {

@@ -74,15 +74,18 @@ impl OtherFrame {
 /// Marks the `number`th column of a table, counting from 1, if FITS keywords declare another frame
 /// for it. The column's own keywords overrule the table's.
 pub fn mark_frame(keyword: impl Fn(&str) -> Option<String>, number: usize, field: &mut Field) {
-    // Where EPOCH is 1950 or 2000, it may only be the old name of EQUINOX.
-    let epoch = keyword("EPOCH").filter(|epoch| !matches!(year(epoch), Some(1950.0 | 2000.0)));
-    mark_epoch(epoch.as_deref(), field);
+    mark_epoch(epoch_of_keywords(&keyword).as_deref(), field);
     let [system, equinox] = ["RADE", "EQUI"].map(|stem| keyword(&format!("{stem}{number}")));
     if system.is_some() || equinox.is_some() {
         OtherFrame::new(system.as_deref(), equinox.as_deref()).inspect(|frame| frame.mark(field));
     } else if let Some(frame) = OtherFrame::of_keywords(keyword) {
         frame.mark_by_default(field);
     }
+}
+
+/// The epoch that FITS keywords declare. Where it is 1950 or 2000, EPOCH may only be the old name of EQUINOX.
+pub(crate) fn epoch_of_keywords(keyword: impl Fn(&str) -> Option<String>) -> Option<String> {
+    keyword("EPOCH").filter(|epoch| !matches!(year(epoch), Some(1950.0 | 2000.0)))
 }
 
 /// Marks a column with the `epoch` that its file declares for it, if that is a Julian year.

@@ -115,7 +115,7 @@ impl Column {
 }
 
 /// The mask of a column of arrays has the same shape, and applies to each element.
-fn apply_mask(values: &ArrayRef, mask: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+pub(crate) fn apply_mask(values: &ArrayRef, mask: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     if let Some(mask) = mask.as_boolean_opt() {
         return nullif(values, mask);
     }

@@ -18,6 +18,7 @@ pub(crate) use time::{TimeFormat, time_column};
 
 use crate::columns::loosened;
 use crate::ecsv::{Header, yaml_text};
+use crate::frames::mark_epoch;
 use crate::packed::Shape;
 use crate::recipe::{Column, Recipe};
 
@@ -77,6 +78,9 @@ impl<'a> Stored<'a> {
         }
         if let Some(frame) = &header.frame {
             columns.iter_mut().for_each(|column| frame.mark_by_default(&mut column.field));
+        }
+        for column in &mut columns {
+            mark_epoch(header.epoch.as_deref(), &mut column.field);
         }
         Self { columns, positions }
     }

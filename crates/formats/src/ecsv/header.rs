@@ -8,7 +8,7 @@ use yaml_rust2::parser::{Event, MarkedEventReceiver, Parser};
 use yaml_rust2::scanner::{Marker, Scanner, TScalarStyle, Token, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
-use crate::frames::OtherFrame;
+use crate::frames::{OtherFrame, epoch_of_keywords};
 use crate::packed::{Element, Shape};
 
 const DATATYPES: [(&str, DataType); 13] = [
@@ -46,6 +46,7 @@ pub(crate) struct Header {
     pub(crate) serialized: Yaml,
     /// astropy keeps the keywords of a table that came from FITS, and so its frame.
     pub(crate) frame: Option<OtherFrame>,
+    pub(crate) epoch: Option<String>,
     pub(crate) is_from_astropy: bool,
 }
 
@@ -69,9 +70,11 @@ impl Header {
                 map.as_hash()?
                     .iter()
                     .find(|(name, _)| is_key(name))
-                    .and_then(|(_, value)| text(value))
+                    .and_then(|(_, value)| text(value).or_else(|| text(&value["value"])))
             };
-            maps(&header["meta"]).iter().find_map(in_map)
+            // Those of an IPAC table lie one level down.
+            let top = maps(&header["meta"]).iter();
+            top.clone().chain(top.flat_map(|map| maps(&map["keywords"]))).find_map(in_map)
         };
         Some(Self {
             fields,
@@ -79,6 +82,7 @@ impl Header {
             delimiter,
             serialized: serialized.unwrap_or(Yaml::Null),
             frame: OtherFrame::of_keywords(keyword),
+            epoch: epoch_of_keywords(keyword),
             is_from_astropy: header["schema"]
                 .as_str()
                 .is_some_and(|name| name.starts_with("astropy")),

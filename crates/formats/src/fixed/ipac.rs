@@ -11,7 +11,7 @@
 use arrow::datatypes::DataType;
 
 use super::{Gaps, Heading, Span};
-use crate::frames::OtherFrame;
+use crate::frames::{OtherFrame, epoch_of_keywords, mark_epoch};
 
 /// What the first `lines` of a file say, if they are such a header.
 pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
@@ -25,6 +25,7 @@ pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
         return None;
     }
     let frame = OtherFrame::of_keywords(|key| keyword(&lines[..start], key));
+    let epoch = epoch_of_keywords(|key| keyword(&lines[..start], key));
     let (names, mut spans, mut bar) = (cells.first()?, Vec::new(), 0);
     for (column, name) in names.iter().enumerate().take(names.len() - 1).skip(1) {
         let place = bar + 1..bar + 1 + name.chars().count();
@@ -38,6 +39,7 @@ pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
             None => (span.field, span.is_guessed) = (span.field_for(&lines[start + 1..]), true),
         }
         frame.as_ref().inspect(|frame| frame.mark_by_default(&mut span.field));
+        mark_epoch(epoch.as_deref(), &mut span.field);
         spans.push(span);
     }
     let stated_rows = keyword(&lines[..start], "RowsRetrieved").and_then(|rows| rows.parse().ok());

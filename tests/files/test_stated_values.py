@@ -1,0 +1,65 @@
+"""Nulls, masks, units, frames and times that a table or its caller states are never dropped."""
+
+import astropy.units as u
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from astropy.table import MaskedColumn, Table
+
+import skyweave
+from skyweave import InvalidInput
+
+TWO = {"id": [1, 2], "ra": [10.0, 20.0], "dec": [5.0, 6.0]}
+
+
+def test_null_reaches_the_values_inside_structures_and_lists(sky, name):
+    inside = {
+        "candidate": [{"mag": -999.0, "note": "-999"}, None],
+        "earlier": [[{"mag": 18.0}], [{"mag": -999.0}]],
+        "pair": np.array([[1, -999], [2, 3]]),
+        "zero": [-0.0, 1.0],
+    }
+    sky.ingest(name, TWO | inside, null=[-999, 0])
+    assert sky.search(name).to_arrow().sort_by("id").select(list(inside)).to_pydict() == {
+        "candidate": [{"mag": None, "note": None}, None],
+        "earlier": [[{"mag": 18.0}], [{"mag": None}]],
+        "pair": [[1, None], [2, 3]],
+        "zero": [None, 1.0],
+    }
+
+
+def test_a_mask_holds_after_another_library_has_dropped_its_note(load, tmp_path):
+    Table(TWO | {"mag": MaskedColumn([17.0, 99.0], mask=[0, 1])}).write(
+        path := tmp_path / "a.parquet"
+    )
+    pd.read_parquet(path).to_parquet(again := tmp_path / "b.parquet")
+    for table in pd.read_parquet(path), pq.read_table(path).rename_columns({"id": "oid"}), again:
+        assert load(table).to_arrow()["mag"].to_pylist() == [17.0, None]
+
+
+def test_a_column_that_a_scanner_computes_does_not_keep_the_old_unit(load, tmp_path):
+    Table(TWO | {"flux": [0.0, 1.0] * u.Jy}).write(tmp_path / "a.parquet")
+    columns = {name: ds.field(name) for name in [*TWO, "flux"]}
+    assert load(ds.dataset(tmp_path).scanner(columns=columns)).to_astropy()["flux"].unit == u.Jy
+    with pytest.raises(InvalidInput, match=r"'flux' has other values.*a new name"):
+        load(ds.dataset(tmp_path).scanner(columns=columns | {"flux": ds.field("flux") * 1000}))
+
+
+def test_an_astropy_table_has_the_frame_and_the_nulls_of_its_file(tmp_path):
+    old = Table(TWO, meta={"keywords": {"EQUINOX": {"value": "B1950"}}})
+    old.write(tmp_path / "a.ecsv")
+    for table in old, tmp_path / "a.ecsv":
+        with pytest.raises(InvalidInput, match="B1950"):
+            len(skyweave.match(table, TWO, 1))
+    radians = Table({"ra": [1.0, -1.0] * u.rad, "dec": [1.0, -1.0] * u.rad})
+    assert skyweave.match(radians, TWO, 1, null=-1, skip_invalid=True).skipped == 1
+
+
+@pytest.mark.parametrize("name", ["a.ecsv", "a.parquet"])
+def test_the_epoch_of_an_astropy_table_counts_in_each_of_its_files(load, tmp_path, name):
+    moving = TWO | {"pmra": [1.0, 2.0], "pmdec": [1.0, 2.0]}
+    Table(moving, meta={"EPOCH": 2016.0}).write(tmp_path / name)
+    assert load(tmp_path / name).to_arrow()["epoch_jyear"].to_pylist() == [2016, 2016]
