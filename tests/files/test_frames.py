@@ -165,13 +165,13 @@ def test_one_file_of_a_folder_or_a_later_batch_is_enough_to_be_refused(sky, tmp_
 
 
 @pytest.mark.parametrize("name", ["a.fits", "a.ecsv", "a.parquet"])
-def test_a_skycoord_in_fk5_is_read_as_it_is_only_at_j2000(sky, tmp_path, name):
+def test_a_skycoord_in_fk5_is_turned_as_astropy_turns_it_but_only_at_j2000(sky, tmp_path, name):
     def count(equinox):
-        place = SkyCoord([10] * u.deg, [30] * u.deg, frame=FK5(equinox=equinox))
+        place = SkyCoord([0, 100, 250] * u.deg, [30, -60, 90] * u.deg, frame=FK5(equinox=equinox))
         Table({"place": place}).write(tmp_path / name, overwrite=True)
-        return sky.match(tmp_path / name, STAR, 0.001).count()
+        return sky.match(tmp_path / name, place, 1e-6).count()
 
-    assert count("J2000") == 1
+    assert count("J2000") == 3
     with pytest.raises(InvalidInput, match="frame 'fk5'"):
         count("J1975")
 

@@ -338,7 +338,9 @@ def test_two_coordinates_may_share_their_equinox(select, tmp_path, name):
         return select(path, "b_ra").to_arrow()["b_ra"].to_pylist()
 
     places = {"a": 1.0, "b": 3.0}
-    assert read("fk5") == [3.0]
+    assert read("fk5") == [
+        pytest.approx(SkyCoord(3, 2, unit="deg", frame="fk5").icrs.ra.deg, 1e-12)
+    ]
     with pytest.raises(InvalidInput, match="only astropy can convert"):
         read("fk4")
 

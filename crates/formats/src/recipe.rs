@@ -10,7 +10,7 @@ use arrow::compute::{CastOptions, cast_with_options, nullif, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 
-use crate::astropy::TimeFormat;
+use crate::astropy::{TimeFormat, in_icrs};
 use crate::blanks;
 use crate::columns::loosened;
 
@@ -35,6 +35,8 @@ pub(crate) enum Recipe {
     Structure(Vec<Column>),
     /// Times in UTC, from the columns that their format needs.
     Time(TimeFormat, Vec<Column>),
+    /// The RA (0) or the declination (1) in ICRS, from both halves of a position in FK5 J2000.
+    FromFk5(usize, Vec<Column>),
     /// The one value of this array, in every row.
     Constant(ArrayRef),
     /// A column that cannot be read, with the reason and the remedy. The file's other columns can.
@@ -77,7 +79,7 @@ impl Column {
             }
             Recipe::Masked(parts) => parts.as_slice(),
             Recipe::BlanksAsNulls(part) => std::slice::from_ref(part),
-            Recipe::Structure(parts) | Recipe::Time(_, parts) => parts,
+            Recipe::Structure(parts) | Recipe::Time(_, parts) | Recipe::FromFk5(_, parts) => parts,
             Recipe::Constant(_) => &[],
             Recipe::Refused(reason) => return Err(reason),
         };
@@ -105,6 +107,7 @@ impl Column {
                 Arc::new(StructArray::try_new(fields, make_all(parts)?, None)?)
             }
             Recipe::Time(format, parts) => format.decode(&make_all(parts)?)?,
+            Recipe::FromFk5(axis, halves) => in_icrs(*axis, halves, &make_all(halves)?)?,
             Recipe::Constant(value) => take(value, &UInt32Array::from_value(0, rows), None)?,
             Recipe::Refused(reason) => return Err(ArrowError::CastError(reason.clone())),
         };

@@ -5,6 +5,7 @@
 //! column, `SkyCoord` or `Time`. The columns made here are those that the Python package makes of
 //! the table in memory, and one that only astropy could convert is refused when it is read.
 
+mod fk5;
 mod time;
 
 use std::collections::{HashMap, HashSet};
@@ -14,6 +15,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_batch::OTHER_FRAME;
 use yaml_rust2::Yaml;
 
+pub(crate) use fk5::in_icrs;
 pub(crate) use time::{TimeFormat, time_column};
 
 use crate::columns::loosened;
@@ -182,6 +184,11 @@ impl<'a> Stored<'a> {
             // A coordinate's own frame overrules one that is declared for the whole table.
             let mut column = self.restore(&entry[part]);
             column.field.metadata_mut().remove(OTHER_FRAME);
+            if is_j2000 && let Some(axis) = ["ra", "dec"].iter().position(|&half| half == part) {
+                let halves = ["ra", "dec"].map(|half| self.restore(&entry[half]));
+                column.field = column.field.with_data_type(DataType::Float64).with_nullable(true);
+                column.recipe = Recipe::FromFk5(axis, halves.into());
+            }
             return column;
         }
         let representation = entry["representation_type"].as_str().unwrap_or_default();
