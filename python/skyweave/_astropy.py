@@ -128,7 +128,7 @@ def _up_to_nul(texts: Any) -> Any:
 
 
 def timestamps(name: str, times: Any) -> Any:
-    """A `Time` as a masked NumPy array in UTC. A leap second is read as the second after it."""
+    """A `Time` as a masked NumPy array in UTC. A leap second is its day's last instant."""
     import numpy as np
     from astropy.time import ScaleValueError
 
@@ -149,5 +149,6 @@ def timestamps(name: str, times: Any) -> Any:
             f"column '{name}' has a time outside the years 1678 to 2261, which is all that a "
             "timestamp holds; make a column of numbers of it, such as its .mjd or .jyear"
         )
-    nanoseconds = seconds * 10**9 + np.round(clock["second"] * 1e9).astype("int64")
+    into_minute = np.round(clock["second"] * 1e9).astype("int64")
+    nanoseconds = seconds * 10**9 + np.minimum(into_minute, 60 * 10**9 - 1)
     return np.ma.array(nanoseconds.astype("datetime64[ns]"), mask=times.mask)

@@ -8,6 +8,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from astropy.table import MaskedColumn, Table
+from astropy.time import Time
 
 import skyweave
 from skyweave import InvalidInput
@@ -63,3 +64,29 @@ def test_the_epoch_of_an_astropy_table_counts_in_each_of_its_files(load, tmp_pat
     moving = TWO | {"pmra": [1.0, 2.0], "pmdec": [1.0, 2.0]}
     Table(moving, meta={"EPOCH": 2016.0}).write(tmp_path / name)
     assert load(tmp_path / name).to_arrow()["epoch_jyear"].to_pylist() == [2016, 2016]
+
+
+@pytest.mark.parametrize("name", [None, "a.ecsv", "a.parquet"])
+def test_a_leap_second_stays_before_the_times_that_follow_it(select, tmp_path, name):
+    table = Table(TWO | {"t": Time(["2016-12-31T23:59:60.5", "2017-01-01T00:00:00.2"])})
+    if name:
+        table.write(table := tmp_path / name)
+    first, second = select(table).to_arrow().sort_by("id")["t"].to_pylist()
+    assert first == pd.Timestamp("2016-12-31T23:59:59.999999999") < second
+
+
+def test_the_times_of_impala_keep_their_nanoseconds(select, tmp_path):
+    fine = pa.array([1_700_000_000_123_456_789, None], pa.timestamp("ns"))
+    times = pa.table({"fine": fine, "far": pa.array([2**57, 0], pa.timestamp("us"))})
+    for name in "ab":
+        path = tmp_path / f"{name}.parquet"
+        pq.write_table(times, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    assert select(tmp_path, "DISTINCT *").to_arrow().sort_by("fine") == times
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.fits"])
+@pytest.mark.parametrize("frequency", "DMQs")
+def test_a_period_is_written_as_a_date(select, tmp_path, name, frequency):
+    period = pd.Period("1965-07-04 12:30:15", frequency)
+    select(pd.DataFrame({"seen": [period]})).write(tmp_path / name)
+    assert pd.Period(str(Table.read(tmp_path / name)["seen"][0])) == period

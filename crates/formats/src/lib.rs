@@ -36,6 +36,7 @@ mod parallel;
 mod parquet;
 mod partitions;
 mod pattern;
+mod periods;
 mod positions;
 mod printed;
 mod recipe;

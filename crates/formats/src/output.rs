@@ -12,6 +12,7 @@ use skyweave_error::{Error, Result};
 use crate::batch::bounded;
 use crate::csv;
 use crate::format::Format;
+use crate::periods::{spell, spelt_schema};
 use crate::source::conform;
 
 /// Writes a file in the format that its extension names, and returns the number of rows.
@@ -45,8 +46,9 @@ pub fn write_file_while(
         .tempfile_in(folder)
         .map_err(failed)?;
     let mut rows = 0;
-    let batches = counted(&schema, batches, &mut rows);
-    format.write(partial.as_file_mut(), path, &schema, batches, may_go_on)?;
+    let written = if format == Format::Parquet { schema.clone() } else { spelt_schema(&schema) };
+    let batches = counted([&schema, &written], batches, &mut rows);
+    format.write(partial.as_file_mut(), path, &written, batches, may_go_on)?;
     partial.as_file().sync_all().map_err(failed)?;
     partial.persist(path).map_err(|refusal| failed(refusal.error))?;
     // Not every file system can sync a folder, and by now the older file cannot be brought back.
@@ -64,8 +66,9 @@ pub fn write_csv(
     batches: impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<u64> {
     let mut rows = 0;
-    let batches = counted(&schema, batches, &mut rows);
-    csv::write(out, b',', &schema, batches, |cause| match cause.kind() {
+    let written = spelt_schema(&schema);
+    let batches = counted([&schema, &written], batches, &mut rows);
+    csv::write(out, b',', &written, batches, |cause| match cause.kind() {
         ErrorKind::BrokenPipe => Error::Unavailable(CLOSED_PIPE.to_owned()),
         _ => Error::writing(Path::new("the output"), &cause),
     })?;
@@ -80,13 +83,13 @@ pub fn is_closed_pipe(error: &Error) -> bool {
 const CLOSED_PIPE: &str = "the output was closed before its last row";
 
 fn counted(
-    schema: &SchemaRef,
+    [schema, written]: [&SchemaRef; 2],
     batches: impl Iterator<Item = Result<RecordBatch>>,
     rows: &mut u64,
 ) -> impl Iterator<Item = Result<RecordBatch>> {
     bounded(batches.map(move |batch| {
         let batch = conform(&batch?, schema)?;
         *rows += batch.num_rows() as u64;
-        Ok(batch)
+        spell(batch, written)
     }))
 }

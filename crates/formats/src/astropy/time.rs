@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, TimestampNanosecondArray};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringArray, TimestampNanosecondArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit};
 use arrow::error::ArrowError;
@@ -54,7 +54,7 @@ impl TimeFormat {
         let date_of_1970 = match self {
             Self::JulianDate => 2_440_587.5,
             Self::ModifiedJulianDate => 40_587.0,
-            Self::Calendar => return strict_cast(&parts[0], &TIMESTAMP),
+            Self::Calendar => return strict_cast(&without_leap_seconds(&parts[0]), &TIMESTAMP),
         };
         let [dates, additions] = two_numbers(parts)?;
         let convert = |row: (Option<f64>, Option<f64>)| match row {
@@ -92,7 +92,19 @@ fn nanoseconds(days: f64, more_days: f64) -> Option<i64> {
     let day = day.filter(|day| day.is_finite())? as i64;
     let seconds_in_day = if LONG_DAYS.contains(&day) { 86_401.0 } else { 86_400.0 };
     let since_midnight = ((fractions - fractions.floor()) * seconds_in_day * 1e9).round();
-    day.checked_mul(NANOSECONDS_PER_DAY)?.checked_add(since_midnight as i64)
+    // A timestamp has no leap second. As the day's last instant, it stays before all later times.
+    let latest = NANOSECONDS_PER_DAY - i64::from(LONG_DAYS.contains(&day));
+    day.checked_mul(NANOSECONDS_PER_DAY)?.checked_add(latest.min(since_midnight as i64))
+}
+
+/// The same `times`, but if they are text, each leap second is the last instant of its day.
+fn without_leap_seconds(times: &ArrayRef) -> ArrayRef {
+    let Some(texts) = times.as_string_opt::<i32>() else { return times.clone() };
+    let before_midnight = |text: &str| match text.split_once("23:59:60") {
+        Some((day, _)) => format!("{day}23:59:59.999999999"),
+        None => text.to_owned(),
+    };
+    Arc::new(StringArray::from_iter(texts.iter().map(|text| text.map(before_midnight))))
 }
 
 fn strict_cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {

@@ -3,6 +3,7 @@
 mod decode;
 mod footer;
 mod guard;
+mod int96;
 mod joined;
 mod months;
 mod open;

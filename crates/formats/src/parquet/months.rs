@@ -3,21 +3,16 @@
 //! An `INTERVAL` of Parquet has months, days and milliseconds. The decoder gives either the first or
 //! the other two, and drops the rest without a word. It also takes their top bit for a sign.
 
-use std::sync::Arc;
-
 use arrow::array::{ArrayData, IntervalDayTimeArray, IntervalYearMonthArray};
 use arrow::datatypes::{DataType, IntervalUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use skyweave_error::Result;
 
-use super::decode;
 use super::guard::guarded;
-use super::open::Part;
+use super::open::read_stored;
 use super::times::with_leaves;
-use crate::columns::{self, FileColumns};
 use crate::input::InputFile;
 use crate::recipe::{Column, Recipe};
-use crate::source::Selection;
 
 const MONTHS: DataType = DataType::Interval(IntervalUnit::YearMonth);
 
@@ -44,9 +39,7 @@ pub(super) fn refuse_lost_months(
         let options = ArrowReaderOptions::new().with_schema(schema.clone());
         let footer =
             guarded(file, || ArrowReaderMetadata::try_new(footer.metadata().clone(), options))?;
-        let stored = FileColumns::new(file, schema.clone(), Column::all_stored(&schema));
-        let readings = columns::readings(&[stored], &Selection::of(&schema, places.clone())?)?;
-        for batch in decode::read(vec![Arc::new(Part::of(file.clone(), footer))], readings) {
+        for batch in read_stored(file, footer, places.clone())? {
             let batch = batch?;
             for column in &mut *columns {
                 let values = batch.column_by_name(column.field.name());

@@ -10,15 +10,16 @@ use skyweave_error::Result;
 use super::decode;
 use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
+use super::int96::{FINE_AND_FAR, FineTimes};
 use super::joined::check_is_one_file;
 use super::months::refuse_lost_months;
-use super::times::with_int96_in_microseconds;
 use crate::batch::Batches;
 use crate::columns::{self, FileColumns};
 use crate::input::InputFile;
 use crate::notes::Noted;
 use crate::pandas::RangeIndex;
 use crate::parallel::{Job, in_order};
+use crate::recipe::{Column, Recipe};
 use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
@@ -34,6 +35,7 @@ pub(super) struct Part {
     footer: Option<ArrowReaderMetadata>,
     /// The decoder gives this as one more column, after those that are really stored.
     pub(super) range_index: Option<RangeIndex>,
+    fine_times: FineTimes,
     rows: u64,
 }
 
@@ -42,14 +44,27 @@ impl Files {
         let is_alone = files.len() == 1;
         let open = move |file: InputFile| {
             let footer = read_footer(&file)?;
+            let fine_times = FineTimes::find(&file, &footer)?;
+            let footer = fine_times.settle(&file, footer)?;
             let rows = footer.metadata().file_metadata().num_rows().unsigned_abs();
             let Noted { decoded, range_index, mut columns } =
                 Noted::new(footer.schema(), Some(rows), &file.to_string())?;
             refuse_lost_months(&file, &footer, &mut columns)?;
+            for column in
+                columns.iter_mut().filter(|it| fine_times.unreadable.contains(it.field.name()))
+            {
+                column.recipe = Recipe::Refused(FINE_AND_FAR.into());
+            }
             let columns = FileColumns::new(&file, decoded, columns);
             Ok((
                 columns,
-                Arc::new(Part { file, footer: is_alone.then_some(footer), range_index, rows }),
+                Arc::new(Part {
+                    file,
+                    footer: is_alone.then_some(footer),
+                    range_index,
+                    fine_times,
+                    rows,
+                }),
             ))
         };
         let jobs = files.into_iter().map(|file| Job::once(0, move || open(file)));
@@ -58,15 +73,25 @@ impl Files {
     }
 }
 
-impl Part {
-    /// A file that is to be decoded in the types of this `footer`.
-    pub(super) fn of(file: InputFile, footer: ArrowReaderMetadata) -> Self {
-        let rows = footer.metadata().file_metadata().num_rows().unsigned_abs();
-        Self { file, footer: Some(footer), range_index: None, rows }
-    }
+/// The stored columns of `file` at these `places`, decoded in the types of this `footer`.
+pub(super) fn read_stored(
+    file: &InputFile,
+    footer: ArrowReaderMetadata,
+    places: Vec<usize>,
+) -> Result<Batches> {
+    let (schema, rows) =
+        (footer.schema(), footer.metadata().file_metadata().num_rows().unsigned_abs());
+    let stored = FileColumns::new(file, schema.clone(), Column::all_stored(schema));
+    let readings = columns::readings(&[stored], &Selection::of(schema, places)?)?;
+    let (range_index, fine_times) = Default::default();
+    let part = Part { file: file.clone(), footer: Some(footer), range_index, fine_times, rows };
+    Ok(decode::read(vec![Arc::new(part)], readings))
+}
 
+impl Part {
     pub(super) fn footer(&self) -> Result<ArrowReaderMetadata> {
-        self.footer.clone().map_or_else(|| read_footer(&self.file), Ok)
+        let read_again = || self.fine_times.settle(&self.file, read_footer(&self.file)?);
+        self.footer.clone().map_or_else(read_again, Ok)
     }
 }
 
@@ -74,7 +99,6 @@ fn read_footer(file: &InputFile) -> Result<ArrowReaderMetadata> {
     let opened = open_footer(file)?;
     guarded(file, || look_over(&opened))?;
     let footer = guarded(file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
-    let footer = guarded(file, || with_int96_in_microseconds(footer))?;
     let metadata = footer.metadata();
     check_is_one_file(file, &opened, metadata)?;
     let in_groups = metadata.row_groups().iter().try_fold(0_i64, |rows, group| {

@@ -9,10 +9,6 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use arrow::error::ArrowError;
-use parquet::arrow::ARROW_SCHEMA_META_KEY;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::Type;
-use parquet::errors::ParquetError;
 use skyweave_error::{Result, invalid};
 
 use crate::batch::assemble;
@@ -26,27 +22,6 @@ pub(crate) fn written_schema(schema: &Schema) -> SchemaRef {
         T::Date64 => T::Date32,
         other => other.clone(),
     })
-}
-
-/// The decoder would read the INT96 times of Spark in nanoseconds, which wrap round outside the years
-/// 1677 to 2262. Spark itself counts microseconds. A file from Arrow names its own unit, which is kept.
-pub(super) fn with_int96_in_microseconds(
-    footer: ArrowReaderMetadata,
-) -> Result<ArrowReaderMetadata, ParquetError> {
-    let mut keys = footer.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-    let leaves = footer.parquet_schema().columns().iter();
-    let mut are_int96 = leaves.map(|leaf| leaf.physical_type() == Type::INT96);
-    if keys.any(|pair| pair.key == ARROW_SCHEMA_META_KEY) || !are_int96.clone().any(|is| is) {
-        return Ok(footer);
-    }
-    let schema = with_leaves(footer.schema(), |leaf| match (are_int96.next(), leaf) {
-        (Some(true), DataType::Timestamp(..)) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        _ => leaf.clone(),
-    });
-    ArrowReaderMetadata::try_new(
-        footer.metadata().clone(),
-        ArrowReaderOptions::new().with_schema(schema),
-    )
 }
 
 /// The same rows in the types of the `written` schema.
