@@ -269,14 +269,22 @@ def test_an_honest_field_or_slice_is_in_degrees(sky, box):
     assert sky.match(spread(*box), spread(*box), 0.001).count() == len(spread(*box)["id"])
 
 
-def test_an_append_a_part_and_a_filtered_table_are_not_judged_by_their_ranges(sky):
-    strip = spread(0, 24, -90, 90)
+def test_an_append_a_part_and_a_table_in_sql_are_judged_by_their_ranges_too(sky):
+    strip = spread(0, 24, -90, 90, 2000)
     sky.ingest("appended", STARS)
-    assert sky.ingest("appended", strip).rows == 1000
-    sky.ingest("in_parts", strip, key="load", part=(0, 2))
     sky.ingest("in_parts", STARS, key="load", part=(1, 2))
-    join = "SELECT t.id FROM t JOIN in_parts p ON separation_arcsec(t.ra, t.dec, p.ra, p.dec) < 1"
-    assert sky.sql(join, tables={"t": strip}).count() == 1000
+    # The last may go straight to the nodes.
+    for name, options in (
+        ("in_parts", {"key": "load", "part": (0, 2)}),
+        *[("appended", {"key": key}) for key in "ab"],
+    ):
+        with pytest.raises(InvalidInput, match="set unit to 'hour'"):
+            sky.ingest(name, strip, **options)
+        assert sky.ingest(name, strip, unit="deg", **options).rows >= 2000
+    join = "SELECT t.id FROM t JOIN in_parts p ON separation_arcsec({}, t.dec, p.ra, p.dec) < 1"
+    with pytest.raises(InvalidInput, match=r"1 \* x for degrees.* the sky in hours"):
+        sky.sql(join.format("t.ra"), tables={"t": strip}).count()
+    assert sky.sql(join.format("1 * t.ra"), tables={"t": strip}).count() == 2000
 
 
 def test_a_later_batch_cannot_forget_the_unit_of_the_first(sky):

@@ -7,7 +7,7 @@
 use std::f64::consts::{FRAC_PI_2, PI, TAU};
 use std::sync::Mutex;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::datatypes::{Field, Float64Type, Schema};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
@@ -33,6 +33,28 @@ pub const NUMBERS_AND_WORDS: &str = "numbers_and_words";
 /// from which the other half was converted.
 pub const OTHER_HALF_IN: &str = "other_half_in";
 
+/// The key of a field's metadata that marks an RA which has no unit, in a table for a statement. It
+/// names the unit in which the rows would just fill the sky.
+pub const FILLS_SKY_IN: &str = "fills_sky_in";
+
+/// What to put under [`FILLS_SKY_IN`] for these `chunks` of RA and declination. Most tables show in
+/// their first chunk that there is nothing, and the rest are then not read.
+pub fn unit_by_range(
+    chunks: impl Iterator<Item = Result<[Float64Array; 2]>>,
+) -> Result<Option<&'static str>> {
+    let mut extent = Extent::default();
+    for chunk in chunks {
+        let [ra, dec] = chunk?;
+        let (ra, dec): (Vec<_>, Vec<_>) =
+            ra.iter().zip(&dec).filter_map(|(ra, dec)| ra.zip(dec)).unzip();
+        extent.include(&Extent::of(&ra, &dec, (0, 0)));
+        if extent.ra[0] < -25.0 || extent.ra[1] > 25.0 {
+            break;
+        }
+    }
+    Ok(extent.likely_unit().map(PositionUnit::option))
+}
+
 /// Refuses half of a position that may as well be in the unit of the other half as in degrees.
 fn check_is_not_unsure(half: &Field) -> Result<()> {
     let other = half.metadata().get(OTHER_HALF_IN).filter(|_| unit_of(half).is_none());
@@ -50,6 +72,12 @@ pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
     if let Some(field) = position.into_iter().find(|field| degrees_per_unit(field).is_some()) {
         let (name, unit) = (field.name(), unit_of(field).unwrap_or_default());
         return Err(invalid!("column '{name}' is in '{unit}'; convert it to degrees"));
+    }
+    if let (Some(unit), None) = (position[0].metadata().get(FILLS_SKY_IN), unit_of(position[0])) {
+        let (name, unit) = (position[0].name(), unit.parse::<PositionUnit>()?.plural());
+        return Err(invalid!(
+            "column '{name}' has no unit, and has just the range of the sky in {unit}"
+        ));
     }
     let Some((field, unit)) = unit_in_name(position) else { return Ok(()) };
     Err(invalid!(
@@ -102,17 +130,17 @@ impl Doubts {
         let stored = [layout.ra, layout.dec].map(|column| layout.schema.field(column));
         let [ra, dec] = stored.map(|field| given.field_with_name(field.name()));
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
+        let extent = unit_of(position[0]).is_none().then(Mutex::default);
         if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
             let refusal = check_later_position(position, stored).err();
             let unsure = unsure_columns(given, layout);
-            return Ok(Self { refusal, unsure, has_weak_id: false, extent: None });
+            return Ok(Self { refusal, unsure, has_weak_id: false, extent });
         }
         check_position(given, position)?;
         check_errors_are_not_gaias(layout)?;
         let has_weak_id = matches!(purpose, Purpose::Create(_))
             && names.id.is_none()
             && may_name_a_group(layout.schema.field(layout.id).name());
-        let extent = unit_of(position[0]).is_none().then(Mutex::default);
         Ok(Self { refusal: None, unsure: Vec::new(), has_weak_id, extent })
     }
 
@@ -148,7 +176,7 @@ impl Doubts {
         Ok(())
     }
 
-    /// Refuses a whole table whose rows fill just the range of the sky in hours or in radians.
+    /// Refuses a table whose rows fill just the range of the sky in hours or in radians.
     pub(crate) fn check_ranges(&self, layout: &Layout) -> Result<()> {
         let Some(extent) = &self.extent else { return Ok(()) };
         let extent = extent.lock().map_err(Error::internal)?;

@@ -277,8 +277,7 @@ impl Intake {
         Ok(fingerprint::of(&self.check(chunk, Position::new)?, self.layout.id, first_place))
     }
 
-    /// Judges the unit of the positions by how far the sorted rows reach. Ask only if they are a
-    /// whole table, for a part of one may be any slice of the sky.
+    /// Judges the unit of the positions by how far the sorted rows reach.
     pub fn check_ranges(&self) -> Result<()> {
         self.doubts.check_ranges(&self.layout)
     }

@@ -47,7 +47,9 @@ pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{
     Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
 };
-pub use doubts::{NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position};
+pub use doubts::{
+    FILLS_SKY_IN, NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position, unit_by_range,
+};
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};
 pub use frames::{OTHER_FRAME, check_frame, check_implied_frame, implied_frame, says_icrs};

@@ -103,7 +103,17 @@ impl Answer {
                 has_other_ids |= input.names.id.as_ref() != guess;
             }
         }
-        if has_other_ids {
+        // A statement's table is not checked as a match's is, but its sky functions heed this mark.
+        let mut has_doubts = false;
+        for Input { table, names } in uploads.iter_mut().filter(|_| !is_match) {
+            let (given, position) = (table.clone(), names.positions(&table.schema()));
+            if let Some(marked) =
+                sky.wait_for_copy(move || given.with_range_in_doubt(&position), &mut call)?
+            {
+                (*table, has_doubts) = (marked, true);
+            }
+        }
+        if has_other_ids || has_doubts {
             return Self::prepare(sky, question, uploads, call);
         }
         if let Question::Query(query) = &question {

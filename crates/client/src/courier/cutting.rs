@@ -71,7 +71,7 @@ impl Sorted {
         };
         let (runs, fingerprints): (Vec<_>, Vec<_>) =
             try_join_all(chunks.into_iter().map(sort)).await?.into_iter().unzip();
-        intake.finish()?;
+        intake.finish().and_then(|()| intake.check_ranges())?;
         Ok(Self { runs, layout: layout.clone(), fingerprint: fingerprints.into_iter().sum() })
     }
 

@@ -43,8 +43,6 @@ pub(super) struct Incoming {
     pub(super) first_place: u64,
     /// Whether it counts as a visit for as long as it is no larger than one.
     pub(super) may_be_visit: bool,
-    /// Whether it is one part of a load, and so may be any slice of its table.
-    pub(super) is_part: bool,
     pub(super) asker: Asker,
 }
 
@@ -73,7 +71,7 @@ impl Gateway {
     pub(super) async fn sort(&self, incoming: Incoming, scratch: &Scratch) -> Result<Sorted> {
         let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(scratch.share()));
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
-        let whole = (!incoming.is_part).then(|| incoming.intake.clone());
+        let whole = incoming.intake.clone();
         let (asker, width) = (incoming.asker.clone(), incoming.intake.layout.key());
         let is_embedded = self.opening.get().is_some();
         let sort = move |intake: &Intake, chunk, is_tiny| {
@@ -84,7 +82,7 @@ impl Gateway {
         };
         let (runs, fingerprints): (Vec<_>, Vec<_>) =
             self.each_chunk(incoming, sort).await?.into_iter().unzip();
-        whole.map_or(Ok(()), |intake| intake.check_ranges())?;
+        whole.check_ranges()?;
         let fingerprint: Fingerprint = fingerprints.into_iter().sum();
         let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
         let lane = self.workers.lane(is_visit).on_behalf_of(&asker);

@@ -1,4 +1,4 @@
-//! Leaves out the rows that have no valid position.
+//! Judges positions by their values: which rows have none, and whether they fill the sky in another unit.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,19 +6,20 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type};
-use skyweave_batch::convertible;
+use skyweave_batch::{FILLS_SKY_IN, convertible, unit_by_range, unit_of};
 use skyweave_error::{Result, invalid};
 use skyweave_sky::Position;
 
 use crate::Table;
 use crate::derived::Rule;
 
+fn numbers(values: &ArrayRef) -> Result<ArrayRef> {
+    cast(&convertible(values)?, &DataType::Float64)
+        .map_err(|cause| invalid!("positions must be numbers, in degrees ({cause})"))
+}
+
 /// Which rows have a position, given their RA and declination in degrees.
 pub fn valid_positions(ra: &ArrayRef, dec: &ArrayRef) -> Result<BooleanArray> {
-    let numbers = |values| {
-        cast(&convertible(values)?, &DataType::Float64)
-            .map_err(|cause| invalid!("positions must be numbers, in degrees ({cause})"))
-    };
     let (ra, dec) = (numbers(ra)?, numbers(dec)?);
     let rows = ra.as_primitive::<Float64Type>().iter().zip(dec.as_primitive::<Float64Type>());
     let is_valid = |(ra, dec)| Position::of_row(ra, dec).is_ok();
@@ -38,6 +39,30 @@ impl Table {
         let table =
             self.keeping(&position, Some(kept), |of| valid_positions(of.column(0), of.column(1)))?;
         Ok((table, skipped))
+    }
+
+    /// The same table with a mark on its RA, if that has no unit and the `position` has just the range
+    /// of the sky in hours or radians. The table must be one that can be read again.
+    pub fn with_range_in_doubt(&self, position: &[usize]) -> Result<Option<Self>> {
+        let (schema, &[ra, dec]) = (self.schema(), position) else { return Ok(None) };
+        let halves = [ra, dec].map(|column| schema.field(column));
+        if unit_of(halves[0]).is_some()
+            || halves[0].metadata().contains_key(FILLS_SKY_IN)
+            || !halves.iter().all(|half| half.data_type().is_floating())
+        {
+            return Ok(None);
+        }
+        let chunks = self.select(&halves.map(|half| half.name().as_str()))?.read()?.map(|batch| {
+            let batch = batch?;
+            let both = [numbers(batch.column(0))?, numbers(batch.column(1))?];
+            Ok(both.map(|half| half.as_primitive::<Float64Type>().clone()))
+        });
+        let Some(unit) = unit_by_range(chunks)? else { return Ok(None) };
+        let mut field = halves[0].clone();
+        field.metadata_mut().insert(FILLS_SKY_IN.into(), unit.into());
+        let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
+        self.deriving(vec![(Some(ra), Rule { field: Some(field), needs: vec![ra], make })])
+            .map(Some)
     }
 
     /// The same table, with its rows numbered from 0 in a new column, unless it has that `name`.

@@ -138,7 +138,6 @@ impl Gateway {
                 table,
                 first_place: 0,
                 may_be_visit: false,
-                is_part: false,
                 asker: job.ticket.asker(),
             };
             uploaded.push(self.upload(incoming, state, &mut job).await?);

@@ -126,7 +126,6 @@ impl Gateway {
             table: 0,
             first_place: ingest.part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART),
             may_be_visit: ingest.part.is_none(),
-            is_part: ingest.part.is_some(),
             // All bulk loads together get one user's share.
             asker: Asker::default(),
         };
