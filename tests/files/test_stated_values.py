@@ -90,3 +90,11 @@ def test_a_period_is_written_as_a_date(select, tmp_path, name, frequency):
     period = pd.Period("1965-07-04 12:30:15", frequency)
     select(pd.DataFrame({"seen": [period]})).write(tmp_path / name)
     assert pd.Period(str(Table.read(tmp_path / name)["seen"][0])) == period
+
+
+def test_one_repeat_among_millions_of_guessed_ids_is_found():
+    ids, nowhere = np.arange(count := 8_500_000) + 10**9, np.zeros(count, "float32")
+    ids[-1] = ids[5]
+    stars = {"objid": ids, "ra": np.linspace(30, 330, count, dtype="float32"), "dec": nowhere}
+    found = skyweave.match(stars, {"ra": [330.0], "dec": [0.0]}, 0.01).to_arrow()
+    assert found["left_id"].to_pylist() == [count - 1]

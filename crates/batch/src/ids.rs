@@ -12,8 +12,8 @@ use crate::types::id_type;
 /// The name that stands for the numbers of an upload's rows.
 const ROW_NUMBER: &str = "row_number";
 
-/// This many hashes take 64 MiB. Beyond it, only a share of the values is compared.
-const MOST_HASHES: usize = 8 << 20;
+/// With one more chunk, this many hashes take 64 MiB. Beyond it, they must wait elsewhere.
+const MOST_HASHES: usize = (8 << 20) - (1 << 16);
 
 /// The name under which a table's rows can be numbered, which none of its own columns has.
 pub fn row_number_name(schema: &Schema) -> String {
@@ -31,25 +31,23 @@ pub(crate) fn may_name_a_group(name: &str) -> bool {
     !name.trim_end_matches('_').to_lowercase().ends_with("id")
 }
 
-/// Looks for an id that is missing or repeated, in bounded memory.
+/// Looks for an id that is missing or repeated.
 pub struct IdSurvey {
     hashes: Vec<u64>,
-    /// Only the hashes up to this are kept. Equal values are kept or left out together.
-    greatest_kept: u64,
     /// The hashes are compared when there are this many, so that most repeats are found early.
     next_comparison: usize,
 }
 
 impl Default for IdSurvey {
     fn default() -> Self {
-        Self { hashes: Vec::new(), greatest_kept: u64::MAX, next_comparison: 1 << 12 }
+        Self { hashes: Vec::new(), next_comparison: 1 << 12 }
     }
 }
 
 impl IdSurvey {
     pub(crate) fn are_distinct(ids: &ArrayRef) -> Result<bool> {
         let mut survey = Self::default();
-        Ok(survey.add(ids)? && survey.finish())
+        Ok(survey.add(ids)? && survey.finish().is_some())
     }
 
     /// Takes the next `ids`. False means that the column is already known not to serve.
@@ -76,23 +74,23 @@ impl IdSurvey {
         })
     }
 
-    /// Whether all the ids that were added serve.
-    pub fn finish(mut self) -> bool {
-        self.compare()
+    /// Whether it holds so many that it should be finished, and another begun.
+    pub fn is_full(&self) -> bool {
+        self.hashes.len() >= MOST_HASHES
+    }
+
+    /// The hashes of the ids that were added, in order, if all those serve.
+    pub fn finish(mut self) -> Option<Vec<u64>> {
+        self.compare().then_some(self.hashes)
     }
 
     fn keep(&mut self, id: &[u8]) -> bool {
-        self.hashes.extend(Some(xxh3_64(id)).filter(|&hash| hash <= self.greatest_kept));
+        self.hashes.push(xxh3_64(id));
         if self.hashes.len() < self.next_comparison {
             return true;
         }
-        let are_distinct = self.compare();
-        if self.hashes.len() >= MOST_HASHES {
-            self.greatest_kept /= 2;
-            self.hashes.truncate(self.hashes.partition_point(|&hash| hash <= self.greatest_kept));
-        }
-        self.next_comparison = MOST_HASHES.min(16 * self.next_comparison);
-        are_distinct
+        self.next_comparison *= 16;
+        self.compare()
     }
 
     fn compare(&mut self) -> bool {

@@ -1,7 +1,13 @@
 //! Makes sure that the ids of a matched table lead back to its rows, if the caller named none.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::mem::take;
+
 use skyweave_batch::{IdSurvey, row_number_name};
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 
 use crate::Input;
 
@@ -27,12 +33,51 @@ impl Input {
         if name == "id" {
             return Ok(true);
         }
-        let mut survey = IdSurvey::default();
+        let no_room = |cause| Error::writing(&std::env::temp_dir(), &cause);
+        let (mut survey, mut runs) = (IdSurvey::default(), Vec::new());
         for batch in self.table.select(&[name])?.read()? {
             if !survey.add(batch?.column(0))? {
                 return Ok(false);
+            } else if survey.is_full() {
+                let Some(hashes) = take(&mut survey).finish() else { return Ok(false) };
+                runs.push(write_run(&hashes).map_err(no_room)?);
             }
         }
-        Ok(survey.finish())
+        let Some(hashes) = survey.finish() else { return Ok(false) };
+        if !runs.is_empty() {
+            runs.push(write_run(&hashes).map_err(no_room)?);
+        }
+        are_disjoint(runs).map_err(no_room)
     }
+}
+
+/// Keeps sorted `hashes` in a temporary file.
+fn write_run(hashes: &[u64]) -> io::Result<BufReader<File>> {
+    let mut out = BufWriter::new(tempfile::tempfile()?);
+    hashes.iter().try_for_each(|hash| out.write_all(&hash.to_le_bytes()))?;
+    let mut file = out.into_inner()?;
+    file.rewind().map(|()| BufReader::new(file))
+}
+
+/// Whether no hash is in two of the `runs`.
+fn are_disjoint(mut runs: Vec<BufReader<File>>) -> io::Result<bool> {
+    let (mut heads, count) = (BinaryHeap::new(), runs.len());
+    let mut next = |run: usize| {
+        let mut bytes = [0; 8];
+        if runs[run].fill_buf()?.is_empty() {
+            return Ok(None);
+        }
+        runs[run].read_exact(&mut bytes).map(|()| Some(Reverse((u64::from_le_bytes(bytes), run))))
+    };
+    for run in 0..count {
+        heads.extend(next(run)?);
+    }
+    let mut last = None;
+    while let Some(Reverse((hash, run))) = heads.pop() {
+        if last.replace(hash) == Some(hash) {
+            return Ok(false);
+        }
+        heads.extend(next(run)?);
+    }
+    Ok(true)
 }
