@@ -56,7 +56,7 @@ def test_an_astropy_table_has_the_frame_and_the_nulls_of_its_file(tmp_path):
         with pytest.raises(InvalidInput, match="B1950"):
             len(skyweave.match(table, TWO, 1))
     radians = Table({"ra": [1.0, -1.0] * u.rad, "dec": [1.0, -1.0] * u.rad})
-    assert skyweave.match(radians, TWO, 1, null=-1, skip_invalid=True).skipped == 1
+    assert skyweave.match(radians, TWO, 1, null=-1, skip_invalid=True).skipped["left"] == 1
 
 
 @pytest.mark.parametrize("name", ["a.ecsv", "a.parquet"])
@@ -98,3 +98,12 @@ def test_one_repeat_among_millions_of_guessed_ids_is_found():
     stars = {"objid": ids, "ra": np.linspace(30, 330, count, dtype="float32"), "dec": nowhere}
     found = skyweave.match(stars, {"ra": [330.0], "dec": [0.0]}, 0.01).to_arrow()
     assert found["left_id"].to_pylist() == [count - 1]
+
+
+@pytest.mark.parametrize("name", ["a.fits", "a.ecsv"])
+def test_astropy_reads_a_long_id_beside_a_missing_one(select, tmp_path, name):
+    rows = pa.table({"n": [1, 2], "right_id": pa.array([2**63 + 5, None], "uint64")})
+    select(rows).write(tmp_path / name)
+    read = Table.read(tmp_path / name)
+    assert {name: read[name].tolist() for name in read.colnames} == rows.to_pydict()
+    assert select(tmp_path / name).to_arrow() == rows

@@ -178,6 +178,10 @@ impl Cards {
         self.card(&format!("{start}'{part:8}'"));
     }
 
+    pub(super) fn comment(&mut self, text: &str) {
+        self.card(&format!("COMMENT {text}"));
+    }
+
     /// Ends one header. Another may follow.
     pub(super) fn end(&mut self) {
         self.card("END");

@@ -3,14 +3,16 @@
 
 use std::io::{self, BufWriter, Write};
 use std::iter::zip;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::is_null;
 use arrow::datatypes::{Field, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 
 use super::column::LETTERS;
 use super::header::Cards;
-use super::{BLOCK_BYTES, KEPT, MOST_COLUMNS};
+use super::{BLOCK_BYTES, KEPT, MOST_COLUMNS, masks};
 use crate::frames::OtherFrame;
 use crate::packed::{Element, Packed, Shape, has_null_elements};
 use crate::printed::PRINTED_BYTES;
@@ -54,12 +56,31 @@ pub(crate) fn write(
     });
     let kept = spool::keep(schema.clone(), surveyed)?;
     columns.iter_mut().try_for_each(Column::settle)?;
+    let own = columns.len();
+    let needs_mask = |&at: &usize| {
+        let Column { field, shape, .. } = &columns[at];
+        let is_free = schema.index_of(masks::mask_of(field).name()).is_err();
+        shape.null.is_some()
+            && columns[at].letter_and_zero().1 != 0
+            && field.data_type().is_integer()
+            && is_free
+    };
+    let masked = Vec::from_iter((0..own).filter(needs_mask).take(MOST_COLUMNS - own));
+    let mask_fields = Vec::from_iter(masked.iter().map(|&at| masks::mask_of(schema.field(at))));
+    let columns = columns.into_iter().map(Ok).chain(mask_fields.iter().map(Column::new));
+    let columns = columns.collect::<Result<Vec<_>>>()?;
     let packed_batches = |positions: Vec<usize>| {
-        let all = Selection { columns: (0..columns.len()).collect(), schema: schema.clone() };
-        let (columns, may_go_on) = (&columns, &may_go_on);
+        let all = Selection { columns: (0..own).collect(), schema: schema.clone() };
+        let (columns, masked, may_go_on) = (&columns, &masked, &may_go_on);
         Ok::<_, Error>(kept.read(all)?.map(move |batch| {
             let batch = may_go_on().and(batch)?;
-            let packed = positions.iter().map(|&at| columns[at].stored(batch.column(at)));
+            let packed = positions.iter().map(|&at| match at.checked_sub(own) {
+                None => columns[at].stored(batch.column(at)),
+                Some(mask) => {
+                    let mask = is_null(batch.column(masked[mask])).map_err(Error::internal)?;
+                    columns[at].stored(&(Arc::new(mask) as ArrayRef))
+                }
+            });
             Ok::<_, Error>((batch.num_rows(), packed.collect::<Result<Vec<_>>>()?))
         }))
     };
@@ -67,7 +88,12 @@ pub(crate) fn write(
     let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
     let (rows, row_bytes) = (kept.rows().unwrap_or(0), columns.iter().map(Column::bytes).sum());
     let heap_bytes = columns.iter().map(Column::heap_bytes).sum();
-    out.write_all(headers(&columns, rows, row_bytes, heap_bytes).bytes()).map_err(&failed)?;
+    let mut cards = headers(&columns, rows, row_bytes, heap_bytes);
+    if !masked.is_empty() {
+        masks::declare(schema, &masked, &mut cards);
+    }
+    cards.end();
+    out.write_all(cards.bytes()).map_err(&failed)?;
     let (mut heap_offset, mut line) = (0, Vec::new());
     // Every string is padded to the longest, so a small batch may come to gigabytes.
     let rows_between_checks = BUFFER_BYTES.div_ceil(row_bytes.max(1));
@@ -111,7 +137,6 @@ fn headers(columns: &[Column], rows: u64, row_bytes: usize, heap_bytes: usize) -
         cards.bare(key, value);
     }
     zip(columns, 1..).for_each(|(column, number)| column.declare(number, &mut cards));
-    cards.end();
     cards
 }
 
