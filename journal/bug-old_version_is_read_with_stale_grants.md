@@ -6,8 +6,8 @@
 
 **Cause.** An old version was pinned without asking the ledger, unless the name or the statement had a `~` in it.
 
-**Fix.** [Every query is planned on the latest state](bug-acknowledged_key_is_unknown_at_an_old_version.md). The key of a query's batch is now also looked up on the state that hides private tables.
+**Fix.** [Every query is planned on the latest state](bug-acknowledged_key_is_unknown_at_an_old_version.md). The key of a query's batch is now also looked up on the state that hides private tables. The console's overview had the same mistake, and now asks the ledger before it lists another user's table.
 
-**Test.** `a_table_that_has_just_become_private_is_hidden_in_its_old_versions`, in `crates/cluster/tests/mishaps/behind.rs`.
+**Test.** `a_table_that_has_just_become_private_is_hidden_in_its_old_versions` and `an_overview_lacks_a_table_that_has_just_been_unshared`, in `crates/cluster/tests/mishaps/behind.rs`.
 
 **Cost.** That of the other entry.

@@ -5,6 +5,7 @@ Every write makes a version. So the versions that nobody else made show what the
 
 import itertools
 import random
+import subprocess
 from contextlib import closing, suppress
 
 import numpy as np
@@ -14,7 +15,7 @@ import pytest
 import skyweave
 from skyweave import Conflict, InvalidInput, NotFound, OutcomeUnknown
 from tests.cluster.ambush import Ambush
-from tests.local_cluster import Cluster, eventually
+from tests.local_cluster import BINARY, Cluster, eventually
 
 NUMBERS = itertools.count()
 
@@ -213,3 +214,31 @@ def test_a_load_that_begins_beside_a_drop_goes_with_it_and_leaves_no_grants(site
     with pytest.raises(NotFound):
         site.ada.search(scene.catalog)
     assert site.vera.ingest(scene.catalog, rows(3), key="load", part=(1, 2)).parts_awaited == 1
+
+
+def test_a_rename_that_a_load_refused_does_not_land_once_that_is_given_up(site, scene):
+    def begin_load():
+        site.ada.ingest(scene.copy, rows(2), key="load", part=(0, 2))
+
+    scene.ambush.set(scene.copy, begin_load, holds=True, after=1)
+    with pytest.raises(Conflict):
+        scene.ada.rename(scene.saved, scene.copy)
+    site.ada.retract(scene.copy, "load")
+    scene.ambush.deliver()
+    assert site.ada.search(scene.saved).count() == 1
+
+
+@pytest.mark.parametrize("late", ["join", "drain"])
+def test_a_late_join_or_drain_does_not_undo_the_other(tmp_path, late):
+    with Cluster(tmp_path, "--nodes=6", "--gateways=1") as cluster:
+        node, gateway = cluster.processes(role="node")[5], cluster.processes(role="gateway")[0]
+        lines = {"join": ["join", node["address"]], "drain": ["drain", node["name"]]}
+        first, (second,) = lines.pop(late), lines.values()
+        with closing(Ambush(gateway["address"])) as ambush:
+            ambush.set(first[1], lambda: None, holds=True, after=int(late == "drain"))
+            access = ["--url", ambush.url, "--token", cluster.description["token"]]
+            subprocess.run([BINARY, *first, *access], check=True)
+            cluster.operate(*second)
+            ambush.deliver()
+        statuses = {each["name"]: each["status"] for each in cluster.health()["nodes"]}
+        assert (statuses[node["name"]] == "serving") == (late == "drain")

@@ -61,7 +61,8 @@ impl Sky {
 
     /// Puts the running node at `address` in service, and gives its name.
     pub fn join(&self, address: &str, mut call: Call) -> Result<String> {
-        self.ask(&mut call, |gateway| gateway.far.clone().join(address.to_owned()))
+        let joining = self.0.session.join(address, call.time_left());
+        self.0.runtime.wait(&mut call, joining)
     }
 
     fn change(&self, change: &Change, mut call: Call) -> Result<Version> {

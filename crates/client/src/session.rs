@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -351,13 +351,18 @@ impl Session {
         let is_recorded =
             !matches!(change, Change::Expire(_) | Change::Drain(_) | Change::Serve(_));
         let changed = loop {
-            let number = || doubt.unsettled_call().map_or_else(new_call, |(call, _)| call);
-            let call = is_recorded.then(number).inspect(|&call| doubt.note_call(call, as_of));
+            let call = doubt.unsettled_call().map_or_else(new_call, |(call, _)| call);
+            if is_recorded {
+                doubt.note_call(call, as_of);
+            }
             let attempt = |gateway: GatewayPeer| {
-                let changed = gateway.far.clone().change_in_call(change.clone(), as_of, call);
+                let changed = gateway.far.clone().change_in_call(change.clone(), as_of, Some(call));
                 doubt.attempt_change(changed).map(until_refused)
             };
             let refusal = match self.insist(time_left(), attempt).await? {
+                Ok(version) if matches!(change, Change::Drain(_)) && doubt.has_straggler() => {
+                    break self.void_stragglers(call, time_left()).await.map(|()| version);
+                }
                 Ok(version) => break Ok(version),
                 Err(refusal) => refusal,
             };
@@ -370,6 +375,28 @@ impl Session {
             as_of = self.rehearse(change, time_left()).await?;
         };
         changed.inspect(|&version| self.hear_of(Moment { version, ..as_of }))
+    }
+
+    /// Puts the running node at `address` in service, and gives its name.
+    pub(crate) async fn join(&self, address: &str, time_left: Option<Duration>) -> Result<String> {
+        let (call, began, attempts) = (new_call(), Instant::now(), AtomicUsize::new(0));
+        let attempt = |gateway: GatewayPeer| {
+            attempts.fetch_add(1, Relaxed);
+            gateway.far.clone().join(address.to_owned(), Some(call))
+        };
+        let name = self.ask_within(time_left, attempt).await?;
+        if attempts.load(Relaxed) > 1 {
+            let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
+            self.void_stragglers(call, time_left).await?;
+        }
+        Ok(name)
+    }
+
+    /// A drain and a join make no version, so nothing else would keep a late attempt at one from
+    /// undoing the other.
+    async fn void_stragglers(&self, call: u64, time_left: Option<Duration>) -> Result<()> {
+        let close = |gateway: GatewayPeer| gateway.far.clone().settle(call, Moment::default());
+        self.insist(time_left, close).await.map(drop)
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.

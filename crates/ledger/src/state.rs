@@ -179,6 +179,8 @@ impl State {
                 if let Entry::Change(change, as_of) = entry.bare() {
                     self.closed_calls.check_open(call, *as_of)?;
                     author.iter().try_for_each(|of| self.catalogs.check_may_ask(of, change))?;
+                } else {
+                    self.closed_calls.check_open(call, self.version())?;
                 }
                 let (before, version) = (self.version(), self.take(*entry, since)?);
                 if self.version() > before {

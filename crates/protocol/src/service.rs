@@ -107,7 +107,7 @@ pub trait Service: Ping {
     ) -> Result<Version>;
 
     /// Voids every further attempt of a `call` that was made `as_of` then, and says what the earlier
-    /// ones did. This is for an ingest, a save, or a change that makes a version.
+    /// ones did. A call that makes no version, such as a drain, leaves no record.
     async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome>;
 
     /// Pins the latest version and ships those of its segments that are `wanted`, which the caller
@@ -125,7 +125,7 @@ pub trait Service: Ping {
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version>;
 
     /// Puts the running node at `address` in service, and gives its name.
-    async fn join(self: Arc<Self>, address: String) -> Result<String>;
+    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String>;
 
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     async fn health(self: Arc<Self>) -> Result<Health>;

@@ -232,7 +232,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
             gateway.clone().catalogs().await.err(),
             gateway.clone().version().await.err(),
             gateway.clone().change(Change::Drop("none".into()), as_of.into()).await.err(),
-            gateway.clone().join("nowhere".into()).await.err(),
+            gateway.clone().join("nowhere".into(), None).await.err(),
             gateway.clone().back_up(Box::pin(futures::stream::empty())).await.err(),
             gateway.clone().restore(shipment).await.err(),
             gateway.clone().health().await.err(),

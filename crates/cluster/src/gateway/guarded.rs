@@ -20,8 +20,10 @@ use skyweave_protocol::{
 };
 use skyweave_query::{Question, Source};
 use skyweave_store::{DiskCondition, SegmentId, batch_bytes};
+use tokio::time::timeout;
 
 use super::Gateway;
+use super::admin::overview::LEDGER_PATIENCE;
 use crate::{Density, Overview};
 
 /// Rows take less room once they are stored, but a batch of this many quotas will not fit.
@@ -56,10 +58,21 @@ impl Guarded {
     pub async fn overview(&self) -> Result<Overview> {
         self.who.require(Right::Read)?;
         let mut overview = Overview::clone(&*self.gateway.overview().await?);
-        let state = self.gateway.roster.ledger.known();
-        let version = overview.version;
-        overview.catalogs.retain(|catalog| self.may_read(&state, &catalog.name, version));
-        overview.tonight.retain(|batch| self.may_read(&state, &batch.catalog, batch.version));
+        let keep_only = |overview: &mut Overview, is_shown: &dyn Fn(&str, Version) -> bool| {
+            overview.catalogs.retain(|catalog| is_shown(&catalog.name, overview.version));
+            overview.tonight.retain(|batch| is_shown(&batch.catalog, batch.version));
+        };
+        let known = self.gateway.roster.ledger.known();
+        keep_only(&mut overview, &|name, version| self.may_read(&known, name, version));
+        // Only the latest state may show another user's table. The rest is wanted even without a ledger.
+        if overview.catalogs.iter().any(|catalog| self.who.needs_grant(&catalog.name)) {
+            match timeout(LEDGER_PATIENCE, self.gateway.latest()).await {
+                Ok(Ok(latest)) => {
+                    keep_only(&mut overview, &|name, at| self.may_read(&latest, name, at))
+                }
+                _ => keep_only(&mut overview, &|name, _| !self.who.needs_grant(name)),
+            }
+        }
         Ok(overview)
     }
 
@@ -366,8 +379,8 @@ impl Service for Guarded {
         self.with(Right::Admin)?.restore(shipment).await
     }
 
-    async fn join(self: Arc<Self>, address: String) -> Result<String> {
-        self.with(Right::Admin)?.join(address).await
+    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
+        self.with(Right::Admin)?.join(address, call).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

@@ -330,8 +330,8 @@ impl Service for Gateway {
         self.take_shipment(shipment).await
     }
 
-    async fn join(self: Arc<Self>, address: String) -> Result<String> {
-        self.take_in(&address).await
+    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
+        self.take_in(&address, call).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

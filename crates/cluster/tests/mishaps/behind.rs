@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use futures::{StreamExt, TryStreamExt, stream};
-use skyweave_cluster::Gateway;
+use skyweave_cluster::{Gateway, Guarded};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Grant, Match, Principal, Right, Version};
 use skyweave_protocol::{Entrance, Heading, Ingest, Rows, Run, Service, Want};
@@ -142,4 +142,17 @@ async fn a_retraction_that_an_unshare_overtakes_on_its_way_to_the_log_is_void() 
         change(&site, share(None)).await;
     };
     assert!(matches!(tokio::join!(retracted, unshared).0, Err(Error::Denied(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overview_lacks_a_table_that_has_just_been_unshared() {
+    let (site, catalog) = (Site::new(), || "vera~stars".to_owned());
+    site.gateway().ingest(Ingest::new(catalog(), "first"), stars()).await.unwrap();
+    let share = |grant| Change::Share { catalog: catalog(), user: "ada".into(), grant };
+    change(&site, share(Some(Grant::Read))).await;
+    let ada = Guarded::new(falling_behind(&site).await, Principal::new("ada", &[Right::Read]));
+    let shown = async || ada.overview().await.map(|of| of.catalogs.len());
+    assert_eq!(shown().await, Ok(1));
+    change(&site, share(None)).await;
+    assert_eq!(shown().await, Ok(0));
 }

@@ -252,8 +252,8 @@ impl Service for Link {
         unreachable!("no simulated client restores")
     }
 
-    async fn join(self: Arc<Self>, address: String) -> Result<String> {
-        self.call(|gateway| gateway.join(address)).await
+    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
+        self.call(move |gateway| gateway.join(address, call)).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

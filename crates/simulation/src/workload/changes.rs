@@ -33,7 +33,7 @@ impl Client {
             return self.change(Change::Drain(Host::Node(dice.within(0..nodes)).to_string())).await;
         }
         let node = Host::Node(nodes - dice.of_any_scale(1..nodes as u64 + 1) as usize);
-        let joining = self.session.ask(|gateway| gateway.far.clone().join(node.to_string()));
+        let joining = self.session.ask(|gateway| gateway.far.clone().join(node.to_string(), None));
         let joined = within(self.patience(), joining).await;
         self.world.trace.note("joins asked for", format_args!("{node}, {joined:?}"));
     }

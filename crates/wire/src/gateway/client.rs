@@ -158,8 +158,8 @@ impl Service for RemoteGateway {
         self.ask_with(Request::Restore, send_shipment(shipment)).await?.note().await
     }
 
-    async fn join(self: Arc<Self>, address: String) -> Result<String> {
-        self.ask(Request::Join(address), Vec::new()).await?.note().await
+    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
+        self.ask(Request::Join(address, call), Vec::new()).await?.note().await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

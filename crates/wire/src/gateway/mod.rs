@@ -38,7 +38,7 @@ enum Request {
     Run(Run, Vec<Heading>),
     Version,
     Change(Change, Moment, Option<u64>),
-    Join(String),
+    Join(String, Option<u64>),
     BackUp,
     Restore,
     Running,
@@ -86,7 +86,7 @@ impl Request {
             | Self::Running
             | Self::Cancel(_)
             | Self::Reading(_)
-            | Self::Join(_) => Priority::High,
+            | Self::Join(..) => Priority::High,
             _ => Priority::Low,
         }
     }

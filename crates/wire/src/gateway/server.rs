@@ -172,7 +172,7 @@ impl Port {
                 single(&gateway.change_in_call(change, as_of, call).await?, &[])
             }
             Request::Settle(call, as_of) => single(&gateway.settle(call, as_of).await?, &[]),
-            Request::Join(address) => single(&gateway.join(address).await?, &[]),
+            Request::Join(address, call) => single(&gateway.join(address, call).await?, &[]),
             Request::BackUp => {
                 let wanted = receive_series(inbox).map_ok(|(id, _)| id);
                 send_shipment(gateway.back_up(wanted.boxed()).await?)

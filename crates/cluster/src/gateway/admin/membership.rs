@@ -64,11 +64,16 @@ impl Gateway {
     }
 
     /// Puts the node at `address` in service, whether it is new or had been drained.
-    pub(in crate::gateway) async fn take_in(&self, address: &String) -> Result<String> {
+    pub(in crate::gateway) async fn take_in(
+        &self,
+        address: &String,
+        call: Option<u64>,
+    ) -> Result<String> {
         let state = self.roster.call_roll_with(Some(address)).await?;
         let sighting = self.roster.sightings().remove(address);
         let name = sighting.ok_or_else(|| Error::internal("a node was not greeted"))?.answer?.name;
-        self.roster.record(&Entry::Change(Change::Serve(name.clone()), state.version())).await?;
+        let serve = Entry::Change(Change::Serve(name.clone()), state.version());
+        self.roster.record(&Entry::Asked(call, None, serve.into())).await?;
         Ok(name)
     }
 

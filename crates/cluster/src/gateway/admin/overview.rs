@@ -18,7 +18,7 @@ use crate::roster::Sightings;
 use crate::{CatalogOverview, Density, NodeOverview, Overview};
 
 /// A ledger that takes longer has no leader, and the overview is wanted most just then.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
+pub(in crate::gateway) const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// An overview is shared for so many times as long as it took to sum, within these bounds.
 const RESTS_PER_SUM: u32 = 20;

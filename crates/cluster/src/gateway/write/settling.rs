@@ -18,7 +18,8 @@ impl Gateway {
         call: u64,
         Moment { version, era }: Moment,
     ) -> Result<CallOutcome> {
-        let state = self.latest().await?;
+        // A join is closed in a cluster that may not have enough nodes to be enrolled.
+        let state = self.roster.latest().await?;
         // Another era's versions say nothing about this one's.
         if version > state.version() || era.is_some_and(|era| !self.continues(&state, era, version))
         {
