@@ -75,7 +75,11 @@ impl Log {
 
     /// Its end as a cold start should count it. It has nothing if it lacks its checkpoint.
     pub(crate) fn usable_end(&self) -> End {
-        Some(self.end()).filter(|end| end.index >= self.base.needs).unwrap_or_default()
+        if self.lacks_its_checkpoint() { End::default() } else { self.end() }
+    }
+
+    pub(crate) fn lacks_its_checkpoint(&self) -> bool {
+        self.last().index < self.base.needs
     }
 
     /// Whether it has more than the beginnings of epochs that never had a leader.

@@ -41,8 +41,11 @@ pub(crate) struct Changes {
 pub(crate) enum Scope {
     /// The slots continue those that the files have.
     Later,
-    /// They are the whole log, of which the files have nothing.
+    /// They are the whole log, of which the files have nothing. An older log that is sound is kept
+    /// until they are written, if there is room for both.
     Replacing,
+    /// There are none, because the log that is to replace the one in the files still lacks its checkpoint.
+    Label,
     /// They are the whole log, and the files that have it are kept until it is written again.
     Mending,
 }
@@ -120,7 +123,7 @@ pub(crate) struct Files {
     tail: Tail,
     /// The size of the last file, or the most that it can be if an earlier process made it.
     file_bytes: usize,
-    /// The label that would complete a mending whose files have all been written.
+    /// The label that would complete a copy whose files have all been written.
     mended: Option<(Label, u64)>,
     pub(crate) progress: Progress,
 }
@@ -185,12 +188,19 @@ impl Files {
         if let Some((label, first_file)) = self.mended.clone() {
             self.relabel(&label, first_file).await?;
         }
+        let sound = self.label.as_ref().filter(|(old, _)| {
+            old.ledger == label.ledger && label.is_whole && !self.chain.is_empty()
+        });
+        if let (Some((old, span)), Scope::Label | Scope::Replacing) = (sound, scope) {
+            self.relabel(&Label { base: old.base.clone(), ..label.clone() }, span.first).await?;
+            return if scope == Scope::Label { Ok(()) } else { self.supersede(label, slots).await };
+        }
         let mut first_file = self.label.as_ref().map_or(0, |(_, span)| span.first);
         if scope != Scope::Later {
             self.tail = Tail::Closed;
             first_file = self.skip_used_numbers().await?;
         }
-        if scope == Scope::Replacing {
+        if matches!(scope, Scope::Replacing | Scope::Label) {
             self.chain.clear();
             self.relabel(&label, first_file).await?;
         }
@@ -207,7 +217,27 @@ impl Files {
         self.relabel(&label, first_file).await
     }
 
-    /// Deletes the part of a copy that a failed mending has written, and the spare files beyond it.
+    /// Writes a new chain beside the old one, and only then the label that gives the old one up.
+    async fn supersede(&mut self, label: Label, slots: Vec<Slot>) -> io::Result<()> {
+        self.tail = Tail::Closed;
+        let first_file = self.skip_used_numbers().await?;
+        // An earlier process may have been stopped halfway.
+        self.discard_from(first_file).await;
+        let old = std::mem::take(&mut self.chain);
+        let Err(cause) = self.append(label.ledger, slots).await else {
+            self.mended = Some((label.clone(), first_file));
+            return self.relabel(&label, first_file).await;
+        };
+        self.chain = old;
+        self.discard_from(first_file).await;
+        if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            // The old log makes way for the next try. The checkpoint that covers it is on a quorum.
+            self.relabel(&label, first_file).await?;
+        }
+        Err(cause)
+    }
+
+    /// Deletes the part of a copy that was not completed, and the spare files beyond it.
     async fn discard_from(&mut self, first_file: u64) {
         self.chain.retain(|(extent, _)| extent.number < first_file);
         let last_kept = self.chain.back().map_or(first_file - 1, |(extent, _)| extent.number);

@@ -55,9 +55,14 @@ async fn read(files: &mut Files, found_label: &mut Option<Label>) -> io::Result<
         parsed.insert(number, parse(Reader { ledger: label.ledger, number, bytes })?);
     }
     // A spare that was never written to can be made again under its number.
-    let last_used = parsed.iter().rfind(|(_, file)| !file.ends.is_empty() || file.is_cut_short);
+    parsed.retain(|_, file| !file.ends.is_empty() || file.is_cut_short);
+    let last_used = parsed.last_key_value();
     let next_file = last_used.map_or(span.first, |(number, _)| number + 1);
-    let mut wanted = match last_used {
+    // A chain that begins beyond the label's last file was to replace the log, and never did.
+    let superseded = span.last.and_then(|last| parsed.get_key_value(&last)).filter(|(last, _)| {
+        parsed.range(**last + 1..).any(|(_, file)| file.previous.is_none() && !file.ends.is_empty())
+    });
+    let mut wanted = match superseded.or(last_used) {
         Some((&number, last)) if last.is_cut_short => return Err(fails(number)),
         last => last.and_then(|(&number, last)| Some(Extent { number, bytes: *last.ends.last()? })),
     };

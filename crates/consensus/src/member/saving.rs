@@ -258,6 +258,10 @@ impl Member {
             base: log.base.clone(),
         };
         let (scope, after) = match log.unsaved_from {
+            // All that precedes the checkpoint is committed already, so nothing waits for it here.
+            from if from <= log.base.mark.index && is_whole && log.lacks_its_checkpoint() => {
+                (Scope::Label, u64::MAX)
+            }
             from if from <= log.base.mark.index => (Scope::Replacing, 0),
             _ if needs_mending => (Scope::Mending, 0),
             from => (Scope::Later, from - 1),
@@ -265,7 +269,9 @@ impl Member {
         let slots = log.slots_after(after).cloned().collect();
         let end = is_whole.then(|| log.usable_end());
         let saved = Saved { generation, promised, end, bytes_put: log.bytes_put };
-        log.unsaved_from = log.last().index + 1;
+        if scope != Scope::Label {
+            log.unsaved_from = log.last().index + 1;
+        }
         core.disk.needs_mending = false;
         Some((Changes { label, slots, scope }, saved))
     }
@@ -276,14 +282,16 @@ impl Member {
         let (outcome, took) = self.timed(files.save(changes)).await;
         {
             let core = &mut *self.core.lock();
-            let was_failing = std::mem::replace(&mut core.disk.is_failing, outcome.is_err());
+            let was_failing = core.disk.is_failing;
+            // A label that has not changed is not written, and so shows nothing about the disk.
+            core.disk.is_failing = outcome.is_err() || (was_failing && scope == Scope::Label);
             core.disk.last_saves = [took, core.disk.last_saves[0]];
             core.disk.inventory = files.inventory();
             match &outcome {
                 Ok(()) => {
                     let end = saved.end.filter(|_| core.log().ledger == Some(ledger));
                     core.disk.saved = Saved { end, ..saved };
-                    if was_failing {
+                    if was_failing && !core.disk.is_failing {
                         self.say("the disk takes writes again");
                     } else if scope == Scope::Mending {
                         self.say("the damaged files have been written again");
@@ -295,6 +303,7 @@ impl Member {
                         Scope::Later => *unsaved_from = first.min(*unsaved_from),
                         Scope::Replacing => *unsaved_from = 0,
                         Scope::Mending => core.disk.needs_mending = true,
+                        Scope::Label => {}
                     }
                     if !was_failing {
                         let folder = self.disk.describe("");

@@ -215,6 +215,8 @@ impl Member {
         }
         if !has_seat(&roster) {
             return Err("the leader to admit this member".into());
+        } else if self.core.lock().log().lacks_its_checkpoint() {
+            return Err("a member that has the newest checkpoint".into());
         }
         self.take_seat(ticket, roster, index).await
     }

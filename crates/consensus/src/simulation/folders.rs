@@ -2,11 +2,12 @@
 
 use tokio::time::sleep;
 
-use super::disks::append;
-use super::replacements::is_running;
+use super::disks::{append, fold, until};
+use super::replacements::{heal_and_check, is_running};
 use super::schedules::{founded, member_at};
-use super::story::heal;
+use super::story::{examine, heal};
 use super::world::{PLACES, ms};
+use crate::files::Found;
 use crate::{Disk, MemoryDisk};
 
 /// The files of the log that have been written to, oldest first.
@@ -37,5 +38,47 @@ async fn three_folders_that_have_lost_their_newest_files_keep_the_ledger_down() 
         sleep(ms(20_000)).await;
         assert!((0..PLACES).all(|place| !is_running(&nemesis, place)));
         assert!((0..3).all(|place| member_at(&nemesis, place).status().unwrap().disk.is_damaged));
+    }
+}
+
+/// The index that the disk would offer to a cold start after a loss of power.
+async fn usable_index(disk: &MemoryDisk) -> u64 {
+    match examine(disk).await {
+        Found::Sound(label, log) if label.is_whole => log.usable_end().index,
+        _ => 0,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_behind_a_checkpoint_keeps_its_log_at_every_step_of_catching_up() {
+    for restarts in [true, false] {
+        for steps in 0.. {
+            let (world, mut nemesis, follower) = founded(2).await;
+            let (machine, disk) = (nemesis.machine(4), world.disk(nemesis.machine(4)));
+            // A checkpoint of so many entries takes several answers to copy.
+            append(&follower, 700).await;
+            sleep(ms(500)).await;
+            nemesis.cut(vec![machine], ms(600_000), false);
+            if restarts {
+                world.kill(machine, false);
+            }
+            let before = usable_index(&disk).await;
+            fold(&follower, 3).await;
+            let last = follower.append().await.unwrap();
+
+            disk.halt_after(steps);
+            heal(&mut nemesis);
+            sleep(ms(5000)).await;
+            world.kill(machine, true);
+            let after = usable_index(&disk).await;
+            assert!(before > 700 && after >= before, "{after} after {steps} steps ({restarts})");
+            nemesis.set_disk(4, disk.copy());
+            heal_and_check(&mut nemesis).await;
+            assert!(usable_index(&world.disk(machine)).await >= last);
+            if !disk.has_halted() {
+                assert!(after >= last);
+                break;
+            }
+        }
     }
 }

@@ -126,7 +126,7 @@ pub(super) async fn read_everything(follower: &Follower) -> Result<(), String> {
 }
 
 /// What would be found on the disk after a loss of power now.
-async fn examine(disk: &MemoryDisk) -> Found {
+pub(super) async fn examine(disk: &MemoryDisk) -> Found {
     let disk = disk.copy();
     disk.lose_power(|| true);
     recover(&mut Files::new(Spares::new(Arc::new(disk), TUNING.file_bytes))).await.unwrap()
