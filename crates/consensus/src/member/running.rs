@@ -13,7 +13,7 @@ use raft::eraftpb::{
 use raft::{Config, RaftState, RawNode, SnapshotStatus, StateRole};
 use tokio::time::{Instant, sleep_until};
 
-use super::office::Office;
+use super::office::{NEVER, Office};
 use super::{Core, Member, Seat};
 use crate::log::Log;
 use crate::protocol::{Ask, Request, RunningStatus};
@@ -118,10 +118,26 @@ impl Running {
                 MessageType::MsgHeartbeat => self.office.hear_leader(commit_time),
                 MessageType::MsgHeartbeatResponse => {
                     self.office.hear_follower(message.from, commit_time);
+                    if commit_time >= NEVER {
+                        self.offer_the_base(message.from);
+                    }
                 }
                 _ => {}
             }
             self.inbox.push(message);
+        }
+    }
+
+    /// A follower that cannot write rejects no entry, so the library never learns that it is behind
+    /// the base. Yet only the base lets it give up the old files that may be filling its disk.
+    fn offer_the_base(&mut self, follower: Identity) {
+        let base = &self.log().base;
+        let index = if base.roster.voters.is_empty() { 0 } else { base.mark.index };
+        if self.is_leader()
+            && let Some(progress) = self.node.raft.mut_prs().get_mut(follower)
+            && progress.matched < index
+        {
+            progress.become_probe();
         }
     }
 

@@ -6,9 +6,9 @@ use super::disks::{append, fold, until};
 use super::replacements::{heal_and_check, is_running};
 use super::schedules::{founded, member_at};
 use super::story::{examine, heal};
-use super::world::{PLACES, ms};
+use super::world::{PLACES, TUNING, ms};
 use crate::files::Found;
-use crate::{Disk, MemoryDisk};
+use crate::{Client, Disk, MemoryDisk};
 
 /// The files of the log that have been written to, oldest first.
 async fn used_files(disk: &MemoryDisk) -> Vec<String> {
@@ -81,4 +81,24 @@ async fn a_member_that_is_behind_a_checkpoint_keeps_its_log_at_every_step_of_cat
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_full_of_an_obsolete_log_is_freed_of_it() {
+    let (world, nemesis, _) = founded(3).await;
+    let place = (nemesis.leader().unwrap() + 1) % PLACES;
+    let disk = world.disk(nemesis.machine(place));
+    disk.set_room(Some(40_000));
+    let client = Client::new(world.links(1), 1, TUNING);
+    for _ in 0..200 {
+        client.append(vec![1; 400]).await.unwrap();
+    }
+    assert!(!nemesis.is_voting(place));
+    let mut last = 0;
+    for _ in 0..2 {
+        last = client.append(vec![1]).await.unwrap();
+        client.fold(last, vec![2; 5000]).await.unwrap();
+    }
+    sleep(ms(5000)).await;
+    assert!(nemesis.is_voting(place) && usable_index(&disk).await > last);
 }
