@@ -24,6 +24,7 @@ use self::format::{
 pub(crate) use self::format::{Extent, Label};
 pub(crate) use self::recover::{Found, recover};
 use crate::Disk;
+use crate::disk::is_damage;
 use crate::record::Slot;
 
 const PROBE: &str = "probe";
@@ -125,6 +126,8 @@ pub(crate) struct Files {
     file_bytes: usize,
     /// The label that would complete a copy whose files have all been written.
     mended: Option<(Label, u64)>,
+    /// Whether the last file that was found at the start can never be synced, so the log needs mending.
+    pub(crate) has_lost_its_tail: bool,
     pub(crate) progress: Progress,
 }
 
@@ -147,6 +150,7 @@ impl Files {
             chain: VecDeque::new(),
             tail: Tail::Closed,
             mended: None,
+            has_lost_its_tail: false,
             progress: Progress::default(),
         }
     }
@@ -171,8 +175,12 @@ impl Files {
         self.note_progress();
         self.disk().remove(PROBE).await?;
         if let (Tail::Inherited, Some((last, _))) = (self.tail, self.chain.back()) {
-            self.disk().write(&file_name(last.number), 0, Vec::new(), true).await?;
-            self.tail = Tail::Closed;
+            let synced = self.disk().write(&file_name(last.number), 0, Vec::new(), true).await;
+            self.has_lost_its_tail = synced.as_ref().is_err_and(is_damage);
+            if synced.is_ok() || self.has_lost_its_tail {
+                self.tail = Tail::Closed;
+            }
+            return synced;
         }
         Ok(())
     }

@@ -208,6 +208,9 @@ impl Member {
     pub(super) async fn keep_saving(&self, mut files: Files) -> io::Error {
         let mut examined = Instant::now();
         loop {
+            if std::mem::take(&mut files.has_lost_its_tail) {
+                self.mend(&mut self.core.lock(), &"its last file is lost");
+            }
             let changes = self.take_changes(&mut self.core.lock());
             let (is_damaged, is_failing) = {
                 let disk = &self.core.lock().disk;
@@ -343,10 +346,14 @@ impl Member {
             let core = &mut *self.core.lock();
             let is_kept = core.disk.inventory.as_ref().is_some_and(|now| now.has(*extent));
             if is_kept && core.disk.is_writable() && !planted!(NeverMends) {
-                self.warn(&format!("this disk is damaged ({cause}), and is being mended"));
-                core.disk.needs_mending = true;
-                self.save_soon(core);
+                self.mend(core, &cause);
             }
         }
+    }
+
+    fn mend(&self, core: &mut Core, cause: &dyn std::fmt::Display) {
+        self.warn(&format!("this disk is damaged ({cause}), and is being mended"));
+        core.disk.needs_mending = true;
+        self.save_soon(core);
     }
 }

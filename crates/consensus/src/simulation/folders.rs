@@ -102,3 +102,17 @@ async fn a_disk_that_is_full_of_an_obsolete_log_is_freed_of_it() {
     sleep(ms(5000)).await;
     assert!(nemesis.is_voting(place) && usable_index(&disk).await > last);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_member_goes_on_though_the_repair_of_its_disk_took_its_last_file() {
+    let (world, nemesis, _) = founded(4).await;
+    let (machine, disk) = (nemesis.machine(4), world.disk(nemesis.machine(4)));
+    world.kill(machine, false);
+    disk.set_full(true);
+    world.start(machine, false);
+    sleep(ms(2000)).await;
+    disk.remove(used_files(&disk).await.last().unwrap()).await.unwrap();
+    disk.set_full(false);
+    until("it votes", || nemesis.is_voting(4)).await;
+    assert!(usable_index(&disk).await > 0);
+}
