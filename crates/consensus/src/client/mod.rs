@@ -4,6 +4,7 @@
 //! to a member that each client picks at random, so that following the log is spread over all five.
 
 mod asking;
+mod roll_call;
 mod window;
 
 use std::sync::Arc;
@@ -11,7 +12,6 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -36,7 +36,6 @@ const PIECES_AT_ONCE: usize = 4;
 /// in needless doubt.
 const SEEN_KEEPS_FOR: Duration = Duration::from_secs(10);
 const LOOK_FOR_THE_LEADER_EVERY: Duration = Duration::from_secs(1);
-const ROLL_CALL: Duration = Duration::from_secs(2);
 /// After each piece of a checkpoint, the client rests twice as long as that took, but at most this.
 const LONGEST_REST: Duration = Duration::from_millis(100);
 /// Only a checkpoint that is stored in the course of a try can spoil it.
@@ -197,25 +196,6 @@ impl Client {
         }
         let published = self.propose(Content::Checkpoint { position, pieces }, rest).await;
         published.map(drop).map_err(AppendError::reason)
-    }
-
-    /// The names of the members that do not vote, or cannot keep up with the log.
-    pub async fn absent_members(&self) -> Vec<String> {
-        let read = &Request(Ask::Read { seen: self.last_seen(), wanted: Wanted::Nothing });
-        let name_if_absent = async |link: &Arc<dyn Link>| {
-            let serves = async {
-                link.call(read).await.ok()?;
-                link.call(&Request::status()).await.ok()?.into_status().filter(|of| of.is_voting())
-            };
-            timeout(ROLL_CALL, serves)
-                .await
-                .ok()
-                .flatten()
-                .is_none()
-                .then(|| link.name().to_owned())
-        };
-        let calls = Vec::from_iter(self.reads.links().iter().map(name_if_absent));
-        join_all(calls).await.into_iter().flatten().collect()
     }
 
     /// The pieces of a value, and the rest, which goes with the slot that names them.

@@ -8,8 +8,8 @@ use super::clients::Follower;
 use super::faults::Nemesis;
 use super::schedules::founded;
 use super::story::read_everything;
-use super::world::{PLACES, ms};
-use crate::MemoryDisk;
+use super::world::{PLACES, TUNING, ms};
+use crate::{Client, MemoryDisk};
 
 const DISK_FAULTS: [fn(&MemoryDisk); 4] = [
     |disk| disk.set_frozen(true),
@@ -135,4 +135,22 @@ async fn the_office_goes_round_only_once_if_it_slows_whoever_holds_it() {
     };
     let changes = changes_of_leader(&nemesis, &follower, burden).await;
     assert!((1..PLACES).contains(&changes), "{changes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_roll_call_misses_the_members_that_its_client_was_not_given() {
+    let (world, ..) = founded(6).await;
+    for (listed, missed) in [(&[0, 1, 2, 3, 4][..], 0), (&[0, 1, 2], 2), (&[0, 1, 2, 3, 3], 1)] {
+        let links = listed.iter().map(|place| world.links(1).swap_remove(*place)).collect();
+        assert_eq!(Client::new(links, 1, TUNING).absent_members().await.len(), missed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_roll_call_outlasts_a_second_without_a_leader() {
+    let (world, nemesis, _) = founded(7).await;
+    let members = Vec::from_iter((0..PLACES).map(|place| nemesis.machine(place)));
+    world.state.lock().cuts = vec![(Instant::now() + ms(1000), members.clone(), members)];
+    let absent = Client::new(world.links(1), 1, TUNING).absent_members().await;
+    assert!(absent.is_empty(), "{absent:?}");
 }

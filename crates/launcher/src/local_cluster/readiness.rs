@@ -54,8 +54,7 @@ impl LocalCluster {
     /// With that comes the name of the steward, if it is known.
     pub fn assess(&self) -> (bool, Option<String>) {
         let Ok(health) = self.health(&self.url()) else { return (false, None) };
-        let is_ledger_whole = self.with_role(Role::Ledger).count() == self.voters().len();
-        (health.is_healthy() && is_ledger_whole, health.steward)
+        (health.is_healthy(), health.steward)
     }
 
     /// Puts a new node in service once it listens.
