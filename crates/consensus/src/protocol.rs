@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
+use tokio::time::Instant;
 
 use crate::record::{Base, Content, End, Identity, Mark, Name, Roster, Slot, blob};
 use crate::tenancy::{Occupant, Tenancy};
@@ -25,6 +26,12 @@ pub trait Link: Send + Sync {
     /// Has the next call go to whatever is at the member's address now. A connection that is still
     /// being made is left alone, or else one that is slow to make would never open.
     fn reconnect(&self) {}
+
+    /// When it last carried a part of a message that is slow to get through. A caller that would
+    /// then give up, or send the same again, would only begin anew behind what is on its way.
+    fn last_progress(&self) -> Option<Instant> {
+        None
+    }
 }
 
 /// What comes of a request.

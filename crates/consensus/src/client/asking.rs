@@ -3,6 +3,7 @@
 //! A request goes to the member that last answered its kind. If that one fails or is silent, a copy
 //! goes to the next, and none is withdrawn. All members share one log, so copies do not help while
 //! that is merely slow. The wait before a copy therefore grows with the time that answers take.
+//! Nor do copies help while a message is crossing a slow link, so such a wait is no silence.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,10 @@ pub(super) const HEDGE: Duration = Duration::from_millis(100);
 const LONGEST_HEDGE: Duration = Duration::from_secs(1);
 /// It may be only the first member that is slow. So this often, one request waits no longer than usual.
 const SCOUT_EVERY: Duration = Duration::from_secs(2);
+/// It may be only one member's link that is slow. So this often, one request goes over others too.
+const RACE_EVERY: Duration = Duration::from_secs(10);
+/// Two members may be slow.
+const COPIES_IN_A_RACE: usize = 3;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(5);
 /// No copy is sent this near the deadline. It would be cut off unanswered, and so leave in doubt a
 /// request that every member had refused.
@@ -48,6 +53,14 @@ pub(super) struct Route {
     /// When a request was last answered, and how long others are given because of that.
     last_answer: Mutex<Option<(Instant, Duration)>>,
     last_scout: Mutex<Option<Instant>>,
+    last_race: Mutex<Option<Instant>>,
+}
+
+/// Whether the `last` turn was long enough ago. If so, this is the next.
+fn takes_a_turn(last: &Mutex<Option<Instant>>, every: Duration) -> bool {
+    let mut last = last.lock();
+    last.take_if(|at| at.elapsed() >= every);
+    last.is_none() && last.replace(Instant::now()).is_none()
 }
 
 impl Route {
@@ -58,6 +71,7 @@ impl Route {
             held,
             last_answer: Mutex::default(),
             last_scout: Mutex::default(),
+            last_race: Mutex::default(),
         }
     }
 
@@ -86,11 +100,7 @@ impl Route {
             let reason = "the ledger has no members; give their addresses".into();
             return Err(Unanswered { reason, is_in_doubt: false });
         }
-        let is_scout = {
-            let mut last_scout = self.last_scout.lock();
-            last_scout.take_if(|at| at.elapsed() >= SCOUT_EVERY);
-            last_scout.is_none() && last_scout.replace(began).is_none()
-        };
+        let is_scout = takes_a_turn(&self.last_scout, SCOUT_EVERY);
         let hedge = || if is_scout { HEDGE } else { self.hedge() };
         let send = async |turn: usize| {
             let (member, sent) = ((first + turn) % self.links.len(), Instant::now());
@@ -100,19 +110,28 @@ impl Route {
         // From when the silence counts, and when a copy is due that replaces one which has failed.
         let (mut turn, mut silent_since, mut next_retry) = (1, began, deadline);
         let (mut is_in_doubt, mut last_failure) = (false, "none answered".to_owned());
-        let mut hopeless = None;
+        let (mut hopeless, mut awaited, mut is_racing) = (None, vec![first], false);
         let reason = loop {
             let now = Instant::now();
             let is_winding_up = now + LAST_ANSWERS >= deadline;
-            if now >= deadline || (is_winding_up && copies.is_empty()) {
+            let progress = awaited.iter().filter_map(|at| self.links[*at].last_progress()).max();
+            let end = progress.map_or(deadline, |at| deadline.max(at + PATIENCE));
+            if now >= end || (is_winding_up && copies.is_empty()) {
                 break hopeless.unwrap_or_else(|| no_quorum(&last_failure));
             }
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
             let silence = self.held + hedge() * copies.len().max(1) as u32;
-            let next_copy =
-                if is_winding_up { deadline } else { next_retry.min(silent_since + silence) };
+            let mut next_hedge = silent_since + silence;
+            if let Some(at) = progress.filter(|at| now >= next_hedge && now < *at + LONGEST_HEDGE) {
+                is_racing = is_racing || takes_a_turn(&self.last_race, RACE_EVERY);
+                if !is_racing || copies.len() >= COPIES_IN_A_RACE {
+                    next_hedge = at + LONGEST_HEDGE;
+                }
+            }
+            let next_copy = if is_winding_up { end } else { next_retry.min(next_hedge) };
             if now >= next_copy {
+                awaited.push((first + turn) % self.links.len());
                 copies.push(send(turn));
                 (turn, silent_since, next_retry) = (turn + 1, now + backoff, deadline);
                 continue;
@@ -122,11 +141,17 @@ impl Route {
                 Some(answered) = copies.next() => answered,
                 () = sleep_until(next_copy) => continue,
             };
+            if let Some(copy) = awaited.iter().position(|other| *other == member) {
+                awaited.swap_remove(copy);
+            }
             let cause = match reply {
                 Ok(answer) => {
                     let hedge = (2 * waited.saturating_sub(self.held))
                         .clamp(self.hedge() * 3 / 4, LONGEST_HEDGE);
                     *self.last_answer.lock() = Some((Instant::now(), hedge));
+                    if is_racing {
+                        *self.last_race.lock() = Some(Instant::now());
+                    }
                     if member != first {
                         self.prefer(member);
                     }

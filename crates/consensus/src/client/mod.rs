@@ -66,7 +66,8 @@ pub struct Stretch {
     pub entries: Vec<(u64, Vec<u8>)>,
 }
 
-/// A handle on a ledger. A call moves from member to member, and gives up after five seconds.
+/// A handle on a ledger. A call moves from member to member, and gives up after five seconds
+/// without progress.
 ///
 /// It belongs to the first ledger that answers it, and refuses any other, or an older copy of that one.
 pub struct Client {

@@ -125,7 +125,19 @@ impl Member {
         let reply = if place == self.settings.place {
             timeout(patience, Box::pin(self.answer_about_itself(request.0))).await
         } else {
-            timeout(patience, async { Ok(self.links[place].call(&request).await?.0) }).await
+            let link = &self.links[place];
+            let mut call = std::pin::pin!(async { Ok(link.call(&request).await?.0) });
+            // A page of the log takes as long as it takes, while the link is bringing it.
+            let is_coming = || {
+                matches!(request.0, Ask::Copy { .. })
+                    && link.last_progress().is_some_and(|at| at.elapsed() < patience)
+            };
+            loop {
+                match timeout(patience, &mut call).await {
+                    Err(_) if is_coming() => {}
+                    reply => break reply,
+                }
+            }
         };
         reply.unwrap_or_else(|_| Err(Failure::Lost("it did not answer".into())))
     }

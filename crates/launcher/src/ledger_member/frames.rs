@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::budget::Share;
 
@@ -26,6 +26,9 @@ pub(super) const BUFFER_BYTES: usize = 64 << 10;
 /// A connection is closed if the other end stops for this long in the middle of sending or taking
 /// a frame, because the frame holds memory that others may need.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
+const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(50);
+/// The number of the ping by which a member says that a request is reaching it, though slowly.
+pub(super) const PROGRESS: u64 = 1;
 
 /// Reads the length of the next frame's body, and the frame's number.
 pub(super) async fn read_header(
@@ -39,13 +42,23 @@ pub(super) async fn read_header(
     Ok((bytes, number))
 }
 
+/// Reads a body. If that is slow to come, `on_progress` is called again and again while it does.
 pub(super) async fn read_body<T: DeserializeOwned>(
     from: &mut (impl AsyncRead + Unpin),
     bytes: usize,
+    on_progress: impl Fn(),
 ) -> io::Result<T> {
-    let mut body = vec![0; bytes];
-    for part in body.chunks_mut(BUFFER_BYTES) {
-        timeout(STALLED_AFTER, from.read_exact(part)).await??;
+    let (mut body, mut last_noted) = (vec![0; bytes], Instant::now());
+    for mut part in body.chunks_mut(BUFFER_BYTES) {
+        let deadline = Instant::now() + STALLED_AFTER;
+        while !part.is_empty() {
+            if timeout_at(deadline, from.read_buf(&mut part)).await?? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            } else if last_noted.elapsed() >= NOTE_PROGRESS_EVERY {
+                last_noted = Instant::now();
+                on_progress();
+            }
+        }
     }
     postcard::from_bytes(&body).map_err(io::Error::other)
 }
@@ -84,9 +97,9 @@ impl Outbox {
     }
 
     /// Any frame answers a ping, so these do not pile up for a caller that reads nothing.
-    pub(super) fn answer_ping(&self) -> io::Result<()> {
+    pub(super) fn answer_ping(&self, number: u64) -> io::Result<()> {
         let is_idle = self.waiting.lock().0.is_empty();
-        if is_idle { self.ping() } else { Ok(()) }
+        if is_idle { self.push(number, &(), None) } else { Ok(()) }
     }
 
     /// Returns only if the connection breaks.

@@ -21,7 +21,9 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use super::frames::{BUFFER_BYTES, GREETING, MOST_FRAME_BYTES, Outbox, read_body, read_header};
+use super::frames::{
+    BUFFER_BYTES, GREETING, MOST_FRAME_BYTES, Outbox, PROGRESS, read_body, read_header,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// To give up sooner and begin again would only take more from a machine that is short of time.
@@ -51,6 +53,7 @@ struct Connection {
     calls_made: AtomicU64,
     calls: Mutex<HashMap<u64, oneshot::Sender<Reply>>>,
     unanswered_pings: AtomicU32,
+    last_progress: Mutex<Option<Instant>>,
 }
 
 /// A link to each of these addresses. It must be called in a runtime, and contacts nobody.
@@ -82,6 +85,7 @@ impl TlsLink {
                 calls_made: AtomicU64::default(),
                 calls: Mutex::default(),
                 unanswered_pings: AtomicU32::default(),
+                last_progress: Mutex::default(),
             });
             self.runtime
                 .spawn(connection.clone().run(self.address.clone(), self.connector.clone()));
@@ -134,6 +138,10 @@ impl Link for TlsLink {
             open.closed.cancel();
         }
     }
+
+    fn last_progress(&self) -> Option<Instant> {
+        *self.current.lock().as_ref()?.last_progress.lock()
+    }
 }
 
 /// A call that is forgotten when its caller gives up.
@@ -169,13 +177,20 @@ impl Connection {
 
     async fn keep_receiving(&self, from: impl AsyncRead + Unpin) -> io::Result<()> {
         let mut from = BufReader::with_capacity(BUFFER_BYTES, from);
+        let on_progress = || {
+            self.unanswered_pings.store(0, Relaxed);
+            *self.last_progress.lock() = Some(Instant::now());
+        };
         loop {
             let (bytes, number) = read_header(&mut from, MOST_FRAME_BYTES).await?;
             self.unanswered_pings.store(0, Relaxed);
             if bytes == 0 {
+                if number == PROGRESS {
+                    on_progress();
+                }
                 continue;
             }
-            let reply = read_body(&mut from, bytes).await?;
+            let reply = read_body(&mut from, bytes, on_progress).await?;
             if let Some(caller) = self.calls.lock().remove(&number) {
                 let _ = caller.send(reply);
             }

@@ -20,7 +20,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::budget::{Budget, Limits, PortBudget, Share};
-use super::frames::{BUFFER_BYTES, GREETING, MOST_FRAME_BYTES, Outbox, read_body, read_header};
+use super::frames::{
+    BUFFER_BYTES, GREETING, MOST_FRAME_BYTES, Outbox, PROGRESS, read_body, read_header,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a call takes besides its request: first its task, and then a reply of up to this size.
@@ -127,18 +129,19 @@ async fn keep_receiving(
     outbox: &Arc<Outbox>,
 ) -> io::Result<()> {
     let mut from = BufReader::with_capacity(BUFFER_BYTES, from);
+    let on_progress = || drop(outbox.answer_ping(PROGRESS));
     loop {
         let (bytes, number) = read_header(&mut from, budget.frame_bytes).await?;
         if bytes == 0 {
-            outbox.answer_ping()?;
+            outbox.answer_ping(0)?;
             continue;
         } else if number == 0 && port == Port::Members {
-            member.receive(read_body(&mut from, bytes).await?);
+            member.receive(read_body(&mut from, bytes, on_progress).await?);
             continue;
         }
         // A request is held once as it came, and again if it is passed on to the leader.
         let share = budget.take(CALL_BYTES + 2 * bytes).await;
-        let request: Request = read_body(&mut from, bytes).await?;
+        let request: Request = read_body(&mut from, bytes, on_progress).await?;
         if port == Port::Gateways && !request.is_open_to_clients() {
             return Err(io::ErrorKind::PermissionDenied.into());
         }

@@ -1,12 +1,16 @@
 //! A link that is slow to open, or that carries little, makes things slow and never impossible.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::copy_bidirectional;
+use skyweave_ledger::{Log, Position};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::members::{ALL, Members};
+use crate::members::{ALL, Members, connect};
 
 /// Makes `address` that of a relay, which has `carry` join each caller to the address as it was.
 async fn relay<F: Future<Output: Send> + Send + 'static>(
@@ -36,4 +40,68 @@ async fn an_epoch_begins_though_one_members_connections_take_five_seconds_to_ope
     members.start(&ALL, true);
     members.until_voting(&ALL).await;
     members.check().await;
+}
+
+/// Has all that goes to or from these addresses share one line of about 1.3 Mbit/s.
+async fn throttle(addresses: impl Iterator<Item = &mut String>) {
+    async fn pump(
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+        line: &Mutex<()>,
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; 4096];
+        while let bytes @ 1.. = from.read(&mut buffer).await? {
+            let turn = line.lock().await;
+            sleep(Duration::from_micros(6) * bytes as u32).await;
+            drop(turn);
+            to.write_all(&buffer[..bytes]).await?;
+        }
+        Ok(())
+    }
+    let line = Arc::new(Mutex::new(()));
+    for address in addresses {
+        let line = line.clone();
+        relay(address, move |caller, target| {
+            let line = line.clone();
+            async move {
+                let (near, far) =
+                    (caller.into_split(), TcpStream::connect(target).await?.into_split());
+                tokio::select! {
+                    ended = pump(near.0, far.1, &line) => ended,
+                    ended = pump(far.0, near.1, &line) => ended,
+                }
+            }
+        })
+        .await;
+    }
+}
+
+/// Members whose log fills a page, which takes over six seconds on that line.
+async fn with_a_full_page() -> Members {
+    let mut members = Members::founded().await;
+    for number in 0..10 {
+        let entry = vec![number; 100 << 10];
+        members.acknowledged.push((members.log.append(entry.clone()).await.unwrap(), entry));
+    }
+    members
+}
+
+#[tokio::test]
+async fn a_gateway_reads_and_appends_over_a_slow_line() {
+    let members = with_a_full_page().await;
+    let mut listed = members.settings[0].members.clone();
+    throttle(listed.iter_mut().map(|member| &mut member.client_address)).await;
+    let (remote, last) = (connect(&listed, &members.tls), members.log.pin().await.unwrap());
+    assert!(remote.read(Position(0), last).await.unwrap().entries == members.acknowledged);
+    remote.append(vec![1; 900 << 10]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_member_copies_the_log_over_a_slow_line() {
+    let mut members = with_a_full_page().await;
+    members.kill(&[4]);
+    members.wipe(4);
+    throttle(members.settings[4].members.iter_mut().map(|member| &mut member.peer_address)).await;
+    members.start(&[4], false);
+    members.until_voting(&ALL).await;
 }
