@@ -77,7 +77,10 @@ impl Member {
                     self.disk.describe("")
                 )));
             }
-            let absent = Vec::from_iter(self.others().filter(|at| census.statuses[*at].is_none()));
+            // Beside a quorum the census ends early, so the last to answer only seems absent.
+            let is_complete = census.plan_beside_a_quorum().is_none();
+            let is_absent = |place: &usize| is_complete && census.statuses[*place].is_none();
+            let absent = Vec::from_iter(self.others().filter(is_absent));
             let before = operator.alone.take().filter(|(place, _)| absent == [*place]);
             operator.alone = before.or((absent.len() == 1).then(|| (absent[0], Instant::now())));
 
