@@ -262,6 +262,11 @@ impl Member {
         self.core.lock().log().slots_after(0).map(Slot::bytes).sum()
     }
 
+    #[cfg(test)]
+    pub(crate) fn backlog_bytes(&self) -> Option<usize> {
+        self.core.lock().running().map(Running::backlog_bytes)
+    }
+
     fn occupant(&self) -> Occupant {
         let Settings { seed, machine, .. } = self.settings;
         Occupant { process: xxh3_64(&seed.to_le_bytes()), machine }

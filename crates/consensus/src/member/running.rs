@@ -384,7 +384,10 @@ impl Member {
             let bytes_before = running.log().bytes_put;
             ready.take_entries().into_iter().for_each(|entry| running.log_mut().put_entry(entry));
             if is_changed {
-                running.committed_bytes.push_back((running.log().last().index, bytes_before));
+                // What a later leader has overwritten will never be committed, and is no backlog.
+                let last = running.log().last().index;
+                while running.committed_bytes.pop_back_if(|(index, _)| *index >= last).is_some() {}
+                running.committed_bytes.push_back((last, bytes_before));
             }
             ready.take_committed_entries().iter().for_each(|entry| running.apply(entry));
             for state in ready.take_read_states() {

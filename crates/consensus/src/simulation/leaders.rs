@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::clients::Follower;
 use super::faults::Nemesis;
-use super::schedules::founded;
+use super::schedules::{founded, member_at};
 use super::story::read_everything;
 use super::world::{PLACES, TUNING, ms};
 use crate::{Client, MemoryDisk};
@@ -153,4 +154,20 @@ async fn a_roll_call_outlasts_a_second_without_a_leader() {
     world.state.lock().cuts = vec![(Instant::now() + ms(1000), members.clone(), members)];
     let absent = Client::new(world.links(1), 1, TUNING).absent_members().await;
     assert!(absent.is_empty(), "{absent:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_deposed_leader_never_committed_leaves_it_no_backlog() {
+    let (world, nemesis, follower) = founded(8).await;
+    let leader = nemesis.leader().unwrap();
+    let client = Client::new(world.links(1)[leader..=leader].into(), 1, TUNING);
+    client.pin().await.unwrap();
+    nemesis.cut(vec![1, nemesis.machine(leader)], ms(8000), false);
+    // They all reach it while it is paused, and so go into its log together.
+    nemesis.pause(leader, ms(10));
+    join_all((0..100).map(|_| client.append(vec![1; 400]))).await;
+    sleep(ms(5000)).await;
+    follower.append().await.unwrap();
+    sleep(ms(500)).await;
+    assert_eq!(member_at(&nemesis, leader).backlog_bytes(), Some(0));
 }
