@@ -100,7 +100,7 @@ pub(crate) enum Ask {
         #[serde(with = "blob")]
         message: Bytes,
         /// How long a commit would take if the sender led.
-        #[serde(deserialize_with = "zero_if_absent")]
+        #[serde(deserialize_with = "default_if_absent")]
         commit_time: Duration,
     },
     /// A client's proposal, which a follower passes to its leader.
@@ -278,14 +278,19 @@ pub struct Status {
     /// Those of its [`Heritage`](crate::Heritage), if that is what its disk offers.
     pub(crate) digests: Vec<(u64, u64)>,
     /// How long its disk takes over a save.
-    #[serde(deserialize_with = "zero_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     pub(crate) save_time: Duration,
+    /// Whether nobody has asked for a later turn than `tenancy` on its folder.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub(crate) is_last_turn: bool,
 }
 
-/// Reads the last field of a message. Members are upgraded one at a time, and 5727d02d sends none.
+/// Reads a field at the end of a message. Members are upgraded one at a time, and 5727d02d sends none.
 #[allow(clippy::unnecessary_wraps, reason = "serde asks for a result")]
-fn zero_if_absent<'a, D: Deserializer<'a>>(input: D) -> Result<Duration, D::Error> {
-    Ok(Duration::deserialize(input).unwrap_or_default())
+fn default_if_absent<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 impl Status {
@@ -303,6 +308,12 @@ impl Status {
     pub(crate) fn is_replaced_in(&self, tenancies: &BTreeMap<usize, Tenancy>) -> bool {
         let newest = tenancies.get(&self.place);
         newest.is_some_and(|newest| newest.has_replaced(self.occupant, self.tenancy))
+    }
+
+    /// Whether these records show that the member has had a turn on some other folder since this one's.
+    pub(crate) fn is_outdated_in(&self, tenancies: &BTreeMap<usize, Tenancy>) -> bool {
+        let both = self.tenancy.zip(tenancies.get(&self.place)).filter(|_| self.is_last_turn);
+        both.is_some_and(|(held, newest)| held.since < newest.since)
     }
 
     /// Whether it believes that it leads.

@@ -33,6 +33,9 @@ pub(crate) struct Label {
     /// Where the files of an earlier kind of ledger ended when the folder was first labelled.
     pub(crate) inherited: Option<End>,
     pub(crate) base: Base,
+    /// Whether nobody has asked for a later turn on this folder. It is stored after the [`Span`].
+    #[serde(skip)]
+    pub(crate) is_last_turn: bool,
 }
 
 /// The files that a label vouches for.
@@ -45,7 +48,7 @@ pub(super) struct Span {
 }
 
 pub(super) fn encode_label(label: &Label, span: Span) -> Vec<u8> {
-    let mut bytes = encode_onto(&(label, span.first, span.last), vec![FORMAT]);
+    let mut bytes = encode_onto(&(label, span.first, span.last, label.is_last_turn), vec![FORMAT]);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
 }
@@ -57,12 +60,12 @@ pub(super) fn decode_label(bytes: &[u8]) -> io::Result<(Label, Span)> {
         Some(([FORMAT, body @ ..], _)) => {
             let ((label, first), rest): ((Label, _), _) =
                 postcard::take_from_bytes(body).map_err(damage)?;
-            let last = match rest {
+            let (last, is_last_turn) = match rest {
                 // The labels of 5727d02d end here. A folder that has served has at least one file.
-                [] => label.tenancy.filter(|_| label.is_whole).map(|_| first),
+                [] => (label.tenancy.filter(|_| label.is_whole).map(|_| first), false),
                 _ => postcard::from_bytes(rest).map_err(damage)?,
             };
-            Ok((label, Span { first, last }))
+            Ok((Label { is_last_turn, ..label }, Span { first, last }))
         }
         Some(_) => Err(io::Error::other("a newer Skyweave wrote it; upgrade this one")),
         None => Err(damage("the label fails its checksum")),

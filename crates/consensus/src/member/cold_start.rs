@@ -133,6 +133,7 @@ impl Member {
             self.adopt(core, pledge.ledger);
             (core.pledge, core.disk.promised) = (Some(pledge), pledge.epoch);
             core.disk.is_whole |= pledge.is_founding;
+            core.disk.is_last_turn = false;
             self.save_soon(core);
         }
         // A disk that cannot be written shows as that, and its pledge still binds the process.

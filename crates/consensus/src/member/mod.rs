@@ -223,6 +223,7 @@ impl Member {
             excuse: core.excuse.clone(),
             digests: core.disk.offered_heritage().map_or(Vec::new(), |old| old.digests.clone()),
             save_time: core.disk.save_time(),
+            is_last_turn: core.disk.is_last_turn,
         })
     }
 

@@ -36,6 +36,7 @@ pub(super) struct DiskState {
     /// What the label is to say.
     pub(super) promised: u32,
     pub(super) tenancy: Option<Tenancy>,
+    pub(super) is_last_turn: bool,
     pub(super) is_whole: bool,
     inherited: Option<End>,
     pub(super) generation: u64,
@@ -163,7 +164,7 @@ impl Member {
             }
             Found::Sound(label, log) => {
                 (core.disk.promised, core.disk.is_whole) = (label.promised, label.is_whole);
-                core.disk.tenancy = label.tenancy;
+                (core.disk.tenancy, core.disk.is_last_turn) = (label.tenancy, label.is_last_turn);
                 core.disk.saved.end = label.is_whole.then(|| log.usable_end());
                 core.disk.inventory = files.inventory();
                 *core.log_mut() = *log;
@@ -247,7 +248,7 @@ impl Member {
         if generation == core.disk.saved.generation {
             return None;
         }
-        let tenancy = core.disk.tenancy;
+        let DiskState { tenancy, is_last_turn, .. } = core.disk;
         let log = core.log_mut();
         let (names, place) = (self.settings.names.clone(), self.settings.place);
         let label = Label {
@@ -259,6 +260,7 @@ impl Member {
             is_whole,
             inherited,
             base: log.base.clone(),
+            is_last_turn,
         };
         let (scope, after) = match log.unsaved_from {
             // All that precedes the checkpoint is committed already, so nothing waits for it here.

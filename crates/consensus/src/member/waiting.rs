@@ -210,6 +210,14 @@ impl Member {
         }
         let mut copied = self.copy(source, ledger, ticket).await?;
         if let Some(old) = old.filter(|_| is_joining && !copied.0.has(ticket.0)) {
+            // A folder that is stopped after its admission must not seem to have missed that turn.
+            {
+                let core = &mut *self.core.lock();
+                core.disk.is_last_turn = false;
+                self.save_soon(core);
+            }
+            self.flush().await?;
+            self.core.lock().check(ticket)?;
             let admit = Ask::Admit { place, old, new: ticket.0, occupant: own.occupant };
             self.ask(source, admit, LONG_PATIENCE)
                 .await
@@ -342,6 +350,7 @@ impl Member {
             core.check(ticket)?;
             core.disk.is_whole = true;
             core.disk.tenancy = roster.tenancies.get(&self.settings.place).copied();
+            core.disk.is_last_turn = true;
             core.disk.promised = core.disk.promised.max(roster.epoch);
             self.save_soon(core);
         }

@@ -39,6 +39,9 @@ pub(crate) struct Census<'a> {
     pub(crate) foreign: Option<(u64, u64)>,
     /// The places at which a machine answered that the newest log shows to have been replaced.
     replaced: Vec<usize>,
+    /// The places whose disks it shows to be old. Each was rolled back, or is on a replaced machine
+    /// that cannot be recognised.
+    outdated: Vec<usize>,
 }
 
 impl<'a> Census<'a> {
@@ -71,12 +74,14 @@ impl<'a> Census<'a> {
         }
         let newest = statuses.iter().flatten().filter(|status| status.disk.end.is_some());
         let newest = newest.max_by_key(|status| status.disk.end);
-        let replaced = Vec::from_iter((0..names.len()).filter(|other| {
-            let both = statuses[*other].as_ref().zip(newest);
-            both.is_some_and(|(status, newest)| status.is_replaced_in(&newest.tenancies))
-        }));
+        let [replaced, outdated] = [Status::is_replaced_in, Status::is_outdated_in].map(|is_so| {
+            Vec::from_iter((0..names.len()).filter(|other| {
+                let both = statuses[*other].as_ref().zip(newest);
+                both.is_some_and(|(status, newest)| is_so(status, &newest.tenancies))
+            }))
+        });
         replaced.iter().filter(|other| **other != place).for_each(|other| statuses[*other] = None);
-        Self { names, place, ledger, statuses, foreign, replaced }
+        Self { names, place, ledger, statuses, foreign, replaced, outdated }
     }
 
     /// Whether this very machine has been replaced.
@@ -201,7 +206,8 @@ impl<'a> Census<'a> {
     /// The member with the newest disk, if enough disks are left to believe that.
     fn founder(&self, excuse: &Excuse) -> Result<usize, String> {
         let end_of = |place: usize| self.statuses[place].as_ref()?.disk.end;
-        let lost = Vec::from_iter(self.places().filter(|place| end_of(*place).is_none()));
+        let is_lost = |place: &usize| end_of(*place).is_none() || self.outdated.contains(place);
+        let lost = Vec::from_iter(self.places().filter(is_lost));
         // With too few disks, acknowledged writes may be gone. An operator can accept that, by
         // naming just the members that have lost theirs.
         let is_enough = self.names.len() - lost.len() >= self.quorum() || excuse.named == lost;
@@ -307,9 +313,12 @@ impl<'a> Census<'a> {
 
     /// What each member is doing, for a person.
     pub(crate) fn describe(&self) -> String {
-        let state = |status: &Option<Status>| match status {
+        let state = |place: usize| match &self.statuses[place] {
             None => "absent".into(),
             Some(Status { running: Some(_), .. }) => "running".into(),
+            Some(Status { disk, .. }) if disk.end.is_some() && self.outdated.contains(&place) => {
+                "on an old disk".into()
+            }
             Some(Status { disk, .. }) => match disk.end {
                 None if disk.is_damaged => "damaged".into(),
                 None => "empty".into(),
@@ -319,8 +328,8 @@ impl<'a> Census<'a> {
                 }
             },
         };
-        let each = self.names.iter().zip(&self.statuses);
-        Vec::from_iter(each.map(|(name, status)| format!("{name} is {}", state(status)))).join(", ")
+        let each = self.names.iter().zip(self.places());
+        Vec::from_iter(each.map(|(name, place)| format!("{name} is {}", state(place)))).join(", ")
     }
 }
 

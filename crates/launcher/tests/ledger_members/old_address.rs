@@ -2,6 +2,7 @@
 //!
 //! These are real members. Member 4 moves to another host, and member 0 is never told.
 
+use std::fs::rename;
 use std::mem::replace;
 use std::process::Child;
 
@@ -142,4 +143,36 @@ fn move_to_spare_host(settings: &mut LedgerMember, member: usize) {
         let (host, port) = address.rsplit_once(':').unwrap();
         *address = format!("{}:{port}", Members::spare_host(host));
     }
+}
+
+/// The replacement has the same host, addresses and path, so nothing tells the two machines apart.
+#[tokio::test]
+async fn the_disk_of_a_replaced_clone_completes_no_quorum_of_sound_disks() {
+    let mut members = Members::founded().await;
+    members.kill(&[4]);
+    let folder = members.settings[4].dir.clone();
+    let [old, new] = ["old", "new"].map(|ending| folder.with_extension(ending));
+    rename(&folder, &old).unwrap();
+    members.start(&[4], false);
+    members.until_voting(&ALL).await;
+    for member in ALL {
+        members.read_from(member).await;
+    }
+    members.kill(&[0, 3]);
+    members.append().await;
+    members.kill(&ALL);
+
+    members.wipe(1);
+    members.wipe(2);
+    rename(&folder, &new).and_then(|()| rename(&old, &folder)).unwrap();
+    members.start(&ALL, false);
+    let is_waiting = || members.times_said(0, "waiting for a quorum of sound disks") > 0;
+    until("it waits, or starts", async || is_waiting() || members.has_run(0)).await;
+    assert!(!members.has_run(0) && members.times_said(0, "m4 is on an old disk") > 0);
+
+    members.kill(&[4]);
+    rename(&folder, &old).and_then(|()| rename(&new, &folder)).unwrap();
+    members.start(&[4], false);
+    members.until_voting(&ALL).await;
+    members.check().await;
 }
