@@ -42,7 +42,11 @@ impl Log {
 
     /// Drops every slot, and begins again from another base.
     pub(crate) fn restore(&mut self, base: Base) {
-        *self = Self { ledger: self.ledger, bytes_put: self.bytes_put, ..Self::on(0, base) };
+        let old = std::mem::replace(self, Self::on(0, base));
+        (self.ledger, self.bytes_put) = (old.ledger, old.bytes_put);
+        if planted!(KeepsOldChangesOfVoters) {
+            self.changes = old.changes;
+        }
     }
 
     pub(crate) fn slot(&self, index: u64) -> Option<&Slot> {

@@ -66,7 +66,9 @@ async fn read(files: &mut Files, found_label: &mut Option<Label>) -> io::Result<
         Some((&number, last)) if last.is_cut_short => return Err(fails(number)),
         last => last.and_then(|(&number, last)| Some(Extent { number, bytes: *last.ends.last()? })),
     };
-    if let Some(last) = span.last.filter(|last| wanted.is_none_or(|found| found.number < *last)) {
+    if let Some(last) = span.last.filter(|last| wanted.is_none_or(|found| found.number < *last))
+        && !planted!(MissesLostFiles)
+    {
         return Err(fails(last.max(1)));
     }
     let mut chain = Vec::new();

@@ -6,8 +6,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::clients::Follower;
+use super::folders::used_files;
 use super::world::{CLIENTS, Machine, PLACES, World, ms};
-use crate::MemoryDisk;
+use crate::{Disk, MemoryDisk};
 
 pub(super) struct Nemesis {
     pub(super) world: Arc<World>,
@@ -163,7 +164,7 @@ impl Nemesis {
         let (first, machines) = (places[0], places.map(|place| self.machine(place)));
         let everyone = world.state.lock().machines.len();
         let some = |odds| Vec::from_iter((0..everyone).filter(|_| world.one_in(odds)));
-        match world.below(21) {
+        match world.below(24) {
             0 | 1 => self.restart(first, 3000),
             2 => places[..2 + world.below(2)].iter().for_each(|place| self.restart(*place, 3000)),
             3 => self.pause(first, world.span(4000)),
@@ -216,6 +217,9 @@ impl Nemesis {
             17 => self.split_around_an_old_machine(places).await,
             18 => self.strand_a_leader(machines[0]).await,
             19 => self.go_back_to_an_old_address(places).await,
+            20 => self.replace_behind_a_members_back(places).await,
+            21 => self.lose_files_of_three(places).await,
+            22 => self.delay_by_degrees(machines[0]),
             _ => self.interrupt_cold_starts(places).await,
         }
     }
@@ -259,6 +263,85 @@ impl Nemesis {
         }
         sleep(ms(world.within(500..4000))).await;
         self.correct_addresses();
+    }
+
+    /// One member learns of a replacement from a checkpoint alone. It runs on into a cold start in which
+    /// all have the old address, and the replacement has the last copy of some entries.
+    async fn replace_behind_a_members_back(
+        &mut self,
+        [holder, emptied @ .., laggard, absentee]: [usize; PLACES],
+    ) {
+        let world = self.world.clone();
+        world.kill(self.machine(absentee), false);
+        let old = self.is_voting(holder).then(|| self.replace(holder, &[])).flatten();
+        sleep(ms(world.within(1000..4000))).await;
+        world.start(self.machine(absentee), false);
+        sleep(ms(world.within(200..1000))).await;
+        let Some(old) = old.filter(|_| (0..PLACES).all(|place| self.is_voting(place))) else {
+            return;
+        };
+        self.note_returns();
+        world.count("replacements that a member missed");
+        world.kill(self.machine(laggard), false);
+        sleep(ms(200)).await;
+        self.cut(vec![self.machine(absentee)], ms(1000), false);
+        sleep(ms(900)).await;
+        world.kill(self.machine(holder), true);
+        for place in emptied {
+            world.kill(self.machine(place), true);
+            if self.spoil(place) {
+                self.set_disk(place, MemoryDisk::default());
+            }
+        }
+        tracing::info!("all are given the address of machine {old} for m{holder}");
+        world.state.lock().machines.iter_mut().for_each(|machine| machine.addresses[holder] = old);
+        (0..PLACES).for_each(|place| self.start_after(self.machine(place), world.span(200)));
+        sleep(ms(world.within(2000..6000))).await;
+        self.correct_addresses();
+    }
+
+    /// Three acknowledge, and lose their newest files. That is one disk too many, so the ledger must
+    /// stay down until the files are put back.
+    async fn lose_files_of_three(&mut self, [holders @ .., laggard, other]: [usize; PLACES]) {
+        let world = self.world.clone();
+        if !(0..PLACES).all(|place| self.is_voting(place)) {
+            return;
+        }
+        self.correct_addresses();
+        [laggard, other].into_iter().for_each(|place| world.kill(self.machine(place), false));
+        sleep(ms(world.within(100..900))).await;
+        (0..PLACES).for_each(|place| world.kill(self.machine(place), true));
+        tracing::info!("{holders:?} lose their newest files");
+        world.count("folders without their newest files");
+        let disks = holders.map(|place| world.disk(self.machine(place)));
+        let copies = disks.each_ref().map(MemoryDisk::copy);
+        for disk in disks {
+            // The very newest may have nothing that was acknowledged.
+            for name in used_files(&disk).await.iter().rev().take(2 << world.below(6)) {
+                disk.remove(name).await.unwrap();
+            }
+        }
+        (0..PLACES).for_each(|place| world.start(self.machine(place), false));
+        sleep(ms(world.within(500..3000))).await;
+        for (place, copy) in holders.into_iter().zip(copies) {
+            self.set_disk(place, copy);
+            world.start(self.machine(place), false);
+        }
+    }
+
+    /// A machine's messages grow late so gradually that no heartbeat is missed.
+    fn delay_by_degrees(&self, machine: usize) {
+        let (world, steps) = (self.world.clone(), self.world.within(20..120));
+        tracing::info!("the links of machine {machine} grow late");
+        world.count("late links");
+        world.state.lock().delays.insert(machine, Duration::ZERO);
+        tokio::spawn(async move {
+            for _ in 0..steps {
+                sleep(ms(100)).await;
+                world.state.lock().delays.entry(machine).and_modify(|delay| *delay += ms(10));
+            }
+            world.state.lock().delays.remove(&machine);
+        });
     }
 
     /// The old machine, a member that has not heard of its replacement and one more are cut off together.

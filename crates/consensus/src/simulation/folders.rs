@@ -11,7 +11,7 @@ use crate::files::Found;
 use crate::{Client, Disk, MemoryDisk};
 
 /// The files of the log that have been written to, oldest first.
-async fn used_files(disk: &MemoryDisk) -> Vec<String> {
+pub(super) async fn used_files(disk: &MemoryDisk) -> Vec<String> {
     let mut used = Vec::new();
     for name in disk.list().await.unwrap() {
         if name != "label" && disk.read(&name, 1).await.unwrap() != [0] {

@@ -32,6 +32,8 @@ pub(crate) enum Planted {
     HearsOnlyFour,
     BeginsFromAnyDisk,
     ForgetsReplacements,
+    KeepsOldChangesOfVoters,
+    MissesLostFiles,
     IgnoresChecksums,
     NeverMends,
     SkipsSync,
@@ -113,6 +115,9 @@ fn no_seed_breaks_a_promise() {
             "epochs",
             "old machines",
             "cold starts with only old addresses",
+            "replacements that a member missed",
+            "folders without their newest files",
+            "late links",
         ] {
             assert!(totals.get(what).is_some_and(|count| *count > 0), "no seed had {what}");
         }
@@ -156,6 +161,8 @@ catches! {
     catches_a_cold_start_on_four_disks: HearsOnlyFour => LOSS,
     catches_a_cold_start_from_an_older_disk: BeginsFromAnyDisk => LOSS,
     catches_a_cold_start_that_counts_a_replaced_machine: ForgetsReplacements => LOSS,
+    catches_a_catch_up_that_forgets_a_replacement: KeepsOldChangesOfVoters => LOSS,
+    catches_lost_files_that_pass_for_a_sound_disk: MissesLostFiles => LOSS,
     catches_checksums_that_are_ignored: IgnoresChecksums => &["is damaged"],
     catches_damage_that_is_never_mended: NeverMends => &["never mended"],
     catches_a_write_that_is_not_synced: SkipsSync => LOSS,

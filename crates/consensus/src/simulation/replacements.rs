@@ -139,9 +139,9 @@ async fn a_member_that_caught_up_from_a_checkpoint_knows_who_was_replaced_meanwh
 #[tokio::test(start_paused = true)]
 async fn a_member_that_is_only_the_last_to_answer_is_not_overdue() {
     let (world, nemesis, _) = founded(7).await;
-    let waiting = nemesis.machine(3);
+    let (waiting, late) = (nemesis.machine(3), nemesis.machine(4));
     world.state.lock().presume_lost_after = Some(ms(1000));
-    world.state.lock().delays.insert(nemesis.machine(4), ms(10));
+    world.state.lock().delays.insert(late, ms(10));
     world.kill(waiting, false);
     world.disk(waiting).set_full(true);
     world.start(waiting, false);

@@ -94,6 +94,7 @@ pub(super) fn heal(nemesis: &mut Nemesis) {
     let world = &nemesis.world;
     let mut state = world.state.lock();
     (state.cuts, state.weather) = (Vec::new(), None);
+    state.delays.clear();
     for machine in &state.machines {
         machine.disk.set_full(false);
         machine.disk.set_stuck(false);
