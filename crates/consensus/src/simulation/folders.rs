@@ -2,10 +2,10 @@
 
 use tokio::time::sleep;
 
-use super::disks::{append, fold, until};
-use super::replacements::{heal_and_check, is_running};
+use super::disks::{append, until};
+use super::replacements::is_running;
 use super::schedules::{founded, member_at};
-use super::story::{examine, heal};
+use super::story::{examine, heal, until_all_vote};
 use super::world::{PLACES, TUNING, ms};
 use crate::files::Found;
 use crate::{Client, Disk, MemoryDisk};
@@ -41,6 +41,16 @@ async fn three_folders_that_have_lost_their_newest_files_keep_the_ledger_down() 
     }
 }
 
+/// Moves the base, with checkpoints that take several messages to send. Gives the last position.
+async fn fold_twice(client: &Client) -> u64 {
+    let mut last = 0;
+    for _ in 0..2 {
+        last = client.append(vec![1]).await.unwrap();
+        client.fold(last, vec![2; 5000]).await.unwrap();
+    }
+    last
+}
+
 /// The index that the disk would offer to a cold start after a loss of power.
 async fn usable_index(disk: &MemoryDisk) -> u64 {
     match examine(disk).await {
@@ -53,27 +63,25 @@ async fn usable_index(disk: &MemoryDisk) -> u64 {
 async fn a_member_that_is_behind_a_checkpoint_keeps_its_log_at_every_step_of_catching_up() {
     for restarts in [true, false] {
         for steps in 0.. {
-            let (world, mut nemesis, follower) = founded(2).await;
+            let (world, mut nemesis, _) = founded(2).await;
             let (machine, disk) = (nemesis.machine(4), world.disk(nemesis.machine(4)));
-            // A checkpoint of so many entries takes several answers to copy.
-            append(&follower, 700).await;
             sleep(ms(500)).await;
             nemesis.cut(vec![machine], ms(600_000), false);
             if restarts {
                 world.kill(machine, false);
             }
             let before = usable_index(&disk).await;
-            fold(&follower, 3).await;
-            let last = follower.append().await.unwrap();
+            let last = fold_twice(&Client::new(world.links(1), 1, TUNING)).await;
 
             disk.halt_after(steps);
             heal(&mut nemesis);
             sleep(ms(5000)).await;
             world.kill(machine, true);
             let after = usable_index(&disk).await;
-            assert!(before > 700 && after >= before, "{after} after {steps} steps ({restarts})");
+            assert!(before > 0 && after >= before, "{after} after {steps} steps ({restarts})");
             nemesis.set_disk(4, disk.copy());
-            heal_and_check(&mut nemesis).await;
+            heal(&mut nemesis);
+            until_all_vote(&nemesis).await.unwrap();
             assert!(usable_index(&world.disk(machine)).await >= last);
             if !disk.has_halted() {
                 assert!(after >= last);
@@ -94,11 +102,7 @@ async fn a_disk_that_is_full_of_an_obsolete_log_is_freed_of_it() {
         client.append(vec![1; 400]).await.unwrap();
     }
     assert!(!nemesis.is_voting(place));
-    let mut last = 0;
-    for _ in 0..2 {
-        last = client.append(vec![1]).await.unwrap();
-        client.fold(last, vec![2; 5000]).await.unwrap();
-    }
+    let last = fold_twice(&client).await;
     sleep(ms(5000)).await;
     assert!(nemesis.is_voting(place) && usable_index(&disk).await > last);
 }
