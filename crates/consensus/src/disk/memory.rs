@@ -29,6 +29,7 @@ struct Contents {
     is_full: bool,
     is_stuck: bool,
     is_frozen: bool,
+    last_missed: Option<String>,
 }
 
 #[derive(Clone, Default)]
@@ -115,6 +116,11 @@ impl MemoryDisk {
     /// How much its files take.
     pub fn bytes_used(&self) -> usize {
         self.0.lock().files.values().map(|file| file.bytes.len()).sum()
+    }
+
+    /// The last file that could not be deleted, such as the one that a member wants a person to create.
+    pub fn last_missed(&self) -> Option<String> {
+        self.0.lock().last_missed.clone()
     }
 
     async fn step(&self) {
@@ -206,6 +212,10 @@ impl Disk for MemoryDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.step().await;
-        self.0.lock().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        let mut contents = self.0.lock();
+        contents.files.remove(name).map(drop).ok_or_else(|| {
+            contents.last_missed = Some(name.into());
+            io::ErrorKind::NotFound.into()
+        })
     }
 }

@@ -7,6 +7,7 @@ use super::clients::Follower;
 use super::faults::Nemesis;
 use super::replacements::heal_and_check;
 use super::schedules::{founded, member_at};
+use super::story::heal;
 use super::world::{PLACES, TUNING, ms};
 use crate::{Client, Disk, MemoryDisk};
 
@@ -105,6 +106,20 @@ async fn start_cold_on_the_first_three_disks(nemesis: &mut Nemesis) {
     heal_and_check(nemesis).await;
 }
 
+/// Two disks are empty and two are known to be old, so a person must let the ledger start.
+async fn start_cold_on_the_first_disk(nemesis: &mut Nemesis) {
+    let world = nemesis.world.clone();
+    (0..PLACES).for_each(|place| world.kill(nemesis.machine(place), true));
+    [3, 4].into_iter().for_each(|place| nemesis.set_disk(place, MemoryDisk::default()));
+    world.state.lock().presumed_lost = vec![1, 2, 3, 4];
+    heal(nemesis);
+    sleep(ms(500)).await;
+    for disk in (0..PLACES).map(|place| world.disk(nemesis.machine(place))) {
+        disk.create(&disk.last_missed().unwrap(), 0).await.unwrap();
+    }
+    heal_and_check(nemesis).await;
+}
+
 /// How far a member had got when it was stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reached {
@@ -163,7 +178,7 @@ async fn the_last_copy_of_an_entry_outlasts_returns_that_stop_at_any_step() {
         }
         // No other disk is left with the entries.
         (1..).zip(old_disks).for_each(|(place, disk)| nemesis.set_disk(place, disk));
-        start_cold_on_the_first_three_disks(&mut nemesis).await;
+        start_cold_on_the_first_disk(&mut nemesis).await;
         reached
     })
     .await;
