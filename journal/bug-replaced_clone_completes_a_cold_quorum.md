@@ -15,5 +15,6 @@ A member that is killed just after its admission would look the same, so it note
 **The test.** `the_disk_of_a_replaced_clone_completes_no_quorum_of_sound_disks`, in `crates/launcher/tests/ledger_members/old_address.rs`, with real members.
 
 `the_last_copy_of_an_entry_outlasts_returns_that_stop_at_any_step` relied on a start by itself with two old disks and two empty ones. It now confirms the loss, as a person would, and checks the same.
+So does `a_disk_from_before_its_members_last_return_can_complete_a_cold_quorum`, under a new name. It asked for a start by itself from just the disks that the members see in this bug, so no fix could pass it.
 
 **The cost.** Each return writes the label once more. A ledger with three disks that are empty or known to be old now waits for a person.

@@ -263,7 +263,7 @@ async fn a_stale_member_can_be_the_third_of_a_cold_quorum() {
 }
 
 #[tokio::test]
-async fn a_disk_from_before_its_members_last_return_can_complete_a_cold_quorum() {
+async fn a_disk_from_before_its_members_last_return_and_two_empty_ones_need_a_person() {
     let mut members = Members::founded().await;
     let roll_back = members.back_up(0);
     members.kill(&[0]);
@@ -275,7 +275,15 @@ async fn a_disk_from_before_its_members_last_return_can_complete_a_cold_quorum()
     members.wipe(1);
     members.wipe(2);
     members.start(&ALL, false);
-    members.until_voting(&ALL).await;
+    members.until_said(3, "m0 is on an old disk, m1 is empty, m2 is empty").await;
+    members.until_said(3, "waiting for a quorum of sound disks").await;
+    members.kill(&ALL);
+    members
+        .settings
+        .iter_mut()
+        .for_each(|it| it.presumed_lost = ["m0", "m1", "m2"].map(Into::into).into());
+    members.start(&ALL, false);
+    members.consent_until_all_vote().await;
     members.check().await;
 }
 
