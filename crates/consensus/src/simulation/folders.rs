@@ -83,6 +83,7 @@ async fn a_member_that_is_behind_a_checkpoint_keeps_its_log_at_every_step_of_cat
             heal(&mut nemesis);
             until_all_vote(&nemesis).await.unwrap();
             assert!(usable_index(&world.disk(machine)).await >= last);
+            (0..PLACES).for_each(|place| world.kill(nemesis.machine(place), false));
             if !disk.has_halted() {
                 assert!(after >= last);
                 break;
