@@ -8,6 +8,7 @@ mod answers;
 mod cold_start;
 mod following;
 mod office;
+mod pace;
 mod running;
 mod saving;
 mod serving;

@@ -14,6 +14,7 @@ use raft::{Config, RaftState, RawNode, SnapshotStatus, StateRole};
 use tokio::time::{Instant, sleep_until};
 
 use super::office::{NEVER, Office};
+use super::pace::Pace;
 use super::{Core, Member, Seat};
 use crate::log::Log;
 use crate::protocol::{Ask, Request, RunningStatus};
@@ -26,8 +27,6 @@ const QUORUM_TICKS: usize = 8;
 /// The member at the first place stands for election after this many ticks of silence, and each
 /// later one after two more. So votes are seldom split, and the library draws no random number.
 const ELECTION_TICKS: usize = 10;
-/// A spell of slowness that is over slows elections by at most this factor, and less with every look.
-pub(super) const MOST_REMEMBERED_PACE: u32 = 5;
 /// Bounds what waits for a stuck disk, or for a member that is paused. Raft sends again.
 const MOST_MESSAGES: usize = 4096;
 
@@ -51,8 +50,7 @@ pub(super) struct Running {
     pub(super) confirmed: (u64, u64),
     /// The index and term of a slot that the leader has said is committed.
     told_committed: (u64, u64),
-    /// Raft gets one tick in so many, for elections must be slower than the network.
-    pub(super) pace: u32,
+    pub(super) pace: Pace,
     pub(super) office: Office,
     /// How many handovers it has begun in a row.
     handovers: usize,
@@ -209,10 +207,10 @@ impl Running {
         let log = &self.node.raft.raft_log;
         // The library would look for changes of voters among slots that have been cut away.
         let is_restoring = log.applied < self.log().base.mark.index;
-        if ticks.is_multiple_of(self.pace) && !is_restoring {
+        if ticks.is_multiple_of(self.pace.ticks()) && !is_restoring {
             self.node.tick();
         }
-        if self.pace > 1 && ticks.is_multiple_of(HEARTBEAT_TICKS as u32) {
+        if self.pace.ticks() > 1 && ticks.is_multiple_of(HEARTBEAT_TICKS as u32) {
             self.node.ping();
         }
     }
@@ -289,7 +287,7 @@ impl Member {
             held: VecDeque::new(),
             confirmed: (0, 0),
             told_committed: (0, 0),
-            pace: 1,
+            pace: Pace::default(),
             office: Office::default(),
             handovers: 0,
         }));
@@ -313,7 +311,7 @@ impl Member {
             running.office.save_time = save_time;
             // If this process is short of time, those that it waits for may well be too.
             let late_ticks = next_tick.deadline().elapsed().div_duration_f32(tick) as u32;
-            running.pace = running.pace.max(late_ticks.min(MOST_REMEMBERED_PACE));
+            running.pace.remember(late_ticks);
             running.feed();
             self.obey(core);
             if next_tick.is_elapsed() {

@@ -8,7 +8,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Member;
 use super::office::NEVER;
-use super::running::MOST_REMEMBERED_PACE;
 use super::waiting::PATIENCE;
 use crate::plan::Census;
 use crate::protocol::Ask;
@@ -47,10 +46,8 @@ impl Member {
                 let Some(running) = core.running_mut() else { return };
                 running.office.look(began, quorum_time, running.is_leader());
                 let pace = 1 + round_trip.div_duration_f32(tick * TICKS_FOR_A_ROUND_TRIP) as u32;
-                // One quick round trip does not show that a crowded machine has time again.
-                let remembered = running.pace.min(MOST_REMEMBERED_PACE);
                 let forgotten = if running.leader().is_some() { looks } else { 0 };
-                running.pace = pace.max(remembered.saturating_sub(forgotten));
+                running.pace.look(pace, forgotten);
                 let ours =
                     census.present().filter(|(_, of)| of.disk.ledger == running.log().ledger);
                 let mut rosters = ours.filter_map(|(_, of)| Some(&of.running.as_ref()?.roster));

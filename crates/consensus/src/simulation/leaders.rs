@@ -171,3 +171,21 @@ async fn what_a_deposed_leader_never_committed_leaves_it_no_backlog() {
     sleep(ms(500)).await;
     assert_eq!(member_at(&nemesis, leader).backlog_bytes(), Some(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_round_trip_that_was_held_up_does_not_slow_the_next_election() {
+    for offset_ms in (0..500).step_by(100) {
+        let (world, nemesis, follower) = founded(9).await;
+        let machines = Vec::from_iter((0..PLACES).map(|place| nemesis.machine(place)));
+        sleep(ms(1000 + offset_ms)).await;
+        world.state.lock().delays.extend(machines.iter().map(|machine| (*machine, ms(400))));
+        sleep(ms(400)).await;
+        world.state.lock().delays.clear();
+        sleep(ms(1000)).await;
+        world.kill(nemesis.machine(nemesis.leader().unwrap()), false);
+        let began = Instant::now();
+        follower.append().await.unwrap();
+        assert!(began.elapsed() <= ms(500), "{offset_ms}: {:?}", began.elapsed());
+        machines.into_iter().for_each(|machine| world.kill(machine, false));
+    }
+}
