@@ -11,3 +11,5 @@
 **Test.** `test_arrows_own_flight_client_can_run_a_query`, in `tests/flight_sql/test_queries.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

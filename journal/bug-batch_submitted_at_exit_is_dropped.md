@@ -13,3 +13,5 @@ The test found a neighbour. If the handler's batch is the program's first, pyarr
 **Test.** `test_batches_that_exit_handlers_submit_are_waited_for`, in `tests/test_submit.py`. It fails on 5727d02d.
 
 **Cost.** Batches that are submitted at exit go one at a time.
+
+**Independent check.** Handlers, late threads, pools and asyncio held. But the first fix lost batches: a callback that submitted the next one got a finished future, so a chain of 600 recursed until Python stopped it at 327. It is now never too late for a callback (`test_a_chain_of_callbacks_is_sent_to_its_end`).

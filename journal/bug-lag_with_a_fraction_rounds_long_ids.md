@@ -11,3 +11,5 @@
 **Test.** `test_a_default_that_needs_doubles_does_not_round_a_long_id`, in `tests/test_defaults.py`, replaces a test that pinned the rounding. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** A statement of that kind in `tests/embedded/test_large_statements.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** Of 21 large joins and groups, 20 agreed with DuckDB. The other has one huge group, and is refused as before.

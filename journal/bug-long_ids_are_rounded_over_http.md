@@ -11,3 +11,5 @@
 **Test.** `test_a_long_id_that_has_become_a_decimal_keeps_its_digits`, in `tests/web/test_tap_formats.py`. It fails on 5727d02d.
 
 **Cost.** Such a column is now a `long` where it was a `double`.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

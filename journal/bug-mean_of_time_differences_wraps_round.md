@@ -11,3 +11,5 @@
 **Test.** The first four tests of `tests/test_whole_values.py`, of which three fail on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `test_a_sample_takes_no_more_from_empty_cells_than_their_share`, in `tests/web/test_rand.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

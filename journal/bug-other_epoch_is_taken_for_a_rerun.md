@@ -11,3 +11,5 @@
 **Test.** `test_the_same_file_at_another_epoch_has_other_rows`, in `tests/test_reruns_in_python.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** The first fix left out an epoch that the file itself declares. That counts now, and has a test.

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_prepared_statement_declares_no_type_that_a_parameter_could_change`, in `tests/flight_sql/test_queries.py`. It fails on 5727d02d.
 
-**Cost.** The schema is unknown before the statement runs if a parameter is in a join's `ON`, too.
+**Cost.** By its source, Arrow's JDBC driver takes a statement with no schema for an update. We could not run it. So a statement with a parameter in its select list may not work there.
+
+**Independent check.** The first fix also withheld the schema for a parameter in an `ON`, as in the manual's example, and took `AS limit` for a clause. Both are mended.

@@ -11,3 +11,5 @@
 **Test.** `test_an_error_that_nobody_reads_is_logged_once`, in `tests/test_submit.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** It held, except in a child of `multiprocessing`, which runs no exit handlers. An error whose future such a child still holds is not logged.

@@ -11,3 +11,5 @@
 **Test.** The two tests of shifts in `tests/test_whole_values.py`. They fail on 5727d02d.
 
 **Cost.** A shift has two more casts. It was not timed.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

@@ -13,3 +13,5 @@ We chose not to convert. Statements that follow the manual say `g.r * 60` alread
 **Test.** `tests/test_units_of_radii.py`. Its refusals fail on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A radius lost its unit in `trunc`, whose exact form has another name by then. That is mended, and is among the test's cases.

@@ -11,3 +11,5 @@
 **Test.** `test_a_stream_may_fill_the_same_arrays_for_each_batch`, in `tests/test_later_edits.py`. It fails on 5727d02d.
 
 **Cost.** One copy in memory of each batch of a stream, with the columns that a match does not use. It was not timed. Tables and files are as before.
+
+**Independent check.** Sliced streams of 15 types of column held, and so did refilled arrays and dictionaries.

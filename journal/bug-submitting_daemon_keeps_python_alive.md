@@ -11,3 +11,5 @@
 **Test.** `test_a_daemon_that_goes_on_submitting_does_not_keep_python_alive`, in `tests/test_submit.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

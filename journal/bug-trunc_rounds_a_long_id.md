@@ -11,3 +11,5 @@
 **Test.** `test_rounding_keeps_a_long_id_and_the_fraction_of_a_later_quotient`, in `tests/test_whole_values.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** A tester read the change and tried other cases of its kind, and found nothing.

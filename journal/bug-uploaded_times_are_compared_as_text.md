@@ -6,8 +6,10 @@
 
 **Cause.** The reader keeps `xtype="timestamp"` only as a label.
 
-**Fix.** TAP converts such columns (`web/src/tap/times.rs`). Always using nanoseconds would have refused the year 9999, and always microseconds would have cut what TAP itself gives out, so the values are looked through first.
+**Fix.** A comparison reads such a column as times, wherever it came from (`query/src/times.rs`).
 
 **Test.** `tests/web/test_uploaded_times.py`. It fails on 5727d02d.
 
-**Cost.** An upload that has times is decoded twice. `LIKE` on such a column needs a cast to text.
+**Cost.** The texts are parsed for each comparison. Sorting, `min` and `max` still go by the letters, which is right only if a column spells all its times alike.
+
+**Independent check.** The first fix converted the column as TAP opened the upload. The tester showed that a catalog from the same file was still wrong, and that one odd time refused an upload whose query never used it. The present fix has neither fault, and has not had a check of its own.

@@ -1,6 +1,7 @@
 """Files that are ingested again without a key are refused, as they are by the command."""
 
 import pytest
+from astropy.table import Table
 
 import skyweave
 
@@ -39,3 +40,20 @@ def test_an_interrupt_carries_the_key_that_was_made_from_the_rows(sky, name, sta
         patch.setattr(skyweave.Sky, "_receipt", interrupted)
         sky.ingest(name, stars)
     assert sky.ingest(name, stars, key=raised.value.key).rows == sky.search(name).count()
+
+
+def test_the_epoch_in_a_files_header_makes_other_rows_too(sky, name, tmp_path):
+    star = {"id": [1], "ra": [10.0], "dec": [20.0], "pmra": [1.0], "pmdec": [1.0]}
+    for year in 2016.0, 2020.0:
+        Table(star, meta={"EPOCH": year, "RADESYS": "ICRS"}).write(tmp_path / f"{year}.fits")
+        sky.ingest(name, tmp_path / f"{year}.fits")
+    assert sorted(sky.search(name).to_arrow()["epoch_jyear"].to_pylist()) == [2016, 2020]
+
+
+def test_a_folder_with_another_band_for_the_same_targets_is_new(sky, name, tmp_path):
+    for band in "gr":
+        (folder := tmp_path / band).mkdir()
+        for number in 1, 2:
+            (folder / f"{number}.csv").write_text(f"id,ra,dec,{band}\n{number},10.0,20.0,17.5\n")
+        sky.ingest(name, folder, evolve=True)
+    assert sky.search(name).count() == 4

@@ -201,3 +201,15 @@ def test_an_error_that_nobody_reads_is_logged_once(tmp_path):
     said = sorted(run_to_its_exit(tmp_path, program).splitlines())
     assert [line.split("'")[1] for line in said] == ["v1", "v2", "v5"]
     assert all("InvalidInput" in line for line in said)
+
+
+def test_a_chain_of_callbacks_is_sent_to_its_end(tmp_path):
+    program = """
+        def go_on(number):
+            if number < 600:
+                send(number).add_done_callback(lambda _: go_on(number + 1))
+
+        go_on(0)
+    """
+    assert run_to_its_exit(tmp_path, program) == ""
+    assert ids_in(skyweave.open(tmp_path), "night") == list(range(600))

@@ -27,6 +27,7 @@ def joined(sky, stored):
     ("on", "column", "converted"),
     [
         (f"in_cone({BOTH}, g.arcmin)", "arcmin", "arcmin / 60.0"),
+        (f"in_cone({BOTH}, trunc(g.arcmin, 3))", "arcmin", "arcmin / 60.0"),
         (f"in_cone({BOTH}, g.renamed)", "arcmin", "arcmin / 60.0"),
         (f"separation_arcsec({BOTH}) < g.arcmin", "arcmin", "arcmin * 60.0"),
         (f"separation_arcsec({BOTH}) - g.deg < 0", "deg", "deg * 3600.0"),

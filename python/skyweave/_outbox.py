@@ -45,8 +45,11 @@ def is_too_late() -> bool:
     """Whether the program has ended, but for its exit handlers, its daemons and its batches.
 
     Python might not wait for a batch that began now. And if it did, a daemon that went on
-    submitting would keep it from ever exiting.
+    submitting would keep it from ever exiting. It is never too late for a batch's callback, because
+    Python waits for the thread that runs those.
     """
+    if isinstance(threading.current_thread(), _Collector):
+        return False
     if _exiting.has_begun.is_set():
         return True
     return not threading.main_thread().is_alive() and all(
@@ -58,9 +61,9 @@ def is_too_late() -> bool:
 @atexit.register
 def _finish() -> None:
     """Python has joined its threads by now, but not those that an exit handler has led to."""
-    for thread in threading.enumerate():
-        if isinstance(thread, _Collector):
-            thread.join()
+    while collectors := [each for each in threading.enumerate() if isinstance(each, _Collector)]:
+        for collector in filter(_Collector.is_alive, collectors):
+            collector.join()
     _submitted.report_unread()
 
 

@@ -145,7 +145,7 @@ def test_a_transaction_is_refused(connection):
 
 def test_a_prepared_statement_declares_no_type_that_a_parameter_could_change(cursor):
     table = "(VALUES (1)) t (id)"
-    cursor.execute(text := f"SELECT id FROM {table} WHERE id < ?", [1.5])
+    cursor.execute(text := f"SELECT id FROM {table} JOIN (SELECT 1 AS n) u ON id < ?", [1.5])
     assert cursor.fetch_arrow_table().schema == cursor.adbc_execute_schema(text, [1.5])
     cursor.execute(text := f"SELECT id * ? AS x FROM {table}", [1.5])
     assert cursor.fetchall() == [(1.5,)]

@@ -1,16 +1,20 @@
-"""A column that an upload to TAP declares as a timestamp is compared as one."""
+"""A column that a VOTable declares as a timestamp is compared as one."""
 
 import pytest
 
 from tests.web.test_tap_formats import ask
 
 
-def select(site, times, rest):
-    rows = "".join(f"<TR><TD>{time}</TD></TR>" for time in times)
-    table = f"""<VOTABLE><RESOURCE><TABLE>
+def votable(times):
+    rows = "".join(f"<TR><TD>1</TD><TD>2</TD><TD>3</TD><TD>{time}</TD></TR>" for time in times)
+    return f"""<VOTABLE><RESOURCE><TABLE><FIELD name="id" datatype="long"/>
+        <FIELD name="ra" datatype="double"/><FIELD name="dec" datatype="double"/>
         <FIELD name="t" datatype="char" arraysize="*" xtype="timestamp"/>
         <DATA><TABLEDATA>{rows}</TABLEDATA></DATA></TABLE></RESOURCE></VOTABLE>"""
-    return ask(site, "csv", f"SELECT t FROM TAP_UPLOAD.t {rest}", upload=table)
+
+
+def select(site, times, rest):
+    return ask(site, "csv", f"SELECT t FROM TAP_UPLOAD.t {rest}", upload=votable(times))
 
 
 @pytest.mark.parametrize(
@@ -23,7 +27,7 @@ def select(site, times, rest):
     ],
 )
 def test_any_spelling_of_a_time_selects_the_same_rows(anonymous, condition, count):
-    times = ["2024-01-02", "2024-01-02T06:00:00", "9999-12-31T00:00:00Z", ""]
+    times = ["2024-01-02", "2024-01-02T06:00:00", " 9999-12-31T00:00", ""]
     answer = select(anonymous, times, f"WHERE {condition}")
     assert answer.ok, answer.text
     assert len(answer.text.splitlines()) == 1 + count
@@ -31,10 +35,19 @@ def test_any_spelling_of_a_time_selects_the_same_rows(anonymous, condition, coun
 
 def test_nanoseconds_are_kept(anonymous):
     time = "2024-01-02T06:00:00.123456789"
-    assert select(anonymous, [time], "").text.split() == ["t", time]
+    assert select(anonymous, [time], f"WHERE t = '{time}'").text.split() == ["t", time]
 
 
-def test_a_value_that_is_no_time_is_named(anonymous):
-    answer = select(anonymous, ["last night"], "")
+def test_a_value_that_is_no_time_matters_only_if_it_is_compared(anonymous):
+    assert select(anonymous, ["last night"], "WHERE t LIKE 'last%'").ok
+    answer = select(anonymous, ["last night"], "WHERE t > '2024-01-01'")
     assert answer.status_code == 400
     assert "last night" in answer.text
+
+
+def test_a_catalog_that_came_from_a_votable_compares_its_times_too(sky, name, tmp_path):
+    (path := tmp_path / "visits.vot").write_text(votable(["2024-01-02T06:00:00"]))
+    sky.ingest(name, path)
+    cut = "t < '2024-01-02 12:00:00'"
+    assert sky.search(name, where=cut).count() == 1
+    assert sky.sql(f"SELECT 1 FROM (SELECT t FROM {name}) WHERE {cut}").count() == 1

@@ -121,9 +121,12 @@ impl DeclaredMotion {
         Ok(())
     }
 
-    /// The values that are one number for every row, with the names of the columns that store them.
-    pub fn numbers(&self) -> impl Iterator<Item = (&'static str, f64)> {
-        self.0.keys().filter_map(|&quantity| Some((names_of(quantity)[1], self.number(quantity)?)))
+    /// The values that are one number for every row of a table with the `given` columns, such as its
+    /// file's epoch. Each comes with the name of the column that stores it.
+    pub fn numbers(&self, given: &Schema) -> Vec<(&'static str, f64)> {
+        let dated = given.fields().iter().find_map(|of| self.with_epoch_of_file(given, of, None));
+        let all = dated.as_ref().unwrap_or(self);
+        all.0.keys().filter_map(|&of| Some((names_of(of)[1], all.number(of)?))).collect()
     }
 
     /// Whether `quantity` is declared.

@@ -54,12 +54,14 @@ impl Sky {
         });
         let (rows, hash) = locate(self.0.runtime.wait(call, total), inputs)?;
         // A number that is declared, such as an epoch, is stored with each row.
-        let declared = input.names.motion.numbers().map(|(column, number)| {
-            hash_in_any_order(&[
-                Arc::new(StringArray::from(vec![column])),
-                Arc::new(Float64Array::from(vec![number])),
-            ])
-        });
+        let declared = input.names.motion.numbers(&input.table.schema()).into_iter().map(
+            |(column, number)| {
+                hash_in_any_order(&[
+                    Arc::new(StringArray::from(vec![column])),
+                    Arc::new(Float64Array::from(vec![number])),
+                ])
+            },
+        );
         let hash = declared.fold(hash, u64::wrapping_add);
         Ok((rows > 0).then(|| format!("{rows}-rows-{hash:016x}")))
     }

@@ -5,10 +5,11 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::Float64Type;
+use arrow::datatypes::{Field, Float64Type};
 use skyweave_batch::{Intake, Purpose, convertible, hash_in_any_order};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
@@ -22,6 +23,8 @@ use crate::{Batch, Call, Input, Sky, on_own_thread};
 const LEADING_ROWS: usize = 3;
 
 const SAMPLES_PER_SEARCH: usize = 2000;
+
+const PAUSE: Duration = Duration::from_millis(200);
 
 /// The first rows of a file, or of a further block of a large one.
 struct Sample {
@@ -43,16 +46,25 @@ impl Sky {
             return Ok(call);
         }
         let call = Shared::new(call);
-        match self.first_stored_row(catalog, input, &call) {
+        let look = || {
+            let Some(row) = self.first_stored_row(catalog, input, &call)? else { return Ok(None) };
             // If the whole batch is there, the gateway says under which key.
-            Ok(Some(row)) if self.receipt(catalog, key, call.part()?)?.is_none() => {
-                Err(Error::Conflict(format!(
-                    "nothing was added, for catalog '{catalog}' already has the rows that begin at \
+            Ok(self.receipt(catalog, key, call.part()?)?.is_none().then_some(row))
+        };
+        // A query soon gives up, but these are part of a write, which waits for its timeout.
+        let mut found = look();
+        while matches!(found, Err(Error::Unavailable(_))) && call.part()?.time_left() > Some(PAUSE)
+        {
+            std::thread::sleep(PAUSE);
+            found = look();
+        }
+        match found {
+            Ok(Some(row)) => Err(Error::Conflict(format!(
+                "nothing was added, for catalog '{catalog}' already has the rows that begin at \
                      {}; send only the new files, or name the earlier batch in replaces. To store \
                      those rows a second time, give them a new key",
-                    input.table.locate(row)
-                )))
-            }
+                input.table.locate(row)
+            ))),
             // A token may have the right to ingest and not to read.
             Ok(_) | Err(Error::Denied(_) | Error::NotFound(_)) => Ok(call.rest()),
             Err(error) => Err(error),
@@ -60,7 +72,8 @@ impl Sky {
     }
 
     fn first_stored_row(&self, catalog: &str, input: &Input, call: &Shared) -> Result<Option<u64>> {
-        let known = self.catalogs(call.part()?)?.into_iter().find(|each| each.name == catalog);
+        let known =
+            self.catalogs_for_a_batch(call.part()?)?.into_iter().find(|each| each.name == catalog);
         let (Some(known), input) = (known, input.clone()) else { return Ok(None) };
         let (columns, samples) =
             on_own_thread("samples", call.part()?, move || samples_of(&input, &known.layout))?;
@@ -94,6 +107,13 @@ fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<S
     let is_given = |&at: &usize| given.index_of(name(at)).is_ok() || constant(at).is_some();
     let shared = Vec::from_iter((0..layout.schema.fields().len()).filter(is_given));
     let sample = |rows: RecordBatch, first_row| {
+        let mut columns = given.fields().iter().zip(rows.columns());
+        let is_new = |field: &Field| layout.schema.index_of(field.name()).is_err();
+        if columns
+            .any(|(field, values)| is_new(field) && values.logical_null_count() < values.len())
+        {
+            return None;
+        }
         let as_stored = |&column: &usize| -> Option<ArrayRef> {
             if let Some(value) = constant(column) {
                 return Some(Arc::new(Float64Array::from_value(value, rows.num_rows())));

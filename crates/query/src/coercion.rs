@@ -22,6 +22,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::numbers::TIME_BESIDE_DATE;
+use crate::times::read_texts_as_times;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
 pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -357,41 +358,8 @@ pub fn give_comparable_types<'a>(
     schema: &DFSchema,
 ) -> Result<()> {
     let mut values = Vec::from_iter(values);
-    read_constant_times(&mut values, schema)?;
+    read_texts_as_times(&mut values, schema)?;
     cast_together(values, schema, types_to_compare_in)
-}
-
-/// Chooses the type in which times of one type meet constant texts. DataFusion would take
-/// nanoseconds, which end in 2262, and would cut a time of day to its column's whole seconds.
-fn read_constant_times(values: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
-    let texts = Vec::from_iter(values.iter().filter_map(|value| constant_text(value)));
-    if texts.is_empty() {
-        return Ok(());
-    }
-    let others = values.iter().filter(|value| constant_text(value).is_none());
-    let mut types = others.map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    types.dedup();
-    let wanted = match &types[..] {
-        [DataType::Timestamp(own, zone)] => {
-            let unit = texts.into_iter().map(unit_for_time).fold(*own, Ord::max);
-            DataType::Timestamp(unit, zone.clone())
-        }
-        [DataType::Time32(_) | DataType::Time64(_)] => DataType::Time64(TimeUnit::Nanosecond),
-        _ => return Ok(()),
-    };
-    for value in values {
-        **value = take(*value).cast_to(&wanted, schema)?;
-    }
-    Ok(())
-}
-
-/// The unit in which to read a time: microseconds, which hold any year, unless it has more digits.
-pub fn unit_for_time(text: &str) -> TimeUnit {
-    let (_, fraction) = text.split_once('.').unwrap_or_default();
-    match fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0') {
-        true => TimeUnit::Nanosecond,
-        false => TimeUnit::Microsecond,
-    }
 }
 
 fn cast_together<'a>(
@@ -426,7 +394,7 @@ pub fn take_constants_for_dates<'a>(
     }
 }
 
-fn constant_text(value: &Expr) -> Option<&str> {
+pub(crate) fn constant_text(value: &Expr) -> Option<&str> {
     value.as_literal()?.try_as_str()?
 }
 

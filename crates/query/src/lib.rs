@@ -46,6 +46,7 @@ mod tail;
 mod task;
 mod task_cache;
 mod terms;
+mod times;
 mod unit;
 mod unlimited;
 pub mod walk;
@@ -58,7 +59,7 @@ pub use backlog::{Assignment, Backlog};
 pub use carried::{Carried, MOST_SPREAD_BYTES};
 pub use coercion::{
     coerce, coerce_with, give_comparable_types, take_constants_for_dates, types_to_compare_in,
-    types_to_mix_in, unit_for_time, unpacked,
+    types_to_mix_in, unpacked,
 };
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};

@@ -444,12 +444,16 @@ fn times_or_dates(texts: &ArrayRef) -> Result<ArrayRef> {
     let utc: Tz = UTC.parse()?;
     let midnight =
         |text: &str| i64::from(Date32Type::parse(text)?).checked_mul(MICROSECONDS_IN_DAY);
-    let read = |text: &str| match string_to_datetime(&utc, text) {
+    let with_seconds = |text: &str| string_to_datetime(&utc, &format!("{text}:00")).ok();
+    let read = |text: &str| match string_to_datetime(&utc, text)
+        .or_else(|cause| with_seconds(text).ok_or(cause))
+    {
         Ok(time) => Ok(time.timestamp_micros()),
         Err(cause) => midnight(text).ok_or(cause),
     };
     let texts = cast(texts, &DataType::Utf8View)?;
-    let times = texts.as_string_view().iter().map(|text| text.map(read).transpose());
+    let texts = texts.as_string_view().iter().map(|text| text.map(str::trim));
+    let times = texts.map(|text| text.filter(|text| !text.is_empty()).map(read).transpose());
     Ok(Arc::new(times.collect::<Result<TimestampMicrosecondArray, _>>()?))
 }
 

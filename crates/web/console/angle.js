@@ -47,7 +47,7 @@ export function readAngle(text, { unit, sixtieths, examples }) {
   const plain = LOOKALIKES.reduce((so, [odd, usual]) => so.replace(odd, usual), text);
   const [, sign, body] = /^([+-]?) ?(.*)$/.exec(plain.trim().toLowerCase());
   if (body.includes(",")) refuse("A comma may mark decimals, thousands or a second number.");
-  if (sixtieths === "deg" && /\d ?S$/.test(plain.trim())) refuse("An S may mean seconds or south.");
+  if (sixtieths === "deg" && /[\d.] ?S$/.test(plain.trim())) refuse("An S may mean seconds or south.");
 
   const [value, given] =
     (sixtieths && sexagesimal(body, sixtieths, refuse)) || decimal(body, unit, refuse);

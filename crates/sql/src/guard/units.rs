@@ -12,7 +12,8 @@ use crate::exact::NAMED;
 
 /// Besides [`NAMED`], the functions whose results are in the unit of their arguments.
 const KEEPING: &str = "abs avg ceil coalesce first_value floor greatest ifnull lag last_value lead \
-    least max median min nanvl nth_value nullif nvl percentile_cont round sum trunc";
+    least max median min nanvl nth_value nullif nvl percentile_cont round round_whole sum trunc \
+    truncate_whole";
 
 /// A unit of angle that a value is known to be in.
 #[derive(Clone, PartialEq)]

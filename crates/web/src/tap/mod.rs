@@ -9,7 +9,6 @@ mod outputs;
 mod query;
 mod tables;
 mod tap_schema;
-mod times;
 mod uws;
 mod vosi;
 

@@ -7,7 +7,6 @@ use skyweave_query::{Language, Statement};
 
 use super::identifiers::is_plain;
 use super::outputs::{FITS, Output, PARQUET};
-use super::times::upload_with_times;
 use super::{tables, tap_schema};
 use crate::encoders::Format;
 use crate::upload::File;
@@ -56,7 +55,7 @@ impl Query {
         };
         let mut tables = Vec::new();
         for (name, file) in &self.uploads {
-            let table = upload_with_times(caller, name, file).await?;
+            let table = caller.upload(name, file.clone()).await?;
             tables.push((name.clone(), rows(table.schema, table.batches)));
         }
         // The planner knows nothing of TAP_SCHEMA, which comes with the statement as uploads do.

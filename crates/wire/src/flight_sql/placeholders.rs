@@ -44,21 +44,26 @@ impl<'a> Template<'a> {
     }
 
     /// Whether the parameters can only choose rows, so that the answer's types do not depend on them.
-    /// That is so if each follows the `WHERE`, `HAVING` or `LIMIT` of an outermost `SELECT`.
+    /// That is so unless one is in a select list or in `VALUES`.
     pub(super) fn has_fixed_columns(&self) -> Result<bool> {
-        let (mut depth, mut is_choosing_rows) = (0, false);
+        // For each open bracket, whether it is in such a place itself.
+        let (mut makes_columns, mut is_no_clause) = (vec![false], false);
         for token in tokens(self.text)? {
-            match token.token {
-                Token::LParen => depth += 1,
-                Token::RParen => depth -= 1,
-                Token::Placeholder(_) if !is_choosing_rows => return Ok(false),
-                Token::Word(word) if depth == 0 => match word.keyword {
-                    Keyword::WHERE | Keyword::HAVING | Keyword::LIMIT => is_choosing_rows = true,
-                    Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT => {
-                        is_choosing_rows = false
-                    }
-                    _ => {}
-                },
+            let keyword = match &token.token {
+                Token::Whitespace(_) => continue,
+                Token::Word(word) if !is_no_clause => word.keyword,
+                _ => Keyword::NoKeyword,
+            };
+            is_no_clause =
+                token.token == Token::Period || matches!(keyword, Keyword::AS | Keyword::DISTINCT);
+            if matches!(token.token, Token::Placeholder(_)) && makes_columns.contains(&true) {
+                return Ok(false);
+            }
+            match (token.token, keyword, makes_columns.last_mut()) {
+                (_, Keyword::SELECT | Keyword::VALUES, Some(here)) => *here = true,
+                (_, Keyword::FROM, Some(here)) => *here = false,
+                (Token::LParen, ..) => makes_columns.push(false),
+                (Token::RParen, ..) => _ = makes_columns.pop(),
                 _ => {}
             }
         }
