@@ -161,3 +161,12 @@ def test_motions_and_errors_may_have_their_units_spelt_out(store, angle, speed):
     said = {"pm": ("pmra", f"pmdec:{speed}"), "error": f"sigma:{angle}", "right_error": 0.04}
     found = store.match(stars, seen_in_2026(2015.5), sigma=3, at_epoch=2026, **said).to_arrow()
     assert found["sep_sigma"].to_pylist() == pytest.approx([2])
+
+
+def test_a_later_file_keeps_its_words_in_a_catalogs_column_of_text(sky, name, tmp_path):
+    for night, flags in enumerate([["A", "-", "NA"], ["1", "-", "NA"]]):
+        rows = "".join(f"{3 * night + row},100,20,{flag}\n" for row, flag in enumerate(flags))
+        (path := tmp_path / f"{night}.csv").write_text("id,ra,dec,flag\n" + rows)
+        sky.ingest(name, path)
+    stored = sky.search(name).to_arrow().sort_by("id")["flag"].to_pylist()
+    assert stored == ["A", "-", "NA", "1", "-", "NA"]

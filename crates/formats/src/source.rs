@@ -23,6 +23,8 @@ pub(crate) enum Doubt {
     Zeros,
     /// As integers, they lose a `+`.
     Plus,
+    /// As numbers or booleans, some words such as `NA` become nulls.
+    Placeholders,
     /// A few of them are no numbers, so it is refused unless it is asked for as text.
     Strays,
     /// Many are words, so it is text, which is not put in order unless it is asked for as text.

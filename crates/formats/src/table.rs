@@ -329,7 +329,9 @@ impl Table {
     pub fn with_ids_in(self, name: Option<&str>) -> Result<Self> {
         let schema = self.schema();
         let needs_text = |name: &&str| {
-            self.source.doubt_about(name).is_some_and(|of| of != Doubt::Plus)
+            self.source
+                .doubt_about(name)
+                .is_some_and(|of| !matches!(of, Doubt::Plus | Doubt::Placeholders))
                 || schema.field_with_name(name).is_ok_and(|field| field.data_type().is_floating())
         };
         match name.filter(needs_text) {

@@ -153,8 +153,10 @@ impl Files {
                 || (kind.is_floating() && names_an_id(&names[column]))
             {
                 Some((Doubt::Zeros, None))
+            } else if fit.has_plus() && kind.is_integer() {
+                Some((Doubt::Plus, None))
             } else {
-                (fit.has_plus() && kind.is_integer()).then_some((Doubt::Plus, None))
+                (fit.has_placeholders() && !kind.is_string()).then_some((Doubt::Placeholders, None))
             }
         };
         let doubts: Doubts =

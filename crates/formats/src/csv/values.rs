@@ -180,6 +180,11 @@ impl Fit {
         self.some & RESPELT != 0 || (self.some & POINT_ZERO != 0 && self.most_digits > 0)
     }
 
+    /// Whether some field may be a word for a missing value.
+    pub(super) fn has_placeholders(self) -> bool {
+        self.some & (NAN | FIRST_PLACEHOLDER | LITERAL_TEXT) != 0
+    }
+
     /// Whether some whole number has a `+`.
     pub(super) fn has_plus(self) -> bool {
         self.some & PLUS != 0
