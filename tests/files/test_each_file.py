@@ -1,6 +1,7 @@
 """Each file of a folder, and each batch of a catalog, means what it would mean alone."""
 
 import astropy.units as u
+import pyarrow as pa
 import pytest
 from astropy.io import fits
 from astropy.table import Table
@@ -170,3 +171,12 @@ def test_a_later_file_keeps_its_words_in_a_catalogs_column_of_text(sky, name, tm
         sky.ingest(name, path)
     stored = sky.search(name).to_arrow().sort_by("id")["flag"].to_pylist()
     assert stored == ["A", "-", "NA", "1", "-", "NA"]
+
+
+def test_declared_words_do_not_repeat_a_batch_of_nulls(sky, name):
+    rows = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [1.0, 2.0]}
+    sky.ingest(name, rows | {"flag": pa.nulls(2, pa.float64())}, key="visit")
+    with pytest.raises(skyweave.Conflict):
+        sky.ingest(name, rows | {"flag": ["NA", "-"]}, key="visit")
+    later = rows | {"flag": pa.nulls(2, pa.string())}
+    assert sky.ingest(name, later, key="later") == sky.ingest(name, later, key="later")

@@ -199,6 +199,13 @@ impl Intake {
         Ok(Self { given: given.clone(), ..intake })
     }
 
+    /// The same, if the table's types are known to be guessed or declared. Only under a guessed type
+    /// may a word such as `NA` stand for a null.
+    #[must_use]
+    pub fn with_guessed_types(self, is_guessed: bool) -> Self {
+        Self { is_guessed, ..self }
+    }
+
     /// Each column of the layout that was given as one number, and that number.
     pub fn constants(&self) -> impl Iterator<Item = (usize, f64)> {
         let value = |source: Option<usize>| {

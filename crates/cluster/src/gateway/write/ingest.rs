@@ -234,7 +234,7 @@ impl Gateway {
                 let is_new = state.catalogs.get(catalog).is_none();
                 return Err(name_load(error, load.flatten().filter(|_| is_new)));
             }
-            Ok(intake) => intake,
+            Ok(intake) => intake.with_guessed_types(is_guessed),
         };
         match earlier {
             None => {
