@@ -180,3 +180,16 @@ def test_declared_words_do_not_repeat_a_batch_of_nulls(sky, name):
         sky.ingest(name, rows | {"flag": ["NA", "-"]}, key="visit")
     later = rows | {"flag": pa.nulls(2, pa.string())}
     assert sky.ingest(name, later, key="later") == sky.ingest(name, later, key="later")
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.fits", "a.vot", "a.ecsv", "hats"])
+def test_an_export_means_what_its_catalog_does(store, tmp_path, name):
+    rows = {"id": [1], "ra": [50.0], "dec": [5.0], "n": [7], "x": [10.0], "y": [0.0]}
+    said = {"id": "n", "ra": "x", "dec": "y", "pm": ("east", "north"), "epoch": 2000}
+    store.ingest("stars", rows | {"east": [0.0], "north": [200.0]}, **said)
+    store.export("stars", tmp_path / name)
+    store.ingest("again", tmp_path / name)
+    for stars in "stars", tmp_path / name, "again":
+        found = store.match(stars, seen_in_2026(2000), 0.01, at_epoch=2026).to_arrow()
+        assert found["left_id"].to_pylist() == [7]
+    assert not store.search("again").schema.field("x").metadata

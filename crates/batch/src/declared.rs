@@ -12,6 +12,7 @@ use skyweave_ledger::{Layout, Motion};
 use skyweave_sky::{Quantity, YEARS};
 
 use crate::measures::{check_value, scale_of};
+use crate::roles::{MARKED_QUANTITIES, marked_role};
 
 /// A reader puts under this key of a column's metadata the Julian year that its file declares for it.
 pub const EPOCH_OF_FILE: &str = "epoch_of_file";
@@ -224,11 +225,21 @@ impl DeclaredMotion {
 
     /// The columns of a new catalog that are declared here, or else have Gaia's names.
     pub fn find(&self, schema: &Schema) -> Result<Motion> {
+        self.find_with_marks(schema, schema)
+    }
+
+    /// The same for a `schema` that has lost the marks of the columns that were `given`.
+    pub(crate) fn find_with_marks(&self, schema: &Schema, given: &Schema) -> Result<Motion> {
         self.check_forms()?;
         let mut columns = BTreeMap::new();
         for (quantity, usual) in USUAL_NAMES {
             let is_usual = |name: &str| usual.iter().any(|usual| usual.eq_ignore_ascii_case(name));
             let found = schema.fields().iter().position(|it| is_usual(it.name()) && is_number(it));
+            columns.extend(found.map(|column| (quantity, column)));
+        }
+        for (quantity, mark) in MARKED_QUANTITIES {
+            let found =
+                given.fields().iter().position(|it| marked_role(it) == Some(mark) && is_number(it));
             columns.extend(found.map(|column| (quantity, column)));
         }
         for (quantity, name) in self.names() {

@@ -53,7 +53,14 @@ pub(crate) fn new_layout(
         *field = Field::new(field.name(), stored, true).with_metadata(stored_metadata(field));
     }
     let schema = Arc::new(Schema::new(fields));
-    Ok(Layout { motion: names.motion.find(&schema)?, schema, id, ra, dec, margin })
+    Ok(Layout {
+        motion: names.motion.find_with_marks(&schema, given)?,
+        schema,
+        id,
+        ra,
+        dec,
+        margin,
+    })
 }
 
 /// How a table is to join the columns that a catalog has.

@@ -6,6 +6,7 @@ use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, Field};
 
+use crate::roles::{MARK_KEY, marked_role};
 use crate::stated::{CONVERTED_FROM, SEXAGESIMAL_IN};
 
 /// A longer unit is compared only as text.
@@ -45,6 +46,9 @@ pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     let mut metadata = field.metadata().clone();
     // Each batch may have another.
     metadata.remove(crate::EPOCH_OF_FILE);
+    if marked_role(field).is_some() {
+        metadata.remove(MARK_KEY);
+    }
     if let Some(unit) = metadata.remove(SEXAGESIMAL_IN).filter(|unit| unit == "deg") {
         metadata.insert(CONVERTED_FROM.into(), unit);
     }

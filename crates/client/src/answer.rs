@@ -224,10 +224,15 @@ impl Answer {
     /// Writes the rows to a file of any format, which appears only if it is whole, and counts them.
     /// It refuses to replace a file that the answer is read from.
     pub fn write(&self, path: &Path, call: Call) -> Result<u64> {
+        self.write_as(path, self.schema(), call)
+    }
+
+    /// The same, with the notes that `schema` has on its columns.
+    pub(crate) fn write_as(&self, path: &Path, schema: SchemaRef, call: Call) -> Result<u64> {
         self.uploads.iter().try_for_each(|input| input.table.check_not_overwritten_by(path))?;
         let rows = RefCell::new(self.rows(call));
         let batches = std::iter::from_fn(|| rows.borrow_mut().next());
-        write_file_while(path, self.schema(), batches, || rows.borrow_mut().call.check())
+        write_file_while(path, schema, batches, || rows.borrow_mut().call.check())
     }
 
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use skyweave_batch::with_roles_marked;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Format, HatsCollection, RowsByCell};
 use skyweave_ledger::{Layout, Version};
@@ -46,14 +47,19 @@ impl Sky {
         let whole = self.query(search.clone(), Vec::new(), call.part()?)?;
         let version = whole.version();
         if is_one_file {
-            return Ok((version, whole.write(path, call.rest())?));
+            let schema = match self.layout_at(catalog, version, call.part()?) {
+                Ok(layout) => with_roles_marked(&whole.schema(), &layout),
+                Err(Error::NotFound(_)) => whole.schema(),
+                Err(error) => return Err(error),
+            };
+            return Ok((version, whole.write_as(path, schema, call.rest())?));
         }
         let layout = self.layout_at(catalog, version, call.part()?)?;
         layout.check_has_positions(catalog)?;
         let collection = HatsCollection {
             name: catalog,
             version: version.0,
-            schema: whole.schema(),
+            schema: with_roles_marked(&whole.schema(), &layout),
             roles: layout.role_names().unwrap_or_default(),
             policy: TilingPolicy {
                 rows_per_cell: rows_per_partition.unwrap_or(USUAL_ROWS_PER_PARTITION),

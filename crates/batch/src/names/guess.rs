@@ -17,6 +17,9 @@ type Pair = [usize; 2];
 /// RA and declination, as far as they can be found. They are never guessed apart, for a table may
 /// have several pairs of them.
 pub(super) fn position(all: &[Name<'_>]) -> [Option<usize>; 2] {
+    if let pair @ [Some(_), Some(_)] = [Role::Ra, Role::Dec].map(|role| role.exported(all)) {
+        return pair;
+    }
     if all.iter().any(|name| name.declared == Some((Role::Ra, Standing::Main))) {
         // VizieR's main position is often sexagesimal or B1950, with a computed one beside it.
         let main = marked(Standing::Main, all);

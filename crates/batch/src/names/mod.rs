@@ -9,6 +9,7 @@ use skyweave_error::{Error, Result, invalid};
 use crate::DeclaredMotion;
 use crate::ids::is_row_number;
 use crate::labels::{Standing, declared_axis};
+use crate::roles::marked_role;
 use crate::types::{id_type, stored_type};
 
 /// Which columns hold ids and positions. One that is not named is found by its UCD or its name.
@@ -51,7 +52,12 @@ impl ColumnNames {
         let may_serve = |column: &usize| {
             id_type(schema.field(*column).data_type()).is_some() && !positions.contains(column)
         };
-        Role::Id.candidates(&all).into_iter().chain(own_numbers).find(may_serve)
+        Role::Id
+            .exported(&all)
+            .into_iter()
+            .chain(Role::Id.candidates(&all))
+            .chain(own_numbers)
+            .find(may_serve)
     }
 }
 
@@ -98,12 +104,17 @@ impl Role {
         }
         let all = &Name::each_in(schema);
         if self == Self::Id {
-            return self.candidates(all).first().copied();
+            return self.exported(all).or_else(|| self.candidates(all).first().copied());
         }
         match self.opposite().given(names).and_then(|name| schema.index_of(name).ok()) {
             Some(other) => self.companion(other, all),
             None => guess::position(all)[usize::from(self == Self::Dec)],
         }
+    }
+
+    /// The column that an export has marked as having this role.
+    fn exported(self, all: &[Name<'_>]) -> Option<usize> {
+        all.iter().position(|name| marked_role(name.field) == Some(self.argument()))
     }
 
     /// The column whose UCD gives it this role and `standing`, if just one has that.
