@@ -8,7 +8,7 @@
 
 **The cause.** A comment gave units only right under commented names, and only if it had a field for each.
 
-**The fix.** A comment above the rows that lists only units, with hours or radians among them, gives the columns' units, or is refused if they cannot be placed.
+**The fix.** A comment above the rows that is mostly a list of units, with hours, radians or arcsec/yr among them, gives the columns' units, or is refused if they cannot be placed.
 
 **Its test** is `test_radians_in_a_comment_are_not_passed_over` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 

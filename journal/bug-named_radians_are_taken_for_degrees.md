@@ -8,7 +8,7 @@
 
 **The cause.** Only what follows the axis in a name was looked at.
 
-**The fix.** The word before it counts in the same way.
+**The fix.** The word before it counts in the same way. The names `ra50`, `lambda` and `az` show other frames too.
 
 **Its test** is `test_a_name_may_begin_with_its_unit` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 

@@ -120,3 +120,10 @@ def test_ids_that_look_like_fractions_come_back_as_they_were_written(read):
     ]
     declared = "#Column\tImage\t(A4)\tImage\t[ucd=meta.id]\nImage\n \n----\n1.1 \n1.10\n"
     assert read("a.tsv", declared)["Image"].to_pylist() == ["1.1", "1.10"]
+
+
+def test_commented_units_with_a_blank_among_them_do_not_slide(read):
+    assert units_of(read("a.txt", "# id n ra dec pm\n# deg deg mas / yr\n1 2 3 4 5\n")) == {}
+    for units in "rad rad erg/s", "deg deg arcsec/yr":
+        with pytest.raises(InvalidInput, match="which column each is for"):
+            read("a.txt", f"# id ra dec x\n# {units}\n1 1.0 1.0 2\n")

@@ -151,6 +151,7 @@ def test_each_half_of_a_position_is_read_as_it_was_meant(tmp_path, text, options
     [
         "id,ra_h,ra_min,ra_s,dec_d,dec_min,dec_s\n1,12,30,48.0,10,30,36\n",
         "id,RAh,RAm,RAsec,DE-,DEd,DEm,DEsec\n1,12,30,48.0,+,10,30,36\n",
+        "id,ra,ra_m,dec,dec_m\n1,12,30,10,30\n",
         "id,ra_deg,ra_min,dec_deg,dec_min\n1,187,30,10,30\n",
     ],
 )
@@ -218,3 +219,9 @@ def test_an_alert_is_at_its_detection_whatever_a_broker_has_added():
     assert count({"candidate": [place]} | neighbour) == 1
     with pytest.raises(InvalidInput, match="set ra to"):
         count({"source": [place]} | neighbour)
+
+
+@pytest.mark.parametrize(("ra", "dec"), [("lambda", "beta"), ("az", "alt"), ("b50_ra", "b50_dec")])
+def test_short_names_of_other_frames_are_refused(ra, dec):
+    with pytest.raises(InvalidInput, match="labelled as being in the frame"):
+        count({ra: [1.0], dec: [1.0]}, ra=ra, dec=dec)

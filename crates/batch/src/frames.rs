@@ -71,8 +71,11 @@ fn system_in_name(name: &str) -> Option<&'static str> {
         return None;
     }
     // Alone, `b` is too common a name to mean anything, and its `l` is enough to refuse the pair.
-    if ["l", "gl"].contains(&whole.as_str()) {
-        return Some("galactic");
+    match whole.as_str() {
+        "l" | "gl" => return Some("galactic"),
+        "lambda" => return Some("ecliptic"),
+        "az" => return Some("horizontal"),
+        _ => {}
     }
     let is_axis = |axis: &str| {
         whole == axis
@@ -97,7 +100,7 @@ fn old_equinox(field: &Field) -> Option<String> {
     };
     let description = if says_icrs(&description) { "" } else { &description };
     let described = Vec::from_iter(description.split(' '));
-    if ["b50", "ra50", "de50", "dec50"].iter().any(|short| name.ends_with(short)) {
+    if name.contains("b50") || ["ra50", "de50", "dec50"].iter().any(|short| name.ends_with(short)) {
         return Some("of equinox 1950".into());
     }
     let is_given = |year: &&str| {

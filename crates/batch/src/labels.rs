@@ -104,8 +104,12 @@ fn is_described_in(field: &Field, units: &[&str]) -> bool {
 pub(crate) fn minutes_beside<'a>(half: &Field, schema: &'a Schema) -> Option<&'a Field> {
     let name = words_in(half.name()).concat();
     // A table may have a whole position in `dec_deg`, and its parts as well.
-    let endings = if half.data_type().is_integer() { "hours hour hr h degrees deg d" } else { "h" };
-    let stem = endings.split(' ').find_map(|ending| name.strip_suffix(ending))?;
+    let endings = if half.data_type().is_integer() {
+        &["hours", "hour", "hr", "h", "degrees", "deg", "d", ""][..]
+    } else {
+        &["h"]
+    };
+    let stem = endings.iter().find_map(|ending| name.strip_suffix(ending))?;
     let find = |ending: &str| {
         let is_it = |field: &&Field| words_in(field.name()).concat() == format!("{stem}{ending}");
         schema.fields().iter().map(AsRef::as_ref).find(is_it)

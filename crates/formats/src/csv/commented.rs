@@ -50,7 +50,7 @@ impl Commented {
         let header = headers.next().filter(|_| headers.next().is_none())?;
         let below = split(header + 1).unwrap_or_default();
         let mut units = Vec::from_iter(below.iter().map(|unit| unit_in(unit, false).to_owned()));
-        if !units.iter().any(|unit| is_usual(unit)) {
+        if !units.iter().any(|unit| is_usual(unit)) || units.iter().any(|unit| unit == "/") {
             units.clear();
         }
         let names = split(header)?.into_iter().map(Cow::into_owned).collect();
@@ -116,17 +116,20 @@ fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
     Some((number.parse::<u16>().ok()?.into(), [name, description.trim(), unit]))
 }
 
-/// The fields of a `comment` that lists nothing but units, if hours or radians are among them. It
-/// cannot be passed over, for the positions would then be taken for degrees.
+/// The fields of a `comment` that is mostly a list of units, if hours, radians or arcsec/yr are among
+/// them. It cannot be passed over, for those would then be taken for degrees or mas/yr.
 pub(super) fn angles_listed_in(comment: &str, delimiter: u8) -> Option<Vec<String>> {
     let comment = comment.trim_start().strip_prefix('#')?;
     let units = |mark| {
         Vec::from_iter(fields_in(comment, mark).iter().map(|it| unit_in(it, false).to_owned()))
     };
     [delimiter, b' '].into_iter().map(units).find(|units| {
+        let usual = || units.iter().filter(|unit| is_usual(unit));
+        let words = units.iter().filter(|unit| !unit.is_empty() && *unit != "/").count();
         units.len() > 1
-            && units.iter().all(|unit| unit.is_empty() || is_usual(unit))
-            && units.iter().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
+            && 2 * usual().count() > words
+            && (usual().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
+                || units.concat().contains("arcsec/yr"))
     })
 }
 

@@ -63,7 +63,7 @@ impl Layout {
         let listed =
             |(line, text)| Some((line, angles_listed_in(&as_text(text), layout.delimiter)?));
         if let Some((line, units)) = above_rows.find_map(listed) {
-            if units.len() != layout.names.len() {
+            if units.len() != layout.names.len() || units.iter().any(|unit| unit == "/") {
                 return Err(flawed(file, line, UNPLACED_UNITS));
             }
             layout.units = units;
