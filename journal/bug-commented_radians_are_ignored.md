@@ -13,3 +13,5 @@
 **Its test** is `test_radians_in_a_comment_are_not_passed_over` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** None is known.
+
+**Independent check.** The first fix wanted every unit to be a usual one, and so missed `#,rad,rad,K` and `# [h] [deg]`.

@@ -13,3 +13,5 @@
 **Its test** is `test_each_file_keeps_its_own_epoch` in [`test_each_file.py`](../tests/files/test_each_file.py).
 
 **The cost.** None is known.
+
+**Independent check.** A later folder that has no motions got null epochs. It is now refused, and its files can be sent one epoch at a time.

@@ -13,3 +13,5 @@
 **Its test** is `test_ipac_without_types_keeps_its_ids` in [`test_fixed_widths.py`](../tests/files/test_fixed_widths.py).
 
 **The cost.** None is known.
+
+**Independent check.** The first fix made text of a month `05`, so that files clashed. Only labels keep their zeros now.

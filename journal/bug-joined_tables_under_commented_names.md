@@ -13,3 +13,5 @@
 **Its test** is `test_a_second_table_under_other_commented_names_is_refused` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** None is known.
+
+**Independent check.** `# RA and Dec from SIMBAD` was taken for a header. Most of a comment's words must now be the table's own names.

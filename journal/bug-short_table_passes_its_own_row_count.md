@@ -13,3 +13,5 @@
 **Its test** is `test_a_table_must_have_the_rows_that_it_counts` in [`test_fixed_widths.py`](../tests/files/test_fixed_widths.py).
 
 **The cost.** Whoever cuts such a table on purpose must correct its count.
+
+**Independent check.** A table that astropy had filtered and written again was refused, for it keeps the old count. astropy writes no space after the keyword, so such a count is not heeded.

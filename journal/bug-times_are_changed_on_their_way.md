@@ -13,3 +13,5 @@
 **Its test** is `test_a_leap_second_stays_before_the_times_that_follow_it` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** Opening a file reads its INT96 columns twice. The files of a folder are refused if only some have nanoseconds there.
+
+**Independent check.** INT96 files of one writer clash, in a folder or as batches, if only some have nanoseconds. That refusal is still open.

@@ -13,3 +13,5 @@
 **Its test** is `test_an_append_a_part_and_a_table_in_sql_are_judged_by_their_ranges_too` in [`test_positions.py`](../tests/files/test_positions.py).
 
 **The cost.** A real strip from RA 0 to 24 degrees, over 40 tall and with no unit, now needs `unit="deg"`. The test used to expect it to pass, but it has the very values of a sky in hours. A visit within 24 degrees of RA 0 has its positions looked at once more.
+
+**Independent check.** The mark comes back in a statement's answer, and refuses a column that was converted under the same notes. That refusal is still open.

@@ -193,3 +193,16 @@ def test_an_export_means_what_its_catalog_does(store, tmp_path, name):
         found = store.match(stars, seen_in_2026(2000), 0.01, at_epoch=2026).to_arrow()
         assert found["left_id"].to_pylist() == [7]
     assert not store.search("again").schema.field("x").metadata
+
+
+def test_a_later_folder_without_motions_does_not_lose_its_epochs(store, tmp_path):
+    store.ingest("stars", star(3, 2010.0))
+    for number, epoch in (1, 2016.0), (2, 2017.0):
+        star(number, epoch)["id", "ra", "dec"].write(tmp_path / f"{number}.fits")
+    with pytest.raises(InvalidInput, match="declare different epochs"):
+        store.ingest("stars", tmp_path, evolve=True)
+
+
+def test_a_date_in_a_description_is_no_equinox(load):
+    (table := star(1))["ra"].description = "Right ascension, from plates taken 1950-1958"
+    assert load(table).count() == 1

@@ -127,3 +127,20 @@ def test_commented_units_with_a_blank_among_them_do_not_slide(read):
     for units in "rad rad erg/s", "deg deg arcsec/yr":
         with pytest.raises(InvalidInput, match="which column each is for"):
             read("a.txt", f"# id ra dec x\n# {units}\n1 1.0 1.0 2\n")
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "values"),
+    [
+        ("a.csv", "n,host_id\n1,123\n2,123.0\n", [123, 123]),
+        ("a.csv", "n,sep_id\n1,9.10\n2,10.25\n", [9.1, 10.25]),
+        ("a.csv", "n,id\n1,7.000000\n2,8.0e+00\n", [7, 8]),
+        ("a.tbl", "|month|\n 05\n 11\n", [5, 11]),
+        ("a.tbl", "\\RowsRetrieved=2\n|n|\n|i|\n 1\n", [1]),
+        ("a.txt", "# n ra dec g r\n1 2 3 4 5\n# RA and Dec from SIMBAD\n1 2 3 4 6\n", [5, 6]),
+        ("a.txt", "# dec ra\n# [deg] [h]\n1.0 2.0\n", [30]),
+        ("a.txt", "# [deg] [h]\ndec ra\n1.0 2.0\n", [30]),
+    ],
+)
+def test_ordinary_numbers_and_remarks_are_not_doubted(read, name, text, values):
+    assert read(name, text).columns[-1].to_pylist() == values

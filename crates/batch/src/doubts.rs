@@ -18,7 +18,7 @@ use crate::labels::{minutes_beside, unit_in_name};
 use crate::motion_units::{check_errors_are_not_gaias, unsure_columns};
 use crate::stated::{CONVERTED_FROM, PositionUnit, SEXAGESIMAL_IN};
 use crate::units::{degrees_per_unit, unit_of};
-use crate::{ColumnNames, Purpose};
+use crate::{ColumnNames, EPOCH_OF_FILE, Purpose, column_of_epochs};
 
 /// Fewer rows than this can fill any range by chance.
 const LEAST_ROWS_TO_JUDGE: u64 = 100;
@@ -132,7 +132,9 @@ impl Doubts {
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
         let extent = unit_of(position[0]).is_none().then(Mutex::default);
         if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
-            let refusal = check_later_position(position, stored).err();
+            let refusal = check_later_position(position, stored)
+                .and_then(|()| check_epochs_are_kept(given, position[0], layout))
+                .err();
             let unsure = unsure_columns(given, layout);
             return Ok(Self { refusal, unsure, has_weak_id: false, extent });
         }
@@ -191,6 +193,19 @@ impl Doubts {
         );
         Err(refusal.at_row(extent.easternmost.0, extent.easternmost.1))
     }
+}
+
+/// Refuses files of several epochs that have no motions, and so have not been given a column for
+/// those epochs, if their catalog would store the epoch of each alone.
+fn check_epochs_are_kept(given: &Schema, ra: &Field, layout: &Layout) -> Result<()> {
+    if ra.metadata().get(EPOCH_OF_FILE).is_some_and(|note| note.parse::<f64>().is_err())
+        && let name = column_of_epochs().name()
+        && layout.schema.index_of(name).is_ok()
+        && given.index_of(name).is_err()
+    {
+        return Err(invalid!("the files declare different epochs; send each epoch's as a batch"));
+    }
+    Ok(())
 }
 
 /// A catalog's names were judged with its first batch, so only what may differ is judged again.

@@ -36,6 +36,10 @@ const FRAMES: [(&str, [&str; 2], &str); 4] = [
 /// The equinoxes of older catalogs. Other years in a name, such as 1991 or 2016, are epochs.
 const OLD_EQUINOXES: [&str; 5] = ["1855", "1875", "1900", "1950", "1975"];
 
+/// The words of a description after which such a year is an equinox, and not a date or a frequency.
+const BEFORE_AN_EQUINOX: &str =
+    "b eq equinox ascension declination ra dec de position coordinates hours degrees deg";
+
 /// Refuses a column that is to serve as RA or declination, if its file has declared another frame.
 pub fn check_frame(field: &Field) -> Result<()> {
     let Some(frame) = field.metadata().get(OTHER_FRAME) else { return Ok(()) };
@@ -91,7 +95,10 @@ fn old_equinox(field: &Field) -> Option<String> {
         return None;
     }
     let description = field.metadata().get("description").map(|text| text.to_lowercase());
-    let description = description.map(|text| words_in(&text).join(" ")).unwrap_or_default();
+    // A year in brackets is an equinox, whatever stands before it.
+    let description = description
+        .map(|text| words_in(&text.replace("(1", " eq 1")).join(" "))
+        .unwrap_or_default();
     // An epoch of 2000 says nothing against an equinox that is spelt out.
     let equinox = description.split_once("equinox ").map(|(_, rest)| rest.trim_start_matches('b'));
     let description = match equinox.is_some_and(|rest| rest.starts_with('1')) {
@@ -111,7 +118,9 @@ fn old_equinox(field: &Field) -> Option<String> {
                 && !after.starts_with(|c| ('1'..='9').contains(&c))
         });
         let is_year = |(at, word): (usize, &&str)| match word.strip_suffix(year) {
-            Some("") => at == 0 || !["ep", "epoch"].contains(&described[at - 1]),
+            Some("") => {
+                at == 0 || BEFORE_AN_EQUINOX.split(' ').any(|word| word == described[at - 1])
+            }
             Some(mark) => ["b", "j", "eq"].contains(&mark),
             None => false,
         };

@@ -103,7 +103,9 @@ pub(super) fn names_other_columns(comment: &str, layout: &Layout) -> bool {
             && other.iter().all(|name| is_word(name))
             && zip(&other, names).any(|(name, known)| !name.eq_ignore_ascii_case(known))
             && (other.iter().all(|name| is_known(name))
-                || layout.are_names_in_comments && names_a_position(&other))
+                || layout.are_names_in_comments
+                    && 2 * other.iter().filter(|name| is_known(name)).count() > names.len()
+                    && names_a_position(&other))
     })
 }
 
@@ -124,10 +126,11 @@ pub(super) fn angles_listed_in(comment: &str, delimiter: u8) -> Option<Vec<Strin
         Vec::from_iter(fields_in(comment, mark).iter().map(|it| unit_in(it, false).to_owned()))
     };
     [delimiter, b' '].into_iter().map(units).find(|units| {
-        let usual = || units.iter().filter(|unit| is_usual(unit));
+        let usual = || units.iter().filter(|unit| is_usual(unit) || *unit == "h");
         let words = units.iter().filter(|unit| !unit.is_empty() && *unit != "/").count();
         units.len() > 1
-            && 2 * usual().count() > words
+            && (2 * usual().count() > words
+                || (usual().count() > 1 && !comment.trim().contains(' ')))
             && (usual().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
                 || units.concat().contains("arcsec/yr"))
     })

@@ -26,10 +26,11 @@ pub(super) fn type_of(name: &str, fit: Fit, hints: Hints) -> DataType {
     if !hints.has_unit && (keeps_zeros || keeps_digits) { DataType::Utf8 } else { fit.data_type() }
 }
 
-/// This is stricter than [`is_label`], which would make text of `centroid` and `source_flux`.
+/// This is stricter than [`is_label`], which would make text of `sep_id` and `source_flux`.
 pub(super) fn names_an_id(name: &str) -> bool {
     const WORDS: &str = "id ids name designation objid objectid oid sourceid targetid";
-    words_in(name).last().is_some_and(|last| WORDS.split(' ').any(|word| word == last))
+    let name = words_in(name).concat();
+    WORDS.split(' ').any(|word| word == name)
 }
 
 /// The column `name` as it would be in a CSV that has these `values`.
@@ -41,6 +42,7 @@ pub(crate) fn field_for<'text>(name: &str, values: impl Iterator<Item = &'text s
     }
     let word = census.word_among_numbers(fit.shows_numbers()).filter(|_| !is_label(name));
     let mark = word.map(|word| (NUMBERS_AND_WORDS.to_owned(), word));
-    Field::new(name, type_of(name, fit, Hints::default()), true)
-        .with_metadata(mark.into_iter().collect())
+    // In a table of fixed width, zeros pad any number that is no label.
+    let hints = Hints { has_unit: !is_label(name), ..Hints::default() };
+    Field::new(name, type_of(name, fit, hints), true).with_metadata(mark.into_iter().collect())
 }

@@ -44,8 +44,6 @@ const NUMERIC_SIGN: u8 = 16;
 const PLUS: u8 = 32;
 /// A number that would not come back from a double as it was written, such as `1.10` or `1E5`.
 const RESPELT: u8 = 64;
-/// One such as `7.0`, which a double would not tell from `7`.
-const POINT_ZERO: u8 = 128;
 
 /// The placeholders that every release has known.
 const FIRST_PLACEHOLDERS: [&str; 9] =
@@ -71,12 +69,12 @@ impl Fit {
                     && leading_digits(fraction) == fraction.len() =>
             {
                 self.every &= FLOAT;
-                let is_respelt = matches!(fraction, [] | [_, .., b'0'])
+                // pandas and NumPy give whole numbers a point.
+                let is_whole = fraction.iter().all(|&digit| digit == b'0');
+                let is_respelt = matches!(fraction, [_, .., b'0'])
                     || matches!(digits, [b'0', _, ..])
                     || digits.len() + fraction.len() > 1 + f64::DIGITS as usize;
-                self.some |= NUMERIC_SIGN
-                    | bit_if(is_respelt, RESPELT)
-                    | bit_if(fraction == b"0", POINT_ZERO);
+                self.some |= NUMERIC_SIGN | bit_if(is_respelt && !is_whole, RESPELT);
             }
             _ => self.admit_rarer(field, unsigned),
         }
@@ -111,7 +109,7 @@ impl Fit {
             Ok(value) if value.is_nan() => self.some |= NAN,
             // `12e345` is a name. Only `inf`, spelt out, may be other than finite.
             Ok(value) => {
-                self.some |= RESPELT;
+                self.some |= bit_if(!field.contains("e+"), RESPELT);
                 self.every &= bit_if(value.is_finite() || unsigned[0].is_ascii_alphabetic(), FLOAT);
             }
             Err(_) if boolean(field).is_some() => self.every &= BOOLEAN,
@@ -177,7 +175,7 @@ impl Fit {
 
     /// Whether doubles would lose the way in which some value is written.
     pub(super) fn would_be_respelt(self) -> bool {
-        self.some & RESPELT != 0 || (self.some & POINT_ZERO != 0 && self.most_digits > 0)
+        self.some & RESPELT != 0
     }
 
     /// Whether some field may be a word for a missing value.

@@ -42,7 +42,11 @@ pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
         mark_epoch(epoch.as_deref(), &mut span.field);
         spans.push(span);
     }
-    let stated_rows = keyword(&lines[..start], "RowsRetrieved").and_then(|rows| rows.parse().ok());
+    // astropy copies the old count into a table that it has filtered, but writes no space after the name.
+    let is_own = lines[..start].iter().any(|line| line.starts_with("\\RowsRetrieved "));
+    let stated_rows = keyword(&lines[..start], "RowsRetrieved")
+        .filter(|_| is_own)
+        .and_then(|rows| rows.parse().ok());
     // Each column looks under its own bars.
     let gaps = Gaps::between(std::iter::once(0..bar + 1));
     (!spans.is_empty()).then_some(Heading {
