@@ -16,6 +16,7 @@ mod recutting;
 mod repairing;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -125,6 +126,8 @@ struct Shift<'a> {
     repairs: Mutex<Repairs>,
     /// The nodes on which merging was far behind, when that was last planned.
     behind: Mutex<Vec<NodeId>>,
+    /// Whether so much of the work fails that this process may be to blame.
+    is_thwarted: AtomicBool,
 }
 
 /// How long the planning of a round has taken, which the steward makes up for by resting.
@@ -146,12 +149,12 @@ impl Planning {
 
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
-        let (census, listing, repairs, behind) = Default::default();
+        let (census, listing, repairs, behind, is_thwarted) = Default::default();
         let next_entry = Mutex::new(Instant::now());
-        Self { steward, term, census, listing, next_entry, repairs, behind }
+        Self { steward, term, census, listing, next_entry, repairs, behind, is_thwarted }
     }
 
-    async fn work(self) {
+    async fn work(&self) {
         tokio::join!(self.keep_repairing(), self.keep_merging());
     }
 
@@ -240,6 +243,7 @@ impl<'a> Shift<'a> {
         let mut census = self.census.lock().await;
         let took = census.update(roster, workers, &sightings, &state, lasts).await?;
         *self.listing.lock() = took.unwrap_or(listing);
+        self.is_thwarted.store(errands::are_thwarted(&state.members, &census, &sightings), Relaxed);
         self.write_off(&mut census, &state).await?;
         Ok(state)
     }
