@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::Workers;
 use crate::roster::{Roster, Sightings};
 use crate::stagger::staggered_by_size;
+use crate::steward::Speed;
 
 /// Taking stock reads no rows, so a node that needs longer has a disk that is stuck.
 const STOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +43,8 @@ pub(crate) struct Finding {
     pub(crate) traffic: Vec<(Cell, u64)>,
     /// When it began to fail the steward's errands, and when it last did, unless it has done one since.
     pub(crate) failing: Option<(Instant, Instant)>,
+    pub(crate) merging: Speed,
+    pub(crate) copying: Speed,
     /// Of which process and disk stock was last taken, and when.
     stocked: Option<((u64, DiskId), Instant)>,
     /// Whether the ledger has been told of its present absence.

@@ -26,6 +26,7 @@ use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::errands::errand;
+pub(crate) use self::pace::Speed;
 use self::plan::{Mood, Scene, Urgency};
 use self::recutting::Recutting;
 use self::repairing::Repairs;

@@ -1,6 +1,6 @@
 //! Having each replica merge or divide its own segments, and putting the results in their place.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
@@ -10,7 +10,7 @@ use skyweave_store::StagingId;
 use tokio::time::Instant;
 
 use super::errands::{attend, errand};
-use super::pace::Pace;
+use super::pace::Timing;
 use super::plan::{self, Rewrite, Rewrites, Urgency};
 use super::{Planning, Shift};
 use crate::stagger::staggered_by_size;
@@ -25,7 +25,6 @@ const LONGER_WHILE_BEHIND: u32 = 3;
 #[derive(Default)]
 pub(super) struct Recutting {
     pub(super) planning: Planning,
-    pace: Pace,
     /// The latest version a round ago.
     settled: Version,
     /// Whether the last round merged a crowded cell, and so the next should follow at once.
@@ -36,13 +35,13 @@ impl Shift<'_> {
     /// Does one round's rewrites, and says how many took effect.
     pub(super) async fn recut(
         &self,
-        Recutting { planning, pace, settled, is_crowded }: &mut Recutting,
+        Recutting { planning, settled, is_crowded }: &mut Recutting,
         state: &State,
         urgency: Urgency,
     ) -> Result<usize> {
         let staging = StagingId::fresh();
         let settled = std::mem::replace(settled, state.version());
-        let scope = urgency.scope(settled, pace.items);
+        let scope = urgency.scope(settled);
         let Rewrites { all: rewrites, behind, crowded } =
             self.plan(planning, state, move |scene| plan::recut(scene, scope, staging)).await?;
         self.behind.lock().clone_from(&behind);
@@ -61,20 +60,30 @@ impl Shift<'_> {
             behind = behind.len(),
             "rewriting"
         );
+        let longer = if scope.divides && !behind.is_empty() { LONGER_WHILE_BEHIND } else { 1 };
         let run = |(&node, numbers): (&NodeId, &Vec<usize>)| {
-            let recipes = numbers.iter().map(|&at| &rewrites[at].recipe).collect();
-            (
-                numbers.len() * BYTES_PER_RECIPE,
-                self.run(state, node, recipes, behind.contains(&node) || crowded.contains(&node)),
-            )
+            let recipes = Vec::from_iter(numbers.iter().map(|&at| &rewrites[at].recipe));
+            let is_pressing = behind.contains(&node) || crowded.contains(&node);
+            (recipes.len() * BYTES_PER_RECIPE, async move {
+                let sent = Instant::now();
+                let outcomes = self.run(state, node, &recipes, is_pressing).await;
+                let old = recipes.iter().flat_map(|recipe| &recipe.old);
+                (outcomes, (node, Timing::new(recipes.len(), old, sent.elapsed() / longer)))
+            })
         };
         let calls: Vec<_> = shares.iter().map(run).collect();
-        let (sent, all_outcomes) = (Instant::now(), staggered_by_size(calls).await);
-        let longer = if scope.divides && !behind.is_empty() { LONGER_WHILE_BEHIND } else { 1 };
-        pace.note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed() / longer);
+        let (all_outcomes, timings): (Vec<_>, BTreeMap<_, _>) =
+            staggered_by_size(calls).await.into_iter().unzip();
         let mut made: Vec<Vec<Vec<Made>>> = vec![Vec::new(); rewrites.len()];
         for ((&node, numbers), outcomes) in shares.iter().zip(all_outcomes) {
-            self.census.lock().await.of_mut(node).note_errand(outcomes.is_err());
+            // Nodes that have the same cells are about as busy with visits, so it is held against those.
+            let mut partners =
+                BTreeSet::from_iter(numbers.iter().flat_map(|&at| &rewrites[at].nodes));
+            partners.remove(&node);
+            let others = Vec::from_iter(partners.into_iter().map(|partner| timings[partner]));
+            let mut census = self.census.lock().await;
+            census.of_mut(node).note_errand(outcomes.is_err());
+            census.of_mut(node).merging.note(timings[&node], &others);
             let outcomes = outcomes.unwrap_or_else(|error| {
                 tracing::warn!(node = state.members.get(node).name, %error, "cannot rewrite");
                 Vec::new()
@@ -107,7 +116,7 @@ impl Shift<'_> {
         &self,
         state: &State,
         node: NodeId,
-        recipes: Vec<&Recipe>,
+        recipes: &[&Recipe],
         is_pressing: bool,
     ) -> Result<Vec<Option<Vec<Made>>>> {
         let old = || recipes.iter().flat_map(|recipe| &recipe.old);

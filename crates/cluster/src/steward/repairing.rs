@@ -10,7 +10,7 @@ use skyweave_store::{Packing, SegmentId};
 use tokio::time::Instant;
 
 use super::errands::{attend, errand};
-use super::pace::Pace;
+use super::pace::Timing;
 use super::plan::{self, Mend};
 use super::{Planning, Shift};
 use crate::stagger::staggered;
@@ -88,9 +88,9 @@ impl Shift<'_> {
         node: NodeId,
         mut queue: &[&Mend],
     ) -> (Vec<SegmentId>, bool) {
-        let (began, mut pace, mut copied) = (Instant::now(), Pace::default(), Vec::new());
+        let (began, mut copied) = (Instant::now(), Vec::new());
         while !queue.is_empty() && began.elapsed() < COPYING_PER_ROUND {
-            let mut bytes = 0;
+            let (pace, mut bytes) = (self.census.lock().await.of(node).copying.pace, 0);
             let fitting = queue.iter().take(pace.items).take_while(|mend| {
                 bytes += mend.segment.bytes + mend.overhead_bytes;
                 bytes <= BYTES_PER_ERRAND
@@ -99,7 +99,9 @@ impl Shift<'_> {
             (mends, queue) = queue.split_at(fitting.count().max(1));
             let sent = Instant::now();
             let outcome = self.copy(state, node, mends).await;
-            pace.note(mends.len(), sent.elapsed());
+            let read = mends.iter().map(|mend| &mend.segment);
+            let timing = Timing::new(mends.len(), read, sent.elapsed());
+            self.note_copying(state, node, timing).await;
             let moves = match outcome {
                 Ok(moves) => moves,
                 Err(error) => {
@@ -114,6 +116,14 @@ impl Shift<'_> {
             copied.extend(segments);
         }
         (copied, false)
+    }
+
+    /// A slow node is soon the only one in its rounds, so it is held against the others' last errands.
+    async fn note_copying(&self, state: &State, node: NodeId, timing: Timing) {
+        let mut census = self.census.lock().await;
+        let others = state.members.serving().filter(|&other| other != node);
+        let others = Vec::from_iter(others.filter_map(|other| census.of(other).copying.last));
+        census.of_mut(node).copying.note(timing, &others);
     }
 
     async fn copy(&self, state: &State, node: NodeId, mends: &[&Mend]) -> Result<Vec<Move>> {

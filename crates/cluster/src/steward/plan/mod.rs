@@ -58,6 +58,10 @@ impl Scene {
         self.census.of(node).failing.is_some_and(|(_, last)| self.now - last < SHUNNED_FOR)
     }
 
+    fn merges_slowly(&self, node: NodeId) -> bool {
+        self.census.of(node).merging.is_slow(self.now)
+    }
+
     /// Whether `node` is silent or failing, but not for so long that others should stand in for it.
     fn is_awaited(&self, node: NodeId) -> bool {
         let patience = self.upkeep.repair_after;

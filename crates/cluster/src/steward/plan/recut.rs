@@ -68,8 +68,6 @@ pub(in crate::steward) struct Scope {
     pub(in crate::steward) settled: Version,
     /// Whether to divide the segments of cells that have split.
     pub(in crate::steward) divides: bool,
-    /// The most rewrites for any node.
-    pub(in crate::steward) per_node: usize,
     /// If this is set, only the smaller segments of that catalog are merged, and none newer than `settled`.
     pub(in crate::steward) only: Option<OwnerId>,
 }
@@ -90,7 +88,7 @@ pub(in crate::steward) enum Urgency {
 }
 
 impl Urgency {
-    pub(in crate::steward) fn scope(self, a_round_ago: Version, per_node: usize) -> Scope {
+    pub(in crate::steward) fn scope(self, a_round_ago: Version) -> Scope {
         let (settled, divides) = match self {
             Self::Usual => (a_round_ago, true),
             Self::BesideRepair => (Version(0), false),
@@ -98,7 +96,7 @@ impl Urgency {
             Self::InUse(_, through) => (through, false),
         };
         let only = if let Self::InUse(catalog, _) = self { Some(catalog) } else { None };
-        Scope { settled, divides, per_node, only }
+        Scope { settled, divides, only }
     }
 }
 
@@ -147,12 +145,13 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
     for (is_division, old, OfCell { owner, overhead_bytes, segments, grown_bytes }) in candidates {
         let is_full = |node: &NodeId| {
             let share = shares[node.0 as usize];
-            share.rewrites >= scope.per_node
+            share.rewrites >= scene.census.of(*node).merging.pace.items
                 || share.bytes >= BYTES_PER_NODE
                 || share.overhead_bytes >= OVERHEAD_PER_NODE
         };
         // In a backlog this rules out nearly all, without a look at each segment.
-        if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_full)) {
+        let is_in_the_way = |node: &NodeId| is_full(node) && !scene.merges_slowly(*node);
+        if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_in_the_way)) {
             continue;
         }
         let is_crowded = owner.catalog.is_some() && segments.len() >= SEGMENTS_OF_A_CROWDED_CELL;
@@ -325,13 +324,17 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
 
 /// Where `old` are to be rewritten, unless that had better wait for a node to come back. A
 /// merge that `is_pressing`, because senders or matches are slowed, waits for no node: stand-ins do it.
+/// They also do the work of a slow node, wherever there are enough of them.
 fn nodes_for(scene: &Scene, old: &[&Segment], is_pressing: bool) -> Option<Nodes> {
     let (members, cell) = (&scene.state.members, old[0].cell);
     let is_awaited = |&node: &_| !is_pressing && scene.is_awaited(node);
     if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited)) {
         return None;
     }
-    let mut having = scene.census.sources(members, old.last()?);
-    having.retain(|node| scene.is_open(*node));
-    Some(scene.wanted(cell, &having)).filter(|nodes| members.is_safe(nodes))
+    let sources = scene.census.sources(members, old.last()?);
+    [false, true].into_iter().find_map(|may_be_slow| {
+        let will_do = |node| scene.is_open(node) && (may_be_slow || !scene.merges_slowly(node));
+        let having = Nodes::from_iter(sources.iter().copied().filter(|&node| will_do(node)));
+        Some(scene.wanted_among(cell, &having, will_do)).filter(|nodes| members.is_safe(nodes))
+    })
 }

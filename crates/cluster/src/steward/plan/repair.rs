@@ -9,13 +9,13 @@ use skyweave_ledger::{Holder, Holders, NodeId, Nodes, OwnerId, Placement, Segmen
 use skyweave_sky::Cell;
 
 use super::Scene;
+use crate::steward::pace::BYTES_PER_SEGMENT;
 
 /// With one copy left that answers, the steward waits only this part as long for the others.
 const HASTE: u32 = 4;
 
-/// About what one node can fetch in a round. Each segment costs a file and a sync besides.
+/// About what one node can fetch in a round.
 const BYTES_PER_ROUND: u64 = 128 << 20;
-const BYTES_PER_SEGMENT: u64 = 32 << 10;
 
 /// More than the ledger is told of in a round. Planning for the rest would only delay these.
 const MOST_MENDS: usize = 65_536;
@@ -96,11 +96,15 @@ fn proper_holders(scene: &Scene, cell: Cell) -> Holders {
 
 /// An empty disk would take all its copies through its one link, and they would be in danger for
 /// as long. So what it has no time for this round goes to stand-ins, who hand it back later.
+/// A slow node has time for none.
 fn spread(scene: &Scene, mends: &mut [Mend]) {
     let members = &scene.state.members;
     let mut queued_bytes = vec![0; members.iter().len()];
     for mend in mends.iter_mut().take_while(|mend| mend.is_endangered) {
-        let has_time = |node: NodeId| queued_bytes[node.0 as usize] < BYTES_PER_ROUND;
+        let has_time = |node: NodeId| {
+            queued_bytes[node.0 as usize] < BYTES_PER_ROUND
+                && !scene.census.of(node).copying.is_slow(scene.now)
+        };
         if !mend.copy_to.iter().copied().all(has_time) {
             let wanted = scene.wanted_among(mend.segment.cell, &mend.counted, has_time);
             if members.is_safe(&wanted) {

@@ -48,6 +48,7 @@ impl Scene {
         self.apply(Entry::Join(racks.zip(numbers).map(member).collect()));
         let mut finding = Finding::default();
         finding.usage = Usage { free_bytes: u64::MAX, ..Usage::default() };
+        finding.merging.pace.items = 9;
         self.census = vec![finding; self.state.members.iter().len()].into();
     }
 
@@ -120,7 +121,7 @@ impl Scene {
 }
 
 fn rewrites(scene: &Scene, settled: u64) -> Vec<Rewrite> {
-    let scope = Scope { settled: Version(settled), divides: true, per_node: 9, only: None };
+    let scope = Scope { settled: Version(settled), divides: true, only: None };
     recut(scene, scope, StagingId::fresh()).all
 }
 
@@ -252,7 +253,7 @@ fn a_crowded_cell_is_merged_in_haste_even_with_a_replica_down_and_however_wide_i
         let own = scene.state.placement.nodes(cell(7)).unwrap().clone();
         scene.census.of_mut(own[0]).absence = Some((Error::Unavailable("down".into()), scene.now));
         let plan = |scene: &Scene| {
-            let scope = Urgency::BesideRepair.scope(Version(0), 9);
+            let scope = Urgency::BesideRepair.scope(Version(0));
             let Rewrites { all, crowded, .. } = recut(scene, scope, StagingId::fresh());
             (all.iter().map(|it| it.recipe.old.len()).sum::<usize>(), crowded.len())
         };
@@ -269,7 +270,7 @@ fn nodes_that_are_far_behind_with_merges_are_relieved_though_their_cells_keep_sp
     let own = scene.state.placement.nodes(cell(7)).unwrap().clone();
     let cells = Vec::from_iter((7 << 6..8 << 6).map(|index| Cell::new(5, index).unwrap()));
     let behind = |scene: &Scene| {
-        let scope = Scope { settled: Version(0), divides: true, per_node: 9, only: None };
+        let scope = Scope { settled: Version(0), divides: true, only: None };
         BTreeSet::from_iter(recut(scene, scope, StagingId::fresh()).behind)
     };
     (0..300).for_each(|_| scene.commit(cells.iter().copied(), 100));
