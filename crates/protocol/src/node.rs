@@ -202,6 +202,8 @@ pub struct Greeting {
     pub usage: Usage,
     /// How its disk is. A node whose disk is dead refuses to be greeted.
     pub condition: DiskCondition,
+    /// The fence of the last sweep that reached it or, if none has, the first that it was told of.
+    pub swept: Epoch,
 }
 
 /// Segments to store.

@@ -151,6 +151,7 @@ impl Gateway {
             self.keep_enrolling(),
             self.keep_filing(&is_steward),
             self.keep_counting_debt(),
+            steward.keep_sweeping_the_neglected(&is_steward),
             steward.stand_by(is_enrolled, &is_steward)
         );
     }

@@ -1,6 +1,7 @@
 //! A node's work for the steward and for itself, all of which gives way to visits.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -108,6 +109,7 @@ impl StorageNode {
     pub(super) async fn free_garbage(&self, Sweep { disk, fence, kept }: Sweep) -> Result<()> {
         self.check_disk(disk)?;
         self.incarnation.forget_before(fence);
+        self.swept.fetch_max(fence.0, Relaxed);
         // The next sweep will do whatever this one would have.
         let Ok(mut sweeping) = self.sweeping.clone().try_lock_owned() else { return Ok(()) };
         let (store, workers, visits) =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use skyweave_error::Result;
 use skyweave_ledger::Position;
 use skyweave_protocol::{Greeting, Hello};
-use skyweave_store::Usage;
+use skyweave_store::{Epoch, Usage};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -29,6 +29,8 @@ impl StorageNode {
             (self.name.clone(), self.rack.clone(), self.incarnation.number());
         let mut measured = self.greetings.0.clone().lock_owned().await;
         let (store, now) = (self.store.clone(), Instant::now());
+        let swept = Epoch(self.swept.load(Relaxed));
+        let swept = if swept.0 == 0 { hello.fence } else { swept };
         let greet = move || {
             let disk = store.disk();
             let is_claimed = hello.claims == Some(disk) || store.is_claimed()?;
@@ -51,12 +53,14 @@ impl StorageNode {
                 highest_position,
                 usage,
                 condition,
+                swept,
             })
         };
         let greeting = self.workers.blocking(greet).await?;
         if greeting.is_claimed {
             self.is_disk_own.store(true, Relaxed);
             self.fence.fetch_max(hello.fence.0, Relaxed);
+            self.swept.fetch_max(swept.0, Relaxed);
             // Otherwise a cluster's first visits would wait for TLS handshakes.
             let peers = neighbours.iter().filter_map(|at| self.fetcher.peers.get(at).ok());
             peers.for_each(|peer| peer.far.open_for_copies());

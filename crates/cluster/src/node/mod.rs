@@ -97,6 +97,8 @@ pub struct StorageNode {
     compiler: Compiler,
     /// The latest fence that a gateway has told it of.
     fence: AtomicU64,
+    /// See [`Greeting::swept`].
+    swept: AtomicU64,
     passing_on: Hedge,
     occupancy: Occupancy,
     traffic: Traffic,
@@ -144,6 +146,7 @@ impl StorageNode {
             queue: Queue::new(),
             compiler: Compiler::default(),
             fence: AtomicU64::default(),
+            swept: AtomicU64::default(),
             passing_on: delivery::hedge(),
             traffic: Traffic::default(),
             occupancy: Occupancy::default(),

@@ -21,7 +21,7 @@ impl Roster {
     }
 
     /// Succeeds once enough nodes have said how far the ledger had come, even if they then fail.
-    pub(super) fn check_witnesses(&self) -> Result<()> {
+    pub(crate) fn check_witnesses(&self) -> Result<()> {
         if self.has_heard_enough.load(SeqCst) {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! Freeing what nothing can need any more: garbage on the nodes, and old entries in the ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::errands::attend;
 use super::{REST_PER_LISTING, Steward};
 use crate::census::{list_by_node, sighted, take_stock};
+use crate::roster::Sightings;
 use crate::stagger::{staggered, staggered_by_size};
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
@@ -139,9 +141,35 @@ impl Steward {
 
     /// Says how much processor time it took to list what stays.
     async fn sweep(&self, term: u64) -> Result<Duration> {
+        let sightings = self.roster.sightings();
+        let state = self.see_replacements(term, self.roster.latest().await?).await?;
+        self.sweep_nodes(sightings, state).await
+    }
+
+    /// Sweeps the nodes that the steward's sweeps do not reach, while this process is not the steward.
+    /// Other gateways may go on filling such a node. A sweep needs no office, only a recent state.
+    pub(crate) async fn keep_sweeping_the_neglected(&self, is_in_office: &AtomicBool) {
+        let (Steward { roster, upkeep, .. }, mut took) = (self, Duration::ZERO);
+        loop {
+            sleep((upkeep.collect_after / 2).max(took * REST_PER_LISTING)).await;
+            let (mut sightings, fence) = (roster.sightings(), roster.ledger.known().calendar.fence);
+            let overdue = Epoch(fence.0.saturating_sub(2 * upkeep.collect_after.as_secs()));
+            sightings.retain(|_, last| last.answer.as_ref().is_ok_and(|said| said.swept < overdue));
+            if sightings.is_empty() || is_in_office.load(Relaxed) {
+                continue;
+            }
+            let sweep = async {
+                let state = roster.latest().await?;
+                roster.check_witnesses()?;
+                self.sweep_nodes(sightings, state).await
+            };
+            took = sweep.await.unwrap_or_default();
+        }
+    }
+
+    /// Has the nodes that answered in `sightings` free what a later `state` does not keep.
+    async fn sweep_nodes(&self, sightings: Sightings, state: State) -> Result<Duration> {
         let Steward { roster, workers, .. } = self;
-        let sightings = roster.sightings();
-        let state = self.see_replacements(term, roster.latest().await?).await?;
         let (members, fence) = (state.members.clone(), state.calendar.fence);
         let list = move || {
             let nodes = |holders: &Holders| holders.iter().map(|holder| holder.node).collect();
