@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod ailing;
 mod behind;
 mod charts;
 mod cut_links;
@@ -17,6 +18,7 @@ mod objects;
 mod overtaken;
 mod repeats;
 mod site;
+mod slow_link;
 mod stalls;
 mod strays;
 mod tail;

@@ -211,7 +211,12 @@ impl Site {
     }
 
     pub(crate) fn another_gateway(&self) -> Arc<Gateway> {
-        let (ledger, connect) = (Ledger::new(self.log.clone()), self.connect.clone());
+        self.gateway_through(self.connect.clone())
+    }
+
+    /// Another gateway, which has links of its own to the nodes.
+    pub(crate) fn gateway_through(&self, connect: Connect) -> Arc<Gateway> {
+        let ledger = Ledger::new(self.log.clone());
         let settings = Settings { name: "another".into(), ..self.settings.clone() };
         Gateway::new(ledger, connect, Scratch::in_memory(), Workers::inline(), settings)
     }
