@@ -41,12 +41,15 @@ impl Gateway {
     }
 
     /// A new cluster waits for all its nodes, so that the first cells are not placed on just a few.
+    /// They are counted, for one that has moved or been replaced no longer has the address in the settings.
     fn check_founded(&self, state: &State) -> Result<()> {
         if state.version().0 > 0 {
             return Ok(());
         }
         let joined: BTreeSet<_> = state.members.iter().map(|(_, of)| &of.address).collect();
-        if let Some(absent) = self.settings.nodes.iter().find(|&address| !joined.contains(address))
+        if state.members.iter().len() < BTreeSet::from_iter(&self.settings.nodes).len()
+            && let Some(absent) =
+                self.settings.nodes.iter().find(|&address| !joined.contains(address))
         {
             let sighting = self.roster.sightings().remove(absent);
             let why = sighting.and_then(|sighting| sighting.answer.err());

@@ -1,0 +1,27 @@
+"""A node can be replaced before a cluster has had its first batch."""
+
+import socket
+import subprocess
+
+from tests.local_cluster import BINARY, Cluster, eventually
+from tests.skies import all_sky
+
+
+def test_a_new_cluster_takes_batches_after_a_node_is_replaced_at_another_address(tmp_path):
+    with Cluster(tmp_path / "cluster", "--gateways=1") as cluster, socket.socket() as reserved:
+        cluster.send(cluster.processes(name="node-0"))
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        line = [BINARY, "node", "--name=node-0", "--rack=rack-0", "--listen", address]
+        line += ["--dir", tmp_path / "new", "--secrets", tmp_path / "cluster" / "secrets"]
+        with subprocess.Popen(line) as node:
+            try:
+                eventually(lambda: cluster.operate("join", address, check=False).returncode == 0)
+                assert address in str(cluster.health()["nodes"])
+                cluster.send(gateways := cluster.processes(role="gateway"))
+                cluster.start(gateways)
+                with cluster.connect() as sky:
+                    assert sky.ingest("stars", all_sky(1, 10), timeout=60).rows == 10
+            finally:
+                node.kill()
