@@ -142,7 +142,10 @@ impl Debt {
             let bytes: u64 = owner.segments.tail().map(|log| log.bytes).sum();
             account.tail = (count as f64 / upkeep.most_tail_segments as f64)
                 .max(bytes as f64 / upkeep.most_tail_bytes as f64);
-            debt.tails = (debt.tails.0 + count, debt.tails.1 + bytes);
+            // The log segments of a dropped catalog wait only to expire.
+            if owner.catalog.is_some_and(|catalog| catalog.dropped.is_none()) {
+                debt.tails = (debt.tails.0 + count, debt.tails.1 + bytes);
+            }
             debt.total.add(account);
             if let Some(name) = owner.name {
                 debt.by_name.entry(name.to_owned()).or_default().add(account);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
+use skyweave_ledger::{Change, Entry};
 use skyweave_protocol::{Heading, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
 use skyweave_sky::{Angle, Position, Radius, Region};
@@ -150,4 +151,21 @@ async fn what_a_node_hands_back_of_an_excerpt_names_the_rows_of_the_whole_log_se
     let (in_the_pile, at_each_end) = (1960 * 1959 / 2, 10 + 9 * 4);
     assert_eq!(tail(&site).await, 2);
     assert_eq!(own_pairs(&site).await, ROWS as u64 - 1 + in_the_pile + 2 * at_each_end);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_segments_of_a_dropped_catalog_are_not_said_to_wait_for_a_flush() {
+    let site = Site::of(1, |settings| settings.upkeep.flush_after = Duration::from_hours(1));
+    let recorder = PrometheusBuilder::new().build_recorder();
+    let _recording = metrics::set_default_local_recorder(&recorder);
+    tokio::spawn(site.gateway().keep_watch());
+    for key in ["first", "logged"] {
+        site.ingest(key, line(0.0, 0)).await.unwrap();
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(recorder.handle().render().contains("skyweave_tail_segments 1\n"));
+    let version = site.state().await.version();
+    site.append(&Entry::Change(Change::Drop("stars".into()), version)).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(recorder.handle().render().contains("skyweave_tail_segments 0\n"));
 }
