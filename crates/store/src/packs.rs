@@ -258,7 +258,8 @@ impl Packs {
             notes = self.notes.read().get(&name).cloned()?;
         }
         // If the disk gave an error, the file may have changed or gone since these notes were made.
-        notes.is_unchecked |= is_unseen;
+        // That is no matter if the scrub has given it up, for nothing in it counts then.
+        notes.is_unchecked |= is_unseen && !matches!(notes.contents, Contents::Unreadable);
         Some(notes)
     }
 

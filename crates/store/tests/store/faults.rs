@@ -196,3 +196,17 @@ fn a_pack_that_the_scrub_could_not_open_is_unchecked_once_it_can_be_read() {
     let (lacking, usage) = store.take_stock(&[id(0)]);
     assert!(!lacking.is_empty() || usage.unchecked_bytes > 0);
 }
+
+#[test]
+fn a_file_that_cannot_be_examined_is_unchecked_only_until_the_scrub_gives_it_up() {
+    let disk = Memory::default();
+    let store = open(&disk);
+    stage(&store, 1, [0]).unwrap();
+    scrub_all(&store);
+    disk.state().failing = 0..usize::MAX;
+    let (lacking, usage) = store.take_stock(&[id(0)]);
+    assert!(lacking.is_empty() && usage.unchecked_bytes > 0);
+    scrub_all(&store);
+    let (lacking, usage) = store.take_stock(&[id(0)]);
+    assert_eq!((lacking, usage.unchecked_bytes), (vec![id(0)], 0));
+}
