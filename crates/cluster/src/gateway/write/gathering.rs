@@ -38,6 +38,9 @@ const PAUSE_IN_A_CROWD: Duration = Duration::from_millis(8);
 /// No more items than this are waited for. A larger group would save little for each of them.
 const MOST_EXPECTED: usize = 32;
 
+/// So no item waits longer than this for a second one.
+const LONGEST_WAIT: Duration = WAIT_PER_ITEM.saturating_mul(MOST_EXPECTED as u32 - 1);
+
 /// A crowd is expected again for this long.
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
@@ -78,7 +81,8 @@ impl<Kind, Item> Default for Gathering<Kind, Item> {
 
 impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<Kind, Item> {
     /// Has `item`, which takes so many `bytes`, passed to `run` with others of its `kind`.
-    /// Unless its group is full, that stays open for `least_wait`. All this goes on even if the caller does not.
+    /// Once a second item has come, its group stays open for `least_wait` unless it is full.
+    /// All this goes on even if the caller does not.
     pub(in crate::gateway) fn join<Run: Future<Output = ()> + Send + 'static>(
         &self,
         kind: Kind,
@@ -177,9 +181,14 @@ impl<Item> Queue<Item> {
         let &(_, _, came) = self.items.front()?;
         let others = if self.items.len() < self.crowd.items { self.crowd.items - 1 } else { 0 };
         let (wait, &(_, _, last_came)) = (WAIT_PER_ITEM * others as u32, self.items.back()?);
-        let longest = (MOST_STRETCH * wait).min(WAIT_PER_ITEM * (MOST_EXPECTED as u32 - 1));
+        let longest = (MOST_STRETCH * wait).min(LONGEST_WAIT);
         let ready = (last_came + PAUSE_IN_A_CROWD).clamp(came + wait, came + longest);
-        Some(ready.max(came + self.least_wait))
+        let least_wait = match (self.items.len(), others) {
+            (1, 0) => Duration::ZERO,
+            (1, _) => self.least_wait.min(LONGEST_WAIT),
+            _ => self.least_wait,
+        };
+        Some(ready.max(came + least_wait))
     }
 
     /// As many of the first items as make a full group, or all.
@@ -255,9 +264,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_crowd_that_was_foretold_leaves_as_one_though_none_was_seen_before() {
-        let left = departures_after(Duration::from_millis(50), 1, &[0, 2, 20, 45, 160]).await;
-        assert_eq!(left, [(50, 4), (210, 1)]);
+    async fn a_lone_item_waits_for_no_crowd_that_is_only_foretold() {
+        let left = departures_after(Duration::from_millis(400), 10, &[0, 11, 500]).await;
+        assert_eq!(left, [(0, 1), (11, 1), (500, 1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_was_foretold_leaves_as_one_though_the_last_was_smaller() {
+        let times_ms = [0, 0, 100, 125, 140, 145, 260];
+        let left = departures_after(Duration::from_millis(50), 1, &times_ms).await;
+        assert_eq!(left, [(50, 2), (150, 4), (291, 1)]);
     }
 
     #[tokio::test(start_paused = true)]
