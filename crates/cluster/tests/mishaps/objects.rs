@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Entry, Spots, Turn};
 use skyweave_protocol::{Ingest, Rows, Service};
 use skyweave_sky::{Position, Radius};
@@ -12,10 +13,14 @@ use crate::site::{ROWS, Site, stars};
 
 /// So many rows at one position. They found an object unless an earlier batch had as many.
 async fn send(gateway: std::sync::Arc<impl Service>, key: &str, rows: u64) {
+    try_sending(gateway, key, rows).await.unwrap();
+}
+
+async fn try_sending(gateway: std::sync::Arc<impl Service>, key: &str, rows: u64) -> Result<()> {
     let Rows { heading, batches } = stars();
     let batches = batches.map_ok(move |all| all.slice(0, rows as usize)).boxed();
     let ingest = Ingest { associate: Some(Radius::USUAL_MARGIN), ..Ingest::new("night", key) };
-    gateway.ingest(ingest, Rows { heading, batches }).await.unwrap().gather().await.unwrap();
+    gateway.ingest(ingest, Rows { heading, batches }).await?.gather().await.map(drop)
 }
 
 #[tokio::test(start_paused = true)]
@@ -46,4 +51,24 @@ async fn the_turn_of_a_gateway_that_has_died_holds_up_only_one_batch() {
         send(site.gateway(), key, 1).await;
         assert_eq!(began.elapsed().as_secs(), seconds);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_with_a_slow_link_holds_up_others_only_briefly_and_sends_its_caller_elsewhere() {
+    let site = Site::new();
+    send(site.gateway(), "quick-1", 1).await;
+    let crawling = site.gateway_with_delays(|_, call| if call == "stage" { 12_000 } else { 0 });
+    let quick = async {
+        for rows in 2..=ROWS {
+            let began = Instant::now();
+            send(site.gateway(), &format!("quick-{rows}"), rows).await;
+            assert!(began.elapsed().as_secs() < 5, "{:?}", began.elapsed());
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = quick => panic!("the slow gateway kept its caller"),
+        sent = try_sending(crawling, "far", 1) => assert!(matches!(sent, Err(Error::Unavailable(_)))),
+    }
+    assert!(site.gateway().receipt("night".into(), "far".into()).await.unwrap().is_none());
 }

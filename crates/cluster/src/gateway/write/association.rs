@@ -66,6 +66,14 @@ pub(super) fn check_rows(rows: usize) -> Result<usize> {
     if rows as u64 > MOST_ROWS_OF_A_VISIT { Err(too_large()) } else { Ok(rows) }
 }
 
+/// Ends once nobody waits for any of the `members`.
+async fn all_gone(members: &mut [Member]) -> Error {
+    for member in members {
+        member.verdict.closed().await;
+    }
+    Error::Cancelled("the senders of the batches have gone".into())
+}
+
 impl Terms {
     fn new(layout: &Arc<Layout>, radius: Radius) -> Result<Self> {
         match layout.schema.fields().find(OBJECT_ID) {
@@ -143,7 +151,8 @@ impl Gateway {
     ) -> Result<Option<Committed>> {
         let (mut rows, mut count) = (self.rows_of(members).await?, members.len());
         let spots = Spots::of(keys_in(&rows, &terms.layout), terms.radius);
-        let mut contender = Contender::enter(self, &members[0].commit.catalog, spots).await;
+        let mut contender =
+            Contender::enter(self, &members[0].commit.catalog, spots, rows.num_rows()).await;
         loop {
             contender.await_turn().await?;
             members.retain(|member| !member.verdict.is_closed());
@@ -162,7 +171,7 @@ impl Gateway {
                 0 => return Ok(None),
                 left if left < count => {}
                 _ if refusal == group_is_divided() => return Err(refusal),
-                _ => contender.note_defeat(),
+                _ => contender.note_defeat()?,
             }
         }
     }
@@ -196,7 +205,11 @@ impl Gateway {
     ) -> Result<Committed> {
         let (state, Terms { layout, column, radius }) = (self.roster.ledger.known(), terms.clone());
         let _lease = self.roster.lease(&state);
-        let candidates = self.candidates((rows, &layout), (&turn.catalog, radius), &state).await?;
+        let candidates = tokio::select! {
+            biased;
+            found = self.candidates((rows, &layout), (&turn.catalog, radius), &state) => found?,
+            gone = all_gone(members) => return Err(gone),
+        };
         let log = rows.clone();
         let settled = move || settle(&log, &layout, radius, candidates);
         let Settlement { objects, founded: new_objects, founded_counts } =

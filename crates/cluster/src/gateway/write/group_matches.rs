@@ -7,10 +7,12 @@ use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::UInt64Type;
+use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_batch::{as_type, committed_rows};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
@@ -19,6 +21,7 @@ use skyweave_ledger::{
 use skyweave_query::{Carried, PIECE_BYTES, Plan};
 use skyweave_store::{batch_bytes, nameless};
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use super::together::{Left, Matching};
 use crate::gateway::Gateway;
@@ -33,6 +36,9 @@ const MOST_BYTES_OF_A_BATCH: usize = PIECE_BYTES;
 
 /// Tables that are expected to be larger than this together would be cut short by the nodes.
 const MOST_BYTES_EXPECTED: usize = 4 * PIECE_BYTES;
+
+/// A match that takes no longer than this is not worth stopping.
+const BRIEF_MATCH: Duration = Duration::from_secs(1);
 
 /// One table of a batch's receipt, if its group finds it.
 pub(super) type SharedPairs = oneshot::Receiver<RecordBatch>;
@@ -128,6 +134,21 @@ fn deal_out(
     Ok(())
 }
 
+/// Ends once a long match has lost the senders of half its `tables`. Any others are then better off
+/// with matches of their own, which end with their calls.
+async fn deserted(tables: &mut [Askers]) {
+    sleep(BRIEF_MATCH).await;
+    let half = tables.len().div_ceil(2);
+    let each = FuturesUnordered::from_iter(tables.iter_mut().map(all_gone));
+    each.take(half).count().await;
+}
+
+async fn all_gone(askers: &mut Askers) {
+    for asker in askers.values_mut() {
+        asker.closed().await;
+    }
+}
+
 impl Gateway {
     /// Finds what it can of a group's pairs. `state` has the group.
     pub(super) async fn match_group(self: &Arc<Self>, group: GroupMatches, state: &State) {
@@ -172,8 +193,13 @@ impl Gateway {
             }
         }
         drop(group);
-        let (matchings, askers): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
-        let ((answers, _room), mut dealt) = (self.match_together(matchings).await?, HashMap::new());
+        let (matchings, mut askers): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
+        let (answers, _room) = tokio::select! {
+            biased;
+            answered = self.match_together(matchings) => answered?,
+            () = deserted(&mut askers) => return Ok(()),
+        };
+        let mut dealt = HashMap::new();
         let mut whole =
             answers.into_iter().zip(askers).filter_map(|(pairs, of)| Some((pairs?, of)));
         whole.try_for_each(|(pairs, askers)| deal_out(pairs, askers, &mut dealt))

@@ -4,6 +4,9 @@
 //! Gateways just race, which costs nothing while they seldom meet. But a slow group would lose to
 //! quick ones for ever. So one that has been kept back for long joins
 //! [a queue](skyweave_ledger::Turns) in the ledger, and later groups wait for it.
+//!
+//! They wait only as long as a sound gateway could need. A group that is too slow for that is
+//! refused, so that its senders try another gateway.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +31,13 @@ const TIME_BEFORE_QUEUING: Duration = Duration::from_secs(1);
 /// had begun before it joined the queue may cost it some more attempts.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const ATTEMPTS_IN_A_TURN: u32 = 4;
+
+/// But they never wait longer than this, and so much for each of its rows.
+const MOST_PATIENCE: Duration = Duration::from_secs(4);
+const MOST_PATIENCE_PER_ROW: Duration = Duration::from_micros(15);
+
+/// A group is refused once it has lost so many attempts that it could not have made in a turn.
+const MOST_OVERRUNS: u32 = 2;
 
 const LEAST_TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 
@@ -62,6 +72,8 @@ pub(super) struct Contender {
     pub(super) turn: Turn,
     roster: Arc<Roster>,
     setbacks: u32,
+    overruns: u32,
+    longest_turn: Duration,
     entered: Instant,
     attempt_began: Instant,
     /// Once it has joined the queue, this takes it out again when it is dropped.
@@ -70,8 +82,8 @@ pub(super) struct Contender {
 }
 
 impl Contender {
-    /// Waits for the gateway's earlier groups of `catalog` that are near these `spots`.
-    pub(super) async fn enter(gateway: &Gateway, catalog: &str, spots: Spots) -> Self {
+    /// Waits for the gateway's earlier groups of `catalog` that are near these `spots`, which have so many `rows`.
+    pub(super) async fn enter(gateway: &Gateway, catalog: &str, spots: Spots, rows: usize) -> Self {
         let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
         let turn = Turn { id, catalog, spots, patience: LEAST_PATIENCE };
         let _local_turn = gateway.writing.turns.take(&turn).await;
@@ -80,6 +92,8 @@ impl Contender {
             turn,
             roster,
             setbacks: 0,
+            overruns: 0,
+            longest_turn: MOST_PATIENCE + MOST_PATIENCE_PER_ROW * rows as u32,
             entered,
             attempt_began: entered,
             leaving: None,
@@ -87,10 +101,19 @@ impl Contender {
         }
     }
 
-    /// Notes that a rival has founded objects nearby since its last attempt began.
-    pub(super) fn note_defeat(&mut self) {
+    /// Notes that a rival has founded objects nearby since its last attempt began, and fails if it should give up.
+    pub(super) fn note_defeat(&mut self) -> Result<()> {
+        let took = self.attempt_began.elapsed();
         self.setbacks += 1;
-        self.turn.patience = LEAST_PATIENCE + ATTEMPTS_IN_A_TURN * self.attempt_began.elapsed();
+        self.overruns += u32::from(self.leaving.is_some() && took > self.longest_turn);
+        self.turn.patience = self.longest_turn.min(LEAST_PATIENCE + ATTEMPTS_IN_A_TURN * took);
+        if self.overruns < MOST_OVERRUNS {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "the gateway needs {took:.0?} to find the batch's objects, and other senders keep adding \
+             objects there meanwhile; try another gateway, or send smaller batches"
+        )))
     }
 
     /// Ends when it may make an attempt. That is at once, unless it has met rivals.
