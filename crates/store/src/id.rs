@@ -65,6 +65,20 @@ impl StagingId {
         Self(fresh_id())
     }
 
+    /// The same, with a `mark` of up to 48 bits that can be read back. It is a UUID of version 8,
+    /// which leaves its layout to its maker, and has 74 random bits.
+    pub fn marked(mark: u64) -> Self {
+        let mut bytes = fresh_id().into_bytes();
+        bytes[..6].copy_from_slice(&mark.to_be_bytes()[2..]);
+        Self(uuid::Builder::from_custom_bytes(bytes).into_uuid())
+    }
+
+    /// Its mark, or 0 if it has none.
+    pub fn mark(self) -> u64 {
+        let is_marked = self.0.get_version() == Some(uuid::Version::Custom);
+        if is_marked { self.0.as_u64_pair().0 >> 16 } else { 0 }
+    }
+
     /// The segment with this `number`.
     pub const fn segment(self, number: u32) -> SegmentId {
         SegmentId { staging: self, number }

@@ -36,7 +36,7 @@ use self::admin::summary::summarise;
 use self::admin::tally::Tally;
 pub use self::guarded::Guarded;
 use self::history::LastLook;
-use self::keys::Keys;
+pub(crate) use self::keys::Keys;
 pub use self::sharing::Limits;
 use self::sharing::{Desk, ThreadsByUser};
 use self::stalls::rows_unless_stalled;
@@ -171,7 +171,9 @@ impl Gateway {
 
     pub(crate) fn steward(&self) -> Steward {
         let Settings { name, tiling, upkeep, .. } = self.settings.clone();
-        Steward { name, roster: self.roster.clone(), workers: self.workers.clone(), upkeep, tiling }
+        let (roster, keys, workers) =
+            (self.roster.clone(), self.keys.clone(), self.workers.clone());
+        Steward { name, roster, keys, workers, upkeep, tiling }
     }
 
     async fn admit(&self) -> Result<OwnedSemaphorePermit> {

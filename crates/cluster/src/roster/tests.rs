@@ -72,8 +72,14 @@ impl Machines {
         roster.has_heard_enough.store(true, std::sync::atomic::Ordering::SeqCst);
         let upkeep = Upkeep { collect_after: Duration::from_secs(12), ..Upkeep::default() };
         let (workers, tiling) = (Workers::inline(), Default::default());
-        let steward =
-            Steward { name: name.into(), roster: roster.clone(), workers, upkeep, tiling };
+        let steward = Steward {
+            name: name.into(),
+            roster: roster.clone(),
+            keys: Arc::new(crate::gateway::Keys::new(roster.clone())),
+            workers,
+            upkeep,
+            tiling,
+        };
         AbortOnDropHandle::new(tokio::spawn(async move {
             let is_in_office = Default::default();
             let steward = steward.stand_by(|| true, &is_in_office);

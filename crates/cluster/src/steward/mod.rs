@@ -12,6 +12,7 @@ mod errands;
 mod office;
 mod pace;
 mod plan;
+mod purging;
 mod recutting;
 mod repairing;
 
@@ -28,10 +29,12 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::errands::errand;
 pub(crate) use self::pace::Speed;
 use self::plan::{Mood, Scene, Urgency};
+use self::purging::Purging;
 use self::recutting::Recutting;
 use self::repairing::Repairs;
 use crate::Workers;
 use crate::census::{Census, Finding};
+use crate::gateway::Keys;
 use crate::roster::Roster;
 
 /// Between rounds that found nothing to do.
@@ -109,6 +112,7 @@ impl Default for Upkeep {
 pub(crate) struct Steward {
     pub(crate) name: String,
     pub(crate) roster: Arc<Roster>,
+    pub(crate) keys: Arc<Keys>,
     pub(crate) workers: Workers,
     pub(crate) upkeep: Upkeep,
     pub(crate) tiling: TilingPolicy,
@@ -289,6 +293,7 @@ impl Steward {
         let state = self.roster.call_roll().await?;
         if !plan::is_untidy(&state)
             && self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes).is_none()
+            && Purging::default().due(self, &state).await?.is_empty()
         {
             return Ok(state);
         }

@@ -6,12 +6,12 @@ use skyweave_batch::Recipe;
 use skyweave_error::Result;
 use skyweave_ledger::{Decision, NodeId, Replacement, Segment, State, Version};
 use skyweave_protocol::{Errand, Made};
-use skyweave_store::StagingId;
 use tokio::time::Instant;
 
 use super::errands::{attend, errand};
 use super::pace::Timing;
 use super::plan::{self, Rewrite, Rewrites, Urgency};
+use super::purging::{Purging, staging_for};
 use super::{Planning, Shift};
 use crate::stagger::staggered_by_size;
 
@@ -25,6 +25,7 @@ const LONGER_WHILE_BEHIND: u32 = 3;
 #[derive(Default)]
 pub(super) struct Recutting {
     pub(super) planning: Planning,
+    purging: Purging,
     /// The latest version a round ago.
     settled: Version,
     /// Whether the last round merged a crowded cell, and so the next should follow at once.
@@ -35,15 +36,20 @@ impl Shift<'_> {
     /// Does one round's rewrites, and says how many took effect.
     pub(super) async fn recut(
         &self,
-        Recutting { planning, settled, is_crowded }: &mut Recutting,
+        Recutting { planning, purging, settled, is_crowded }: &mut Recutting,
         state: &State,
         urgency: Urgency,
     ) -> Result<usize> {
-        let staging = StagingId::fresh();
+        let staging = staging_for(state);
+        let to_purge = match urgency {
+            Urgency::Usual | Urgency::Tidying => purging.due(self.steward, state).await?,
+            _ => BTreeSet::new(),
+        };
         let settled = std::mem::replace(settled, state.version());
         let scope = urgency.scope(settled);
-        let Rewrites { all: rewrites, behind, crowded } =
-            self.plan(planning, state, move |scene| plan::recut(scene, scope, staging)).await?;
+        let Rewrites { all: rewrites, behind, crowded } = self
+            .plan(planning, state, move |scene| plan::recut(scene, scope, &to_purge, staging))
+            .await?;
         self.behind.lock().clone_from(&behind);
         *is_crowded = !crowded.is_empty();
         if rewrites.is_empty() {

@@ -28,7 +28,7 @@ const LEAST_REMEMBERED: usize = 4096;
 const MOST_LOOKALIKES: usize = 16;
 
 /// A gateway's access to the files, and the little that it remembers of them.
-pub(super) struct Keys {
+pub(crate) struct Keys {
     roster: Arc<Roster>,
     probes: Probes,
     /// Keys by their catalogs' first versions, and a version at which each was still unused.
@@ -67,7 +67,7 @@ fn meant<'a>(state: &'a State, (name, version): (&str, Version)) -> Option<&'a C
 }
 
 impl Keys {
-    pub(super) fn new(roster: Arc<Roster>) -> Self {
+    pub(crate) fn new(roster: Arc<Roster>) -> Self {
         let (probes, unused, totals, next_filing) = Default::default();
         Self { roster, probes, unused, totals, next_filing }
     }
@@ -116,6 +116,22 @@ impl Keys {
         let successors = versions.iter().filter_map(|of| catalog.retracted.get(of)).copied();
         let successors = successors.collect();
         self.records_of(state, catalog, versions, successors).await
+    }
+
+    /// The records of the `batches` that have these versions, whether or not they are filed.
+    pub(crate) async fn records(
+        &self,
+        state: &State,
+        catalog: &Catalog,
+        mut batches: Vec<Version>,
+    ) -> Result<Vec<Record>> {
+        let unfiled = batches.iter().filter_map(|&batch| catalog.unfiled_record(batch));
+        let mut records = Vec::from_iter(unfiled.cloned());
+        batches.retain(|&batch| catalog.unfiled_record(batch).is_none());
+        if !batches.is_empty() {
+            records.extend(self.records_of(state, catalog, batches, Vec::new()).await?);
+        }
+        Ok(records)
     }
 
     /// Recalls all that decides the fate of a batch, given its catalog, its key and those that it replaces.

@@ -6,7 +6,7 @@ use arrow::datatypes::DataType;
 use skyweave_batch::{Growth, Recipe};
 use skyweave_ledger::{Layout, NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
-use skyweave_store::StagingId;
+use skyweave_store::{SegmentId, StagingId};
 
 use super::Scene;
 use crate::debt::{Debt, FEWEST_MERGED, SMALL_BYTES, cut_by_the_tiling};
@@ -109,7 +109,13 @@ struct Share {
 }
 
 /// What to rewrite now. The new segments are numbered in `staging`.
-pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId) -> Rewrites {
+/// Those `to_purge` are rewritten even if there is nothing to merge them with.
+pub(in crate::steward) fn recut(
+    scene: &Scene,
+    scope: Scope,
+    to_purge: &BTreeSet<SegmentId>,
+    staging: StagingId,
+) -> Rewrites {
     let state = &scene.state;
     let debt = Debt::count(state, &scene.upkeep);
     let is_pressing = |owner: Owner<'_>| debt.is_pressing(owner.name);
@@ -133,6 +139,9 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         let old = of_cell.mergeable();
         if old.len() >= enough.min(of_cell.most_merged()) {
             candidates.push((false, old.to_vec(), of_cell));
+        } else if let Some(&alone) = segments.iter().find(|segment| to_purge.contains(&segment.id))
+        {
+            candidates.push((false, vec![alone], of_cell));
         }
     }
     // A merge takes only so many, so it is the cell's own count that says how far behind it is.

@@ -122,7 +122,7 @@ impl Scene {
 
 fn rewrites(scene: &Scene, settled: u64) -> Vec<Rewrite> {
     let scope = Scope { settled: Version(settled), divides: true, only: None };
-    recut(scene, scope, StagingId::fresh()).all
+    recut(scene, scope, &BTreeSet::new(), StagingId::fresh()).all
 }
 
 fn stocked() -> Scene {
@@ -254,7 +254,8 @@ fn a_crowded_cell_is_merged_in_haste_even_with_a_replica_down_and_however_wide_i
         scene.census.of_mut(own[0]).absence = Some((Error::Unavailable("down".into()), scene.now));
         let plan = |scene: &Scene| {
             let scope = Urgency::BesideRepair.scope(Version(0));
-            let Rewrites { all, crowded, .. } = recut(scene, scope, StagingId::fresh());
+            let Rewrites { all, crowded, .. } =
+                recut(scene, scope, &BTreeSet::new(), StagingId::fresh());
             (all.iter().map(|it| it.recipe.old.len()).sum::<usize>(), crowded.len())
         };
         (0..199).for_each(|_| scene.commit_with_columns([cell(7)].into_iter(), 50_000, columns));
@@ -271,7 +272,7 @@ fn nodes_that_are_far_behind_with_merges_are_relieved_though_their_cells_keep_sp
     let cells = Vec::from_iter((7 << 6..8 << 6).map(|index| Cell::new(5, index).unwrap()));
     let behind = |scene: &Scene| {
         let scope = Scope { settled: Version(0), divides: true, only: None };
-        BTreeSet::from_iter(recut(scene, scope, StagingId::fresh()).behind)
+        BTreeSet::from_iter(recut(scene, scope, &BTreeSet::new(), StagingId::fresh()).behind)
     };
     (0..300).for_each(|_| scene.commit(cells.iter().copied(), 100));
     assert!(behind(&scene).is_empty());

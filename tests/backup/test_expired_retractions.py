@@ -1,0 +1,73 @@
+"""Once a retraction has expired, its rows leave the segments that they shared with other batches."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.backup.commands import run
+from tests.local_cluster import Cluster, eventually
+
+ROWS = 20
+
+
+def visit(note, ra):
+    """These rows are just inside a cell, so its neighbours have them in their margins."""
+    position = {"ra": np.full(ROWS, ra + 0.0002), "dec": np.zeros(ROWS)}
+    return {"id": np.arange(ROWS), **position, "note": [note] * ROWS}
+
+
+def send(sky, count):
+    """One field gets an embargoed batch among others, and a far one only public batches."""
+    for number in range(count):
+        sky.ingest("night", visit("embargoed" if number == 2 else "public", 0), key=f"v{number}")
+        sky.ingest("night", visit("far", 180), key=f"far{number}")
+
+
+@pytest.fixture
+def segments_with(tmp_path):
+    """Backs a target up, and gives the names of the segments that have a note."""
+    vaults = (tmp_path / f"vault-{number}" for number in itertools.count())
+
+    def find(target, note):
+        run(target, "backup", vault := next(vaults))
+        tables = {of.name: pa.ipc.open_stream(of).read_all() for of in vault.glob("segments/*")}
+        return {name for name, rows in tables.items() if note in rows.to_pydict().get("note", [])}
+
+    return find
+
+
+def test_a_cluster_rewrites_the_segments_that_have_them(tmp_path, segments_with):
+    with Cluster(tmp_path / "cluster", "--gateways=1") as cluster, cluster.connect() as sky:
+        send(sky, 8)
+        eventually(lambda: segments_with(cluster, "embargoed") <= segments_with(cluster, "public"))
+        sky.expire(sky.retract("night", "v2"))
+        eventually(lambda: not segments_with(cluster, "embargoed"), 60, 1)
+        assert sky.search("night").count() == 15 * ROWS
+
+
+@pytest.mark.parametrize("later_batches", [0, 2100], ids=["in the ledger", "filed"])
+def test_a_store_does_so_once_and_leaves_the_rest_of_the_sky(tmp_path, segments_with, later_batches):
+    store = tmp_path / "store"
+    with skyweave.open(store) as sky:
+        send(sky, 80)
+        nothing = pa.table(visit("public", 0))[:0]
+        with ThreadPoolExecutor(8) as pool:
+            keys = map(str, range(later_batches))
+            list(pool.map(lambda key: sky.ingest("night", nothing, key=key), keys))
+        version = sky.retract("night", "v2")
+    skyweave.open(store).close()
+    assert segments_with(store, "embargoed") & segments_with(store, "public")
+    far = segments_with(store, "far")
+
+    with skyweave.open(store) as sky:
+        sky.expire(version)
+    skyweave.open(store).close()
+    assert not segments_with(store, "embargoed")
+    rewritten = segments_with(store, "public")
+    with skyweave.open(store) as sky:
+        assert sky.search("night").count() == 159 * ROWS
+    assert (segments_with(store, "public"), segments_with(store, "far")) == (rewritten, far)
