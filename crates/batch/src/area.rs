@@ -1,7 +1,7 @@
 //! Choosing the rows of a sorted segment that are in a cell, or near it.
 
 use serde::{Deserialize, Serialize};
-use skyweave_sky::{Cell, Key, Radius, Tiling, margin_copies, rows_in};
+use skyweave_sky::{Cell, Key, Radius, rows_in, rows_near};
 
 /// A cell, and perhaps a rim around it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,14 +40,12 @@ impl Area {
     /// gives a row depends only on that row's key, so every node chooses the same.
     pub fn finder(self) -> impl Fn(&[Key]) -> Vec<u32> {
         let (Self { cell, rim }, around) = (self, self.cover());
-        let mut tiling = Tiling::default();
-        rim.iter().for_each(|_| tiling.refine_to(cell));
         move |keys| {
             let mut found = Vec::from_iter(rows_in(keys, cell.keys()));
             for (&other, rim) in around.iter().filter(|&&it| it != cell).zip(rim.iter().cycle()) {
                 let rows = rows_in(keys, other.keys());
-                let copies = margin_copies(&keys[rows.clone()], &tiling, *rim).into_iter();
-                found.extend(copies.filter(|(to, _)| *to == cell).map(|(_, row)| rows.start + row));
+                let near = rows_near(&keys[rows.clone()], cell, *rim);
+                found.extend(near.into_iter().map(|row| rows.start + row));
             }
             found.sort();
             found.into_iter().map(|row| row as u32).collect()

@@ -42,7 +42,7 @@ pub use covariance::Agreement;
 pub use crowding::Crowding;
 pub use extremes::{Extremes, MOST_OUTLIERS, Outliers};
 pub use keys::keys_of;
-pub use margin::margin_copies;
+pub use margin::{margin_copies, rows_near};
 pub use points::{Points, are_in_order, rows_in};
 pub use position::Position;
 pub use probability::Prior;

@@ -32,6 +32,34 @@ pub fn margin_copies(sorted: &[Key], tiling: &Tiling, margin: Radius) -> Vec<(Ce
     copies
 }
 
+/// The rows of `sorted` that [`margin_copies`] would give to `cell`.
+/// No other cell is listed, of which a wide margin in a crowd has dozens for each row.
+pub fn rows_near(sorted: &[Key], cell: Cell, margin: Radius) -> Vec<usize> {
+    let reach = Reach::new(margin.angle());
+    let look = |window| match touches(window, cell) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
+    let (mut rows, mut first) = (Vec::new(), 0);
+    for pile in sorted.chunk_by(|a, b| a == b) {
+        if !cell.keys().contains(&pile[0]) && reach.windows(pile[0], look).is_break() {
+            rows.extend(first..first + pile.len());
+        }
+        first += pile.len();
+    }
+    rows
+}
+
+fn touches(window: Window, cell: Cell) -> bool {
+    let keys = cell.keys();
+    if window.high < keys.start || window.low >= keys.end {
+        return false;
+    }
+    keys.contains(&window.low)
+        || keys.contains(&window.high)
+        || window.halves().into_iter().any(|half| touches(half, cell))
+}
+
 fn cells_under(window: Window, tiling: &Tiling, visit: &mut impl FnMut(Cell)) {
     let cell = tiling.home(window.low);
     if window.high < cell.keys().end {

@@ -4,7 +4,9 @@ use std::f64::consts::TAU;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use skyweave_sky::{Cell, Position, Radius, Tiling, TilingPolicy, margin_copies, rows_in};
+use skyweave_sky::{
+    Cell, Position, Radius, Tiling, TilingPolicy, margin_copies, rows_in, rows_near,
+};
 
 use crate::cases;
 use crate::places::{at, position, radius_arcsec, step, walk};
@@ -32,6 +34,20 @@ proptest! {
         tiling.refine_to(Cell::containing(partner.key(), partner_order));
         prop_assert!(is_brought_home(row, partner, &tiling));
         prop_assert!(is_brought_home(partner, row, &tiling));
+    }
+
+    #[test]
+    fn the_rows_near_one_cell_are_just_those_of_its_margin(
+        centre in position(), margin in radius_arcsec(), order in 0..=29_u8,
+        steps in vec(step(), 1..20),
+    ) {
+        let (cell, mut tiling) = (Cell::containing(centre.key(), order), Tiling::default());
+        tiling.refine_to(cell);
+        let mut keys = Rows::around(centre, 2.0 * margin, &steps).keys.repeat(2);
+        keys.sort_unstable();
+        let margin = Radius::from_arcsec(margin)?;
+        let copies = margin_copies(&keys, &tiling, margin).into_iter().filter(|(to, _)| *to == cell);
+        prop_assert_eq!(rows_near(&keys, cell, margin), Vec::from_iter(copies.map(|(_, row)| row)));
     }
 }
 
