@@ -1,0 +1,13 @@
+# Replacing a node before the first batch stopped a cluster
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** After a node was replaced at a new address, `health` failed, and a restarted gateway refused every batch. Both said that the old address had never answered.
+
+**Cause.** Until its first batch, a cluster looked for each address of `--nodes` among its members' present addresses.
+
+**Fix.** It waits only while it has fewer members than `--nodes` has addresses.
+
+**Test.** `tests/cluster/test_founding.py` failed before the fix.
+
+**Cost.** A node that is joined by hand now counts in the place of a founder that has never answered.

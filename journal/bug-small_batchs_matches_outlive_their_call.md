@@ -1,0 +1,13 @@
+# A small batch's matches outlived their call
+
+**Found by** an independent tester of sharing.
+
+**How it showed.** A batch of 900 rows asked for 100 costly tables, and timed out. Three cores worked on for 90 s, at the priority of visits.
+
+**Cause.** A group looked for senders who had gone only before its match began.
+
+**Fix.** A group's match that has run for a second is dropped once half of its tables have lost all their senders. Any sender who is left is then matched alone. Waiting for the last sender would have let one patient neighbour keep the costly tables going.
+
+**Test.** `test_a_small_batchs_matches_end_with_its_call` in `tests/sharing/test_stopping_batches.py` failed before the fix.
+
+**Cost.** A group's match has one more timer.
