@@ -1,7 +1,6 @@
-"""Once a retraction has expired, its rows leave the segments that they shared with other batches."""
+"""Once a retraction has expired, its rows leave the segments that they shared with others."""
 
 import itertools
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -49,15 +48,13 @@ def test_a_cluster_rewrites_the_segments_that_have_them(tmp_path, segments_with)
         assert sky.search("night").count() == 15 * ROWS
 
 
-@pytest.mark.parametrize("later_batches", [0, 2100], ids=["in the ledger", "filed"])
-def test_a_store_does_so_once_and_leaves_the_rest_of_the_sky(tmp_path, segments_with, later_batches):
+def test_a_store_does_so_once_and_leaves_the_rest_of_the_sky(tmp_path, segments_with):
     store = tmp_path / "store"
     with skyweave.open(store) as sky:
         send(sky, 80)
-        nothing = pa.table(visit("public", 0))[:0]
-        with ThreadPoolExecutor(8) as pool:
-            keys = map(str, range(later_batches))
-            list(pool.map(lambda key: sky.ingest("night", nothing, key=key), keys))
+        # With this garbage to free, the next opening also makes every merge that is due.
+        sky.ingest("scratch", visit("scratch", 90))
+        sky.expire(sky.drop("scratch"))
         version = sky.retract("night", "v2")
     skyweave.open(store).close()
     assert segments_with(store, "embargoed") & segments_with(store, "public")

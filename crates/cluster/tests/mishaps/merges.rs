@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use skyweave_ledger::Part;
+use skyweave_ledger::{Change, Part};
 use skyweave_protocol::{Ingest, Rows, Service};
 use tokio::time::sleep;
 
@@ -87,4 +87,27 @@ async fn lose_the_merged_segment_for_a_while(site: &Site, meanwhile: impl Future
     site.disks[0].0.state().names.extend(merged.clone());
     sleep(A_LONG_WHILE).await;
     assert_eq!(packs(site), merged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merged_segment_loses_an_expired_retraction_whose_record_is_filed() {
+    let site = Site::without_groups(3, |settings| settings.upkeep.unfiled_batches = 2);
+    for key in 0..12 {
+        site.ingest(&key.to_string(), stars()).await.unwrap();
+    }
+    tokio::spawn(site.gateway().keep_watch());
+    let stored_rows = async || {
+        sleep(A_LONG_WHILE).await;
+        let stars = site.state().await.catalogs.get("stars").unwrap().clone();
+        assert!(stars.batch("1").is_err());
+        Vec::from_iter(stars.segments.iter().map(|segment| u64::from(segment.home_rows)))
+    };
+    let change = async |change| {
+        site.gateway().change(change, site.gateway().now().await.unwrap()).await.unwrap()
+    };
+    assert_eq!(stored_rows().await, [12 * ROWS]);
+    let version = change(Change::Retract { catalog: "stars".into(), key: "1".into() }).await;
+    assert_eq!(stored_rows().await, [12 * ROWS]);
+    change(Change::Expire(version)).await;
+    assert_eq!((stored_rows().await, site.read("stars").await), (vec![11 * ROWS], Ok(11 * ROWS)));
 }

@@ -406,8 +406,8 @@ fn a_batch_of_an_embedded_store_does_not_wait_for_later_batches_to_be_merged() {
     let mut scene = Scene::of_ten_nodes();
     (0..5).for_each(|_| scene.commit([cell(7)].into_iter(), 1000));
     let catalog = scene.state.catalogs.get("stars").unwrap().id();
-    let scope = Urgency::InUse(catalog, scene.state.version()).scope(Version(0), 9);
+    let scope = Urgency::InUse(catalog, scene.state.version()).scope(Version(0));
     (0..6).for_each(|_| scene.commit([7, 8].map(cell).into_iter(), 1000));
-    let rewrites = recut(&scene, scope, StagingId::fresh()).all;
+    let rewrites = recut(&scene, scope, &BTreeSet::new(), StagingId::fresh()).all;
     assert_eq!(Vec::from_iter(rewrites.iter().map(|rewrite| rewrite.recipe.old.len())), [5]);
 }
