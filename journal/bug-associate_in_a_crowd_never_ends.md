@@ -7,7 +7,8 @@
 **Cause.** There were two. The search for objects did not notice that its senders had gone. And it gave no pairs, so the limit on pairs never stopped it.
 We first suspected the join, but a profile of a node showed `margin_copies`. To find the rows of a log segment near one cell, it listed and sorted every cell near every row, and did so again for each cell.
 
-**Fix.** The search ends with its last sender. `rows_near` in `sky/src/margin.rs` tests each position against the one cell, and chooses just the same rows.
+**Fix.** A search that has run for a second begins again without any batch whose sender has gone. A long one is listed, and can be cancelled. `rows_near` in `sky/src/margin.rs` tests each position against the one cell, and chooses just the same rows.
+Its first form also gave the cell's own rows, which an old test of `Area` caught.
 
 **Test.** `test_the_search_for_objects_ends_with_its_call` in `tests/sharing/test_stopping_batches.py` failed before the fix. A law in `sky/tests/laws/margins.rs` holds `rows_near` to `margin_copies`.
 

@@ -7,7 +7,8 @@
 **Cause.** A group looked for senders who had gone only before its match began.
 
 **Fix.** A group's match that has run for a second is dropped once half of its tables have lost all their senders. Any sender who is left is then matched alone. Waiting for the last sender would have let one patient neighbour keep the costly tables going.
+Matches that take over five seconds are also listed among the queries, and can be cancelled. Listing every batch would have put a lock on the path of each visit.
 
 **Test.** `test_a_small_batchs_matches_end_with_its_call` in `tests/sharing/test_stopping_batches.py` failed before the fix.
 
-**Cost.** A group's match has one more timer.
+**Cost.** Each group's match, and each receipt with matches, has one more timer. What nodes match before a direct visit's commit is not listed.

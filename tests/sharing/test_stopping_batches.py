@@ -1,5 +1,7 @@
 """The work that is done for a group of batches ends when their senders have gone."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,9 @@ import skyweave
 from skyweave import Match
 from tests.local_cluster import eventually
 from tests.sharing.crowd import are_nodes_idle, crowded
+
+COSTLY = dict(catalog="crowd", find="nearest", where="left.id + right.id = -1")
+TABLES = {f"table{number}": Match(9 - number / 100, **COSTLY) for number in range(100)}
 
 
 @pytest.fixture
@@ -20,12 +25,10 @@ def pile(count):
 
 
 def test_a_small_batchs_matches_end_with_its_call(cluster):
-    costly = dict(catalog="crowd", find="nearest", where="left.id + right.id = -1")
-    wanted = {f"table{number}": Match(9 - number / 100, **costly) for number in range(100)}
     with cluster.connect() as sky:
         sky.ingest("night", pile(1))
-        sky.ingest("night", pile(900), match=wanted, timeout=8)
-    eventually(lambda: are_nodes_idle(cluster), 20)
+        sky.ingest("night", pile(900), match=TABLES, timeout=8)
+    eventually(lambda: are_nodes_idle(cluster), 60)
 
 
 def test_the_search_for_objects_ends_with_its_call(cluster):
@@ -33,4 +36,18 @@ def test_the_search_for_objects_ends_with_its_call(cluster):
         sky.ingest("night", pile(1_000_000), associate=300)
         with pytest.raises(skyweave.Error):
             sky.ingest("night", pile(1_000_000), associate=300, timeout=8)
-    eventually(lambda: are_nodes_idle(cluster), 20)
+    eventually(lambda: are_nodes_idle(cluster), 60)
+
+
+def test_a_batchs_long_match_is_listed_and_can_be_cancelled(cluster):
+    with cluster.connect() as sky, ThreadPoolExecutor() as pool:
+        sky.ingest("night", pile(1))
+        for rows in (900, 1100):
+            sending = pool.submit(sky.ingest, "night", pile(rows), match=TABLES, timeout=100)
+            eventually(sky.queries, 60)
+            [listed] = sky.queries()
+            assert listed.user == "admin" and listed.question.startswith("match batch")
+            sky.cancel(listed.id)
+            receipt = sending.result(30)
+            assert (receipt.rows, len(receipt.unread)) == (rows, len(TABLES))
+            eventually(lambda: not sky.queries() and are_nodes_idle(cluster), 60)

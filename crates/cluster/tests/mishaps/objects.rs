@@ -72,3 +72,18 @@ async fn a_gateway_with_a_slow_link_holds_up_others_only_briefly_and_sends_its_c
     }
     assert!(site.gateway().receipt("night".into(), "far".into()).await.unwrap().is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_search_for_objects_is_listed_and_its_batch_is_not_stored_if_it_is_cancelled() {
+    let site = Site::new();
+    send(site.gateway(), "first", 1).await;
+    let gateway = site.gateway_with_delays(|_, call| if call == "answer" { 20_000 } else { 0 });
+    let sending = tokio::spawn(try_sending(gateway.clone(), "costly", 2));
+    sleep(Duration::from_secs(10)).await;
+    let listed = gateway.clone().running(None).await.unwrap().remove(0);
+    assert_eq!(listed.question, "associate batch 'costly' of night");
+    assert_eq!(gateway.clone().cancel(listed.id, None).await, Ok(true));
+    assert!(matches!(sending.await.unwrap(), Err(Error::Cancelled(_))));
+    sleep(Duration::from_secs(60)).await;
+    assert!(gateway.receipt("night".into(), "costly".into()).await.unwrap().is_none());
+}

@@ -16,10 +16,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Author;
 use skyweave_protocol::{Run, Running, User};
 use skyweave_store::{budget, fresh_id};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::account::Account;
 pub(super) use self::account::Holding;
@@ -40,6 +41,9 @@ const RECEIPT_MEMORY_BYTES: usize = 512 << 20;
 
 /// A sender who stops reading its pairs holds memory that other visits need, so it is ended soon.
 const LONGEST_STALL_OF_A_RECEIPT: Duration = Duration::from_secs(30);
+
+/// The work for a batch is listed among the queries once it has taken this long. A visit's never does.
+const BATCH_IS_LISTED_AFTER: Duration = Duration::from_secs(5);
 
 /// The stock of memory for plans. A plan of the whole sky on a large cluster takes a few megabytes.
 const PLAN_MEMORY_BYTES: usize = 512 << 20;
@@ -204,9 +208,31 @@ impl Desk {
         Arc::new(ticket)
     }
 
+    /// Lists some `work` for a batch of `author` if this is awaited for long, and ends if that is cancelled.
+    pub(super) async fn until_cancelled(
+        &self,
+        author: Option<&Author>,
+        work: impl Fn() -> String,
+    ) -> Error {
+        loop {
+            sleep(BATCH_IS_LISTED_AFTER).await;
+            // It holds nothing, so it is only listed again if it is ended for want of memory.
+            let mut ticket = Ticket::blank(self.receipts.0.open(), Arc::default(), self.limits);
+            ticket.id = Ticket::listed_id(fresh_id().as_u64_pair().1);
+            ticket.user = author.map(|author| User::from(&*author.user)).unwrap_or_default();
+            ticket.question = work();
+            if let cancelled @ Error::Cancelled(_) = self.list(Arc::new(ticket)).end().await {
+                return cancelled;
+            }
+        }
+    }
+
     /// A ticket for `run`, by which it can be listed and cancelled from now on.
     pub(super) fn issue(&self, run: &Run) -> Arc<Ticket> {
-        let ticket = self.unlisted_ticket(run);
+        self.list(self.unlisted_ticket(run))
+    }
+
+    fn list(&self, ticket: Arc<Ticket>) -> Arc<Ticket> {
         let mut tickets = self.tickets.lock();
         tickets.retain(|ticket| ticket.strong_count() > 0);
         tickets.push(Arc::downgrade(&ticket));

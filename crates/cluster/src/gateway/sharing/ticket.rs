@@ -27,7 +27,7 @@ pub(crate) struct Ticket {
     pub(super) limits: Limits,
     pub(super) rota: Rota,
     pub(super) reader: Arc<ReaderWatch>,
-    question: String,
+    pub(super) question: String,
     issued: Instant,
     time_allowed: Duration,
     accounts: Accounts,

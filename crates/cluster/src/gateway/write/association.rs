@@ -10,19 +10,22 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, UInt64Type};
+use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_batch::{Run, Settlement, log_of, settle};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
     Association, Commit, Entry, Footprint, Group, Layout, OBJECT_ID, Spots, State, Target, Turn,
     Version, group_is_divided, objects_changed,
 };
-use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
+use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Stopwatch};
 use skyweave_sky::{Cell, Key, Radius};
 use skyweave_store::{SegmentId, StagingId, nameless};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use super::commit::Stored;
 use super::group::{Member, describe, tell_all};
-use super::group_matches::GroupMatches;
+use super::group_matches::{BRIEF_MATCH, GroupMatches};
 use super::objects::tables_of;
 use super::turns::Contender;
 use crate::gateway::Gateway;
@@ -66,12 +69,9 @@ pub(super) fn check_rows(rows: usize) -> Result<usize> {
     if rows as u64 > MOST_ROWS_OF_A_VISIT { Err(too_large()) } else { Ok(rows) }
 }
 
-/// Ends once nobody waits for any of the `members`.
-async fn all_gone(members: &mut [Member]) -> Error {
-    for member in members {
-        member.verdict.closed().await;
-    }
-    Error::Cancelled("the senders of the batches have gone".into())
+/// Ends an attempt that has stored nothing, so that the next is made without some of its batches.
+fn deserted() -> Error {
+    Error::Cancelled("a batch of the group is no longer wanted".into())
 }
 
 impl Terms {
@@ -163,6 +163,7 @@ impl Gateway {
             }
             let refusal = match self.try_associating(terms, members, &rows, &contender.turn).await {
                 Err(error) if error == objects_changed() || error == group_is_divided() => error,
+                Err(error) if error == deserted() => continue,
                 outcome => return outcome.map(Some),
             };
             metrics::counter!("skyweave_associations_redone_total").increment(1);
@@ -196,6 +197,29 @@ impl Gateway {
         }
     }
 
+    /// Ends once a long search for objects has lost the sender of one of its `members`, or one is cancelled.
+    async fn until_deserted(&self, members: &mut [Member]) {
+        sleep(BRIEF_MATCH).await;
+        let each = FuturesUnordered::new();
+        for member in members {
+            each.push(self.until_unwanted(member));
+        }
+        each.take(1).count().await;
+    }
+
+    /// Ends once nobody waits for the verdict of `member`.
+    async fn until_unwanted(&self, Member { commit, verdict, .. }: &mut Member) {
+        let work = || format!("associate batch '{}' of {}", commit.key, commit.catalog);
+        tokio::select! {
+            biased;
+            () = verdict.closed() => {}
+            cancelled = self.desk.until_cancelled(commit.author.as_ref(), work) => {
+                let verdict = std::mem::replace(verdict, oneshot::channel().0);
+                let _ = verdict.send((Err(cancelled), Stopwatch::start()));
+            }
+        }
+    }
+
     async fn try_associating(
         self: &Arc<Self>,
         terms: &Terms,
@@ -208,7 +232,7 @@ impl Gateway {
         let candidates = tokio::select! {
             biased;
             found = self.candidates((rows, &layout), (&turn.catalog, radius), &state) => found?,
-            gone = all_gone(members) => return Err(gone),
+            () = self.until_deserted(members) => return Err(deserted()),
         };
         let log = rows.clone();
         let settled = move || settle(&log, &layout, radius, candidates);

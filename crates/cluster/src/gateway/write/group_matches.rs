@@ -38,7 +38,7 @@ const MOST_BYTES_OF_A_BATCH: usize = PIECE_BYTES;
 const MOST_BYTES_EXPECTED: usize = 4 * PIECE_BYTES;
 
 /// A match that takes no longer than this is not worth stopping.
-const BRIEF_MATCH: Duration = Duration::from_secs(1);
+pub(super) const BRIEF_MATCH: Duration = Duration::from_secs(1);
 
 /// One table of a batch's receipt, if its group finds it.
 pub(super) type SharedPairs = oneshot::Receiver<RecordBatch>;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::FutureExt;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Batch, Catalog, Load, MatchList, State, Version};
 use skyweave_protocol::{
@@ -59,7 +60,8 @@ impl Gateway {
         let find = |tables| {
             let (gateway, ticket) = (self.clone(), ticket.clone());
             let settled = settled.iter().map(|cells| cells.to_vec()).collect();
-            Finding { gateway, tables, settled, state, ticket, _lease }.pairs(shared)
+            let pairs = Finding { gateway, tables, settled, state, ticket, _lease }.pairs(shared);
+            self.unless_cancelled(ingest, receipt.matches.len(), pairs)
         };
         let pairs = tables.map_or_else(|| stream::empty().boxed(), find);
 
@@ -75,6 +77,24 @@ impl Gateway {
         };
         let rest = ticket.watch(pairs.chain(stream::once(finish)).boxed(), place);
         Ok(Acknowledgement { receipt, rest: rest.map_err(although_stored).boxed() })
+    }
+
+    /// The `pairs` of so many `tables`. If they are cancelled, the receipt leaves all its tables unread.
+    /// An error would only have the client ask for them again.
+    fn unless_cancelled(
+        self: &Arc<Self>,
+        ingest: &Ingest,
+        tables: usize,
+        pairs: BoxStream<'static, Result<Sequel>>,
+    ) -> BoxStream<'static, Result<Sequel>> {
+        let (gateway, author) = (self.clone(), ingest.author.clone());
+        let (catalog, key) = (ingest.catalog.clone(), ingest.key.clone());
+        let work = move || format!("match batch '{key}' of {catalog}");
+        let cancelled =
+            async move { gateway.desk.until_cancelled(author.as_ref(), work).await }.shared();
+        let pairs = pairs.take_until(cancelled.clone());
+        let unread = (0..tables).take_while(move |_| cancelled.peek().is_some());
+        pairs.chain(stream::iter(unread.map(Sequel::Unanswerable).map(Ok))).boxed()
     }
 
     /// The receipt of the batch that has `key`, if there is one. Its pairs are left to a query.
