@@ -10,6 +10,7 @@ use skyweave_sky::Cell;
 use crate::digest::Sums;
 use crate::history::{History, Withdrawn};
 use crate::keys::Recalled;
+use crate::sizes::Sizes;
 use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
@@ -57,6 +58,9 @@ pub struct Catalog {
     pub(crate) history: History,
     #[serde(skip)]
     pub(crate) recalled: Recalled,
+    /// Only a private catalog has these. A checkpoint keeps them apart, and a back-up leaves them out.
+    #[serde(skip)]
+    pub(crate) sizes: Option<Sizes>,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -134,6 +138,7 @@ impl Catalog {
             sums,
             history,
             recalled,
+            sizes: None,
         };
         new.with_sums()
     }
@@ -162,6 +167,7 @@ impl Catalog {
     pub(crate) fn retract(&mut self, record: &Record, at: Version) {
         let batch = record.batch.version;
         self.sums.add_retraction(batch, at);
+        self.sizes.iter_mut().for_each(|sizes| sizes.retract(batch));
         self.retracted.insert(batch, at);
         self.withdrawn.insert(batch, record.withdrawn());
         self.history.add_retraction(batch, at, &self.withdrawn);

@@ -9,6 +9,9 @@ use skyweave_sky::Extremes;
 use crate::catalog::footprint;
 use crate::catalogs::taken;
 use crate::groups::InLog;
+use crate::old_rules::Rules;
+use crate::principal::space_of;
+use crate::sizes::Sizes;
 use crate::table_weight::least_bytes_of_table;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Record, Segment, Shape,
@@ -199,6 +202,8 @@ impl Catalogs {
         let renumbered = |shape: Shape| shapes[usize::from(shape.0)];
 
         let segments = Vec::from_iter(load.segments.iter().cloned().chain(segments));
+        let bytes =
+            segments.iter().map(|of| of.bytes).chain(logged_in.iter().map(|of| of.bytes)).sum();
         let mut batch = Batch {
             version,
             fingerprint,
@@ -222,6 +227,10 @@ impl Catalogs {
         self.by_creation.insert(id, catalog);
         let catalog = &mut self.by_creation[&id];
         replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
+        if self.rules == Rules::Current && space_of(&name).is_some() {
+            let sizes = catalog.sizes.get_or_insert_with(|| Sizes::beside(&catalog.segments));
+            sizes.add(version, bytes, batch.fingerprint.rows);
+        }
         catalog.add(&key, batch);
         for segment in segments {
             let (versions, shape) = (Versions::only(version), renumbered(segment.shape));

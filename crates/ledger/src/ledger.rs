@@ -125,7 +125,7 @@ impl Ledger {
     async fn read(&self, mut state: State, through: Position) -> Result<State> {
         let stretch = self.log.read(state.position, through).await?;
         if let Some(Checkpoint { position, state: bytes }) = stretch.checkpoint {
-            state = decode(&bytes, "the ledger's checkpoint")?;
+            state = State::from_checkpointed(decode(&bytes, "the ledger's checkpoint")?);
             // The log chose the entries by the position that it had filed, which has no checksum.
             if state.position != position {
                 return Err(Error::Unavailable(format!(
@@ -169,6 +169,6 @@ impl Entry {
 impl Checkpoint {
     /// The checkpoint of `state`.
     pub fn of(state: &State) -> Result<Self> {
-        Ok(Self { position: state.position, state: encode(state)? })
+        Ok(Self { position: state.position, state: encode(&state.checkpointed())? })
     }
 }

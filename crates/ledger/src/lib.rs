@@ -43,6 +43,7 @@ mod replicated;
 pub mod schema_bytes;
 mod segments;
 mod shapes;
+mod sizes;
 mod spots;
 mod state;
 mod stretches;

@@ -22,6 +22,7 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::catalogs::by_creation;
 use crate::proofs::Proofs;
+use crate::sizes::Checkpointed;
 use crate::{self as today, OwnerId, schema_bytes};
 use crate::{
     Beat, Calendar, Change, Doubt, Holders, Ids, Member, Members, Move, NodeId, Nodes, Origin,
@@ -53,9 +54,13 @@ impl Upgrade for today::Entry {
     }
 }
 
-impl Upgrade for today::State {
+impl Upgrade for Checkpointed {
     fn upgrade(format: u8, body: &[u8]) -> Result<Self> {
-        if format == 11 { read(body) } else { read::<State>(body).map(Self::from) }
+        if format == 11 {
+            read(body)
+        } else {
+            read::<State>(body).map(|state| (state.into(), Vec::new()))
+        }
     }
 }
 

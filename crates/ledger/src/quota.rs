@@ -65,7 +65,10 @@ impl Catalog {
             *sums = (sums.0 + bytes, sums.1 + rows);
         }
         let shown = self.rows_shown(self.totals(), self.last_changed());
-        whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1)
+        match &self.sizes {
+            Some(sizes) => sizes.bytes_shown(shown).clamp(whole.0, whole.0 + mixed.0),
+            None => whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1),
+        }
     }
 }
 
@@ -76,9 +79,6 @@ pub(crate) fn share(bytes: u64, rows: u64, all_rows: u64) -> u64 {
 
 impl Owner<'_> {
     /// What it counts for at the latest version, and what only older versions have besides.
-    ///
-    /// The ledger knows the size of each segment, but not of each batch. So where a segment has both
-    /// retracted rows and others, they are taken to be equally wide.
     pub fn counted_bytes(&self) -> (u64, u64) {
         let bytes = self.segments.iter().map(|segment| segment.bytes).sum();
         let live = self.catalog.map_or(bytes, Catalog::bytes_shown);

@@ -5,7 +5,8 @@ use tokio::task::spawn_blocking;
 
 use super::EmbeddedLog;
 use crate::codec::decode;
-use crate::{Entry, Log, Position, State, Stretch};
+use crate::sizes::Checkpointed;
+use crate::{Entry, Log, Position, Stretch};
 
 /// Commits wait while so many are read.
 const ENTRIES_PER_READ: u64 = 1024;
@@ -50,7 +51,7 @@ impl EmbeddedLog {
 
 fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
     if let Some(checkpoint) = checkpoint {
-        let state: State = decode(&checkpoint.state, "the ledger's checkpoint")?;
+        let (state, _): Checkpointed = decode(&checkpoint.state, "the ledger's checkpoint")?;
         if state.position != checkpoint.position {
             return Err(Error::Unavailable(
                 "the ledger's checkpoint has the wrong position; restore it from a copy".into(),
