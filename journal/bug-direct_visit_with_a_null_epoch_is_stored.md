@@ -6,8 +6,8 @@
 
 **Cause.** The rows were checked by the columns that their sender or gateway knew, and nothing asked whether epochs had been declared since.
 
-**Fix.** A commit whose rows were cut before the declaration is sent back, by whichever route it came. A gateway gives no route for a chart with outdated columns. A node checks epochs, motions and errors as a gateway does.
+**Fix.** A commit with such a row that was cut before the declaration is sent back, by whichever route it came. A gateway gives no route for a chart with outdated columns. A node checks epochs, motions and errors as a gateway does.
 
 **Test.** `test_a_row_without_an_epoch_is_refused_once_epochs_are_declared`, in `tests/cluster/test_admission.py`.
 
-**Cost.** A node makes one more pass over those columns of a direct visit. A batch that is under way during the first declaration is sent twice. A load in parts that began before it keeps its own columns, and is not checked.
+**Cost.** A node makes one more pass over those columns of a direct visit. A load in parts that began before it keeps its own columns, and is not checked.

@@ -6,7 +6,7 @@
 
 **Cause.** A drop spares a load that began after it was asked for. That load had a copy of the table's grants, and gave them to the next catalog of the name.
 
-**Fix.** Such a drop is void, and its client asks afresh, so the load goes with the table. To drop the newer load outright would have broken the promise that a late drop touches nothing newer. A load also gives a new catalog only its owner, which covers those that an earlier release has left behind.
+**Fix.** A load that has grants goes with its table, as a newer batch does. We first made such a drop void, [which starved it](bug-drop_starves_beside_loads_in_parts.md). A load also gives a new catalog only its owner, which covers those that an earlier release has left behind.
 
 **Test.** `test_a_load_that_begins_beside_a_drop_goes_with_it_and_leaves_no_grants`, in `tests/cluster/test_lost_answers.py`, and `tests/backup/test_old_verdicts.py`.
 

@@ -1,6 +1,7 @@
 """A match at an epoch has just the pairs that brute force finds after moving every row."""
 
 import subprocess
+from contextlib import nullcontext
 
 import astropy.units as u
 import erfa
@@ -381,3 +382,18 @@ def test_a_saved_result_is_moved_or_refused(sky, stored, name):
     for sides, at_epoch in [((name, gaia), 2026), ((name, gaia), "right"), ((gaia, name), "left")]:
         with pytest.raises(InvalidInput, match="saved result with no proper motions"):
             sky.match(*sides, 1, at_epoch=at_epoch).to_arrow()
+
+
+@pytest.mark.parametrize("is_sound", [True, False])
+def test_a_stream_that_a_declaration_overtakes_is_stored_only_if_it_is_sound(tmp_path, is_sound):
+    def overtaken():
+        # So many that the store has admitted the stream before the other batch is sent.
+        yield from [*table.to_batches()] * 200
+        sky.ingest("stars", DATED, epoch="ref_epoch")
+
+    table = DATED if is_sound else UNDATED
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", DATED)
+        stream = pa.RecordBatchReader.from_batches(table.schema, overtaken())
+        with nullcontext() if is_sound else pytest.raises((InvalidInput, skyweave.Unavailable)):
+            sky.ingest("stars", stream, key="stream")

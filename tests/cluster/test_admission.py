@@ -128,3 +128,18 @@ def test_retracting_wide_rows_frees_their_room(cluster):
         assert sky.space().used_bytes > 9 * MIB
         sky.retract("ben~alerts", "wide")
         assert sky.space().used_bytes == 4 * MIB
+
+
+def test_small_batches_of_unlike_widths_are_each_charged_their_own_bytes(cluster):
+    def rows(count, width):
+        place = {"ra": np.linspace(1, 1.01, count), "dec": np.ones(count)}
+        cutouts = [os.urandom(width) for _ in range(count)]
+        return pa.table({"id": range(count), **place, "cutout": cutouts})
+
+    token, operator = cluster.token("ada", "read,ingest"), cluster.connect()
+    with operator, skyweave.connect(addresses(cluster)[0], token) as sky:
+        sky.ingest("ada~alerts", rows(5, MIB))
+        operator.set_quota("ada", sky.space().used_bytes + MIB // 2)
+        batches = [rows(1, 600_000), rows(200, 0)] * 15
+        sent = [sky.submit("ada~alerts", of, key=str(next(NUMBERS))) for of in batches]
+        assert [type(each.exception()) for each in sent] == [Denied, type(None)] * 15

@@ -458,3 +458,13 @@ def test_ownership_survives_a_back_up_and_a_restore(cluster, users, tmp_path):
         assert (
             json.loads(new.operate("quota", vera.name, "--json").stdout)["quota_bytes"] == 77 << 20
         )
+
+
+def test_a_follower_is_led_past_a_table_that_has_become_private(users):
+    vera, ada, _ = users
+    saved = vera.sky.search("gaia").save(name := f"night_{vera.name}")
+    renamed = vera.sky.rename(name, f"{vera.name}~trial")
+    vera.sky.ingest(name, STARS, key="first")
+    with pytest.raises(NotFound, match=f"follow since {renamed}$"):
+        next(ada.sky.follow(name, since=saved - 1))
+    assert next(ada.sky.follow(name, since=renamed)).key == "first"

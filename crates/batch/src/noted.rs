@@ -21,6 +21,8 @@ pub struct Noted {
     pub columns: Vec<Seen>,
     /// How fast and how vague the rows are, if they have epochs, motions or errors.
     pub extremes: Option<Arc<Extremes>>,
+    /// Whether a row may be refused once the epochs and motions are declared, and so checked.
+    pub has_doubtful_motion: bool,
 }
 
 impl Noted {
@@ -37,19 +39,23 @@ impl Noted {
             (motion.has(Quantity::Epoch) || !quantity.is_of_time())
                 && scale_of(quantity, layout.schema.field(motion.columns[&quantity])).is_ok()
         };
+        let mut has_doubtful_motion = !motion.columns.keys().copied().all(is_of_use);
         let summarise = || -> Result<_> {
             let measures = Measures::read(layout, is_of_use, |column| Ok(columns[column].clone()))?;
+            has_doubtful_motion |=
+                !motion.is_declared && measures.first_fault(layout, true, None).is_some();
             let most_outliers = outliers + keys.len() / ROWS_PER_OUTLIER;
             Ok(Arc::new(Extremes::of(&measures.astrometry(), keys, most_outliers)))
         };
         let extremes = (!motion.columns.is_empty()).then(summarise).transpose()?;
-        Ok(Self { columns: columns.iter().map(seen_in).collect(), extremes })
+        Ok(Self { columns: columns.iter().map(seen_in).collect(), extremes, has_doubtful_motion })
     }
 
     /// What rows of `width` columns have in all these `parts` together.
     pub fn of_all<'a>(width: usize, parts: impl IntoIterator<Item = &'a Self>) -> Self {
-        let mut all = Self { columns: vec![Seen::NOTHING; width], extremes: None };
-        for Self { columns, extremes } in parts {
+        let mut all = Self { columns: vec![Seen::NOTHING; width], ..Self::default() };
+        for Self { columns, extremes, has_doubtful_motion } in parts {
+            all.has_doubtful_motion |= has_doubtful_motion;
             all.columns.iter_mut().zip(columns).for_each(|(all, part)| *all = all.with(*part));
             Extremes::add_to(&mut all.extremes, extremes.as_ref());
         }
@@ -60,7 +66,7 @@ impl Noted {
     #[must_use]
     pub fn without(&self, seen: Seen) -> Self {
         let columns = self.columns.iter().map(|column| column.without(seen)).collect();
-        Self { columns, extremes: self.extremes.clone() }
+        Self { columns, extremes: self.extremes.clone(), ..*self }
     }
 
     /// What `commit` must add to the extremes of its catalog, if anything.

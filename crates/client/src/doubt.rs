@@ -110,6 +110,11 @@ impl Doubt {
         self.stop_sending().then(|| *self.call.lock()).flatten()
     }
 
+    /// Notes that no attempt can take effect any longer, though an earlier one may have.
+    pub(crate) fn note_closed(&self) {
+        *self.call.lock() = None;
+    }
+
     /// Lets no more tables end, and says whether any attempt is in doubt.
     fn stop_sending(&self) -> bool {
         let mut attempts = self.attempts.lock();
@@ -160,7 +165,8 @@ impl Doubt {
     pub(crate) fn conclude_with(&self, error: Error, doubt: impl FnOnce(&Error) -> Error) -> Error {
         let is_in_doubt = self.stop_sending();
         match error {
-            Error::Conflict(_) => error,
+            // It shows that no attempt was applied, but not that none will be while the call is open.
+            Error::Conflict(_) if self.call.lock().is_none() => error,
             _ if is_in_doubt => doubt(&error),
             Error::OutcomeUnknown(problem) => Error::Unavailable(problem),
             _ => error,
@@ -216,6 +222,16 @@ mod tests {
         doubt.attempt_change(ready(Err::<(), _>(timed_out()))).now_or_never();
         assert!(!doubt.is_clear());
         assert!(matches!(doubt.conclude(timed_out(), "a"), Error::OutcomeUnknown(_)));
+    }
+
+    #[test]
+    fn a_conflict_leaves_a_doubt_until_the_call_is_closed() {
+        let (doubt, conflict) = (Doubt::default(), Error::Conflict("the name is taken".into()));
+        doubt.note_call(7, Moment::default());
+        doubt.attempt_change(std::future::pending::<Result<()>>()).now_or_never();
+        assert!(matches!(doubt.conclude_change(conflict.clone()), Error::OutcomeUnknown(_)));
+        doubt.note_closed();
+        assert_eq!(doubt.conclude_change(conflict.clone()), conflict);
     }
 
     #[test]

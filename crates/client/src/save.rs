@@ -84,7 +84,7 @@ impl Session {
             outcome => return outcome,
         };
         for other in earlier {
-            let settled = self.settle(other, time_left()).await;
+            let settled = self.settle(other, None, time_left()).await;
             settled.map_err(|_| Error::Unavailable(refusal.to_string()))?;
         }
         // One of them may have landed since the refusal.
@@ -121,7 +121,7 @@ impl Session {
         };
         let mut saved = self.insist(time_left(), attempt).await?;
         if saved.is_err()
-            && let Ok(CallOutcome::Committed(version)) = self.settle(doubt, time_left()).await
+            && let Ok(CallOutcome::Committed(version)) = self.settle(doubt, None, time_left()).await
         {
             saved = Ok(version);
         }

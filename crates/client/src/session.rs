@@ -233,7 +233,9 @@ impl Session {
             return sent;
         }
         let time_left = || time_left.map(|left| left.saturating_sub(began.elapsed()));
-        let Ok(CallOutcome::Committed(_)) = Box::pin(self.settle(doubt, time_left())).await else {
+        let Ok(CallOutcome::Committed(_)) =
+            Box::pin(self.settle(doubt, Some(ingest), time_left())).await
+        else {
             return sent;
         };
         // The gateway that refused had not heard of that yet, and the next attempt gets the receipt.
@@ -253,16 +255,17 @@ impl Session {
     pub(crate) async fn settle(
         &self,
         doubt: &Doubt,
+        batch: Option<&Ingest>,
         time_left: Option<Duration>,
     ) -> Result<CallOutcome> {
         let Some((call, as_of)) = doubt.unsettled_call() else { return Ok(CallOutcome::Nothing) };
-        let outcome =
-            self.insist(time_left, |gateway| gateway.far.clone().settle(call, as_of)).await?;
+        let outcome = self
+            .insist(time_left, |gateway| gateway.far.clone().settle(call, as_of, batch.cloned()))
+            .await?;
         match outcome {
             CallOutcome::Committed(_) => {}
             CallOutcome::Nothing => doubt.dispel(),
-            // The next call must not be as of so old a version too.
-            CallOutcome::Forgotten => *self.heard.lock() = None,
+            CallOutcome::Forgotten => doubt.note_closed(),
         }
         Ok(outcome)
     }
@@ -366,7 +369,7 @@ impl Session {
                 Ok(version) => break Ok(version),
                 Err(refusal) => refusal,
             };
-            match self.settle(doubt, time_left()).await {
+            match self.settle(doubt, None, time_left()).await {
                 Ok(CallOutcome::Committed(version)) => break Ok(version),
                 // What it was meant for has changed, as when a load that was to be given up is whole.
                 _ if refusal.is_outdated() && doubt.is_clear() => {}
@@ -395,7 +398,8 @@ impl Session {
     /// A drain and a join make no version, so nothing else would keep a late attempt at one from
     /// undoing the other.
     async fn void_stragglers(&self, call: u64, time_left: Option<Duration>) -> Result<()> {
-        let close = |gateway: GatewayPeer| gateway.far.clone().settle(call, Moment::default());
+        let close =
+            |gateway: GatewayPeer| gateway.far.clone().settle(call, Moment::default(), None);
         self.insist(time_left, close).await.map(drop)
     }
 

@@ -330,7 +330,7 @@ impl Catalogs {
         horizon: Version,
     ) -> Result<(Version, Vec<Segment>)> {
         if self.load(name, key).is_some_and(|load| load.created <= as_of) {
-            let freed = self.give_up_loads(name, as_of, |other| other == key);
+            let freed = self.give_up_loads(name, |other, _| other == key);
             let version = self.next_version();
             self.last_given_up.insert((name.to_owned(), key.to_owned()), version);
             return Ok((version, freed));
@@ -377,21 +377,10 @@ impl Catalogs {
     /// Refuses a drop of an unfinished load whose name a catalog has taken since `as_of`. The drop
     /// may not touch that catalog, so it could give no version that is without the name.
     ///
-    /// Nor may it touch a load that has begun since, or leave that behind with the grants of what it
-    /// drops. Its caller asks afresh.
-    ///
     /// A repeat of a drop that has been made passes, for it changes nothing.
     pub(crate) fn check_drop_frees(&self, name: &str, as_of: Version) -> Result<()> {
         let has_loads = self.loads_of(name).any(|(_, load)| load.created <= as_of);
         let Some(newer) = self.get(name).filter(|catalog| catalog.created > as_of) else {
-            if self.rules == Rules::Current
-                && (has_loads || self.get(name).is_some())
-                && self.loads_of(name).any(|(_, load)| load.created > as_of)
-            {
-                return Err(Error::outdated(format!(
-                    "nothing was dropped, for a load of catalog '{name}' has begun meanwhile; ask again"
-                )));
-            }
             return Ok(());
         };
         if !has_loads && self.last_dropped.get(name).is_some_and(|last| *last > as_of) {
@@ -407,7 +396,12 @@ impl Catalogs {
     pub(crate) fn drop(&mut self, name: &str, as_of: Version) -> Result<(Version, Vec<Segment>)> {
         self.at(name, as_of).iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
         let loads = self.loads.len();
-        let freed = self.give_up_loads(name, as_of, |_| true);
+        // A load that has begun since is spared, unless it may rest on the grants that end here.
+        let ends_grants = self.rules == Rules::Current
+            && self.get(name).is_some_and(|catalog| catalog.created <= as_of);
+        let freed = self.give_up_loads(name, |_, load| {
+            load.created <= as_of || (ends_grants && !load.ownership.grants.is_empty())
+        });
         let version = match self.at(name, as_of) {
             Ok(Catalog { dropped: Some(_), .. }) | Err(_) if self.loads.len() < loads => {
                 self.next_version()
@@ -434,12 +428,11 @@ impl Catalogs {
     fn give_up_loads(
         &mut self,
         name: &str,
-        as_of: Version,
-        is_meant: impl Fn(&str) -> bool,
+        is_meant: impl Fn(&str, &Load) -> bool,
     ) -> Vec<Segment> {
         let mut freed = Vec::new();
         for (whose, load) in &self.loads.clone() {
-            if whose.0 == name && is_meant(&whose.1) && load.created <= as_of {
+            if whose.0 == name && is_meant(&whose.1, load) {
                 freed.extend(load.segments.iter().cloned());
                 self.loads.remove(whose);
             }

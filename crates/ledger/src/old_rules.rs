@@ -15,7 +15,7 @@ pub(crate) enum Rules {
     ///
     /// - A batch in a log segment needed no room, unless it created its catalog.
     /// - A table's bytes were [shared out evenly](Owner::counted_evenly) among its rows.
-    /// - A drop spared the loads that had begun since it was asked for.
+    /// - The drop of a shared table spared the loads that had begun since it was asked for.
     /// - A new catalog took the grants of such a load.
     OfFormat11,
 }

@@ -372,9 +372,7 @@ fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
     cluster.apply(Entry::Commit(Commit { part, ..cluster.staged("load") })).unwrap();
     let retract = Change::Retract { catalog: "stars".into(), key: "b".into() };
     assert!(matches!(cluster.apply(Entry::Change(retract, Version(1))), Err(Error::NotFound(_))));
-    let drop = Entry::Change(Change::Drop("stars".into()), Version(2));
-    assert!(cluster.apply(drop.clone()).unwrap_err().is_outdated());
-    assert_eq!(cluster.apply(Entry::OfFormat11(drop.into())), Ok(Version(4)));
+    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(2))).unwrap();
     assert!(cluster.0.catalogs.load("stars", "load").is_some());
 }
 

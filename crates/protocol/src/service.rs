@@ -108,7 +108,14 @@ pub trait Service: Ping {
 
     /// Voids every further attempt of a `call` that was made `as_of` then, and says what the earlier
     /// ones did. A call that makes no version, such as a drain, leaves no record.
-    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome>;
+    ///
+    /// If the call is older than the record, the key of the `batch` that it brought may still tell.
+    async fn settle(
+        self: Arc<Self>,
+        call: u64,
+        as_of: Moment,
+        batch: Option<Ingest>,
+    ) -> Result<CallOutcome>;
 
     /// Pins the latest version and ships those of its segments that are `wanted`, which the caller
     /// may choose once it has seen the contents. They are kept for as long as the shipment lasts.

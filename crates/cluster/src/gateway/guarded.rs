@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use super::Gateway;
 use super::admin::overview::LEDGER_PATIENCE;
+use super::history::end_of;
 use crate::{Density, Overview};
 
 /// Rows take less room once they are stored, but a batch of this many quotas will not fit.
@@ -313,11 +314,12 @@ impl Service for Guarded {
         self.check(&name, Use::Read(page.cursor.created)).await?;
         // A public name may have been that of a table which is private by now.
         let state = self.gateway.roster.ledger.known().seen_by(Some(&self.who));
-        page.cursor
-            .created
-            .iter()
-            .try_for_each(|&then| state.catalogs.at(&name, then).map(drop))?;
-        Ok(page)
+        match page.cursor.created.and_then(|then| state.catalogs.named_from(&name, then)) {
+            Some(named) if state.catalogs.at(&name, named.from).is_err() => {
+                Err(end_of(&name, named))
+            }
+            _ => Ok(page),
+        }
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
@@ -349,8 +351,18 @@ impl Service for Guarded {
         self.gateway.clone().rehearse(change).await.map_err(|error| self.discreet(error))
     }
 
-    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
-        self.gateway.clone().settle(call, as_of).await
+    async fn settle(
+        self: Arc<Self>,
+        call: u64,
+        as_of: Moment,
+        batch: Option<Ingest>,
+    ) -> Result<CallOutcome> {
+        // Only one who may write to a catalog is told of its keys.
+        let batch = match batch {
+            Some(batch) => self.check(&batch.catalog, Use::Write).await.is_ok().then_some(batch),
+            None => None,
+        };
+        self.gateway.clone().settle(call, as_of, batch).await
     }
 
     async fn change_in_call(

@@ -74,15 +74,8 @@ impl Gateway {
                 whole_versions(catalog.events_after(after, &filed).take_while(has_name), most);
             events = self.keys.events(&state, catalog, &versions, filed).await?;
         }
-        let version = match (events.last(), named.and_then(|named| named.until)) {
-            (None, Some(ended)) => {
-                let is_dropped = named.is_some_and(|named| named.catalog.dropped == Some(ended));
-                let how = if is_dropped { "dropped" } else { "renamed" };
-                return Err(Error::NotFound(format!(
-                    "catalog '{}' was {how} at version {ended}; to follow the next catalog of that name, follow since {ended}",
-                    poll.catalog
-                )));
-            }
+        let version = match (events.last(), named.filter(|named| named.until.is_some())) {
+            (None, Some(ended)) => return Err(end_of(&poll.catalog, ended)),
             (Some(last), ended) if !is_last || ended.is_some() => last.version,
             _ => state.version(),
         };
@@ -100,6 +93,17 @@ impl Gateway {
         };
         Ok(Page { events, cursor, is_last })
     }
+}
+
+/// What a follower is told once it can get no more of the catalog that had `name`.
+pub(super) fn end_of(name: &str, Named { catalog, until, .. }: Named<'_>) -> Error {
+    let how = if catalog.dropped == until { "dropped" } else { "renamed" };
+    Error::NotFound(match until {
+        Some(ended) => format!(
+            "catalog '{name}' was {how} at version {ended}; to follow the next catalog of that name, follow since {ended}"
+        ),
+        None => format!("there is no catalog '{name}' for you; ask its owner to share it"),
+    })
 }
 
 /// The first `most` of `events` and the rest of the last one's version, and whether that is all.

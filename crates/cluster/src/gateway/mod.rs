@@ -304,8 +304,13 @@ impl Service for Gateway {
         self.check_change(state, &change, now.version).map(|()| now)
     }
 
-    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
-        self.close_call(call, as_of).await
+    async fn settle(
+        self: Arc<Self>,
+        call: u64,
+        as_of: Moment,
+        batch: Option<Ingest>,
+    ) -> Result<CallOutcome> {
+        self.close_call(call, as_of, batch).await
     }
 
     async fn change_in_call(

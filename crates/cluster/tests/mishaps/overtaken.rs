@@ -1,6 +1,6 @@
 //! An attempt that comes after a drop is told what became of its call's earlier attempts.
 
-use skyweave_ledger::{Change, Part, Version};
+use skyweave_ledger::{CallOutcome, Change, Part, Version};
 use skyweave_protocol::{Ingest, Service};
 
 use crate::site::{Site, stars};
@@ -25,4 +25,17 @@ async fn the_call_that_committed_gets_its_receipt_and_any_other_may_begin_again(
         assert!(send(None).await.unwrap_err().is_overtaken());
         assert_eq!(site.state().await.version(), Version(3));
     }
+}
+
+#[tokio::test]
+async fn a_call_from_before_the_record_is_settled_by_its_key_unless_that_came_since() {
+    let site = Site::with_stars().await;
+    site.ingest("second", stars()).await.unwrap();
+    site.fold().await;
+    let settle = async |key| {
+        site.another_gateway().settle(7, Version(1).into(), Some(Ingest::new("stars", key))).await
+    };
+    assert_eq!(settle("first").await, Ok(CallOutcome::Nothing));
+    assert_eq!(settle("second").await, Ok(CallOutcome::Forgotten));
+    assert_eq!(settle("third").await, Ok(CallOutcome::Nothing));
 }

@@ -225,6 +225,10 @@ impl Site {
         Ledger::new(self.log.clone()).propose(entry).await.unwrap();
     }
 
+    pub(crate) async fn fold(&self) {
+        self.log.fold(Checkpoint::of(&self.state().await).unwrap()).await.unwrap();
+    }
+
     pub(crate) fn plant(&self, mishap: Mishap) {
         *self.log.next_mishap.lock() = Some(mishap);
     }

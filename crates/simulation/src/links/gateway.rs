@@ -221,8 +221,13 @@ impl Service for Link {
         self.call(move |gateway| gateway.rehearse(change)).await
     }
 
-    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
-        self.call(move |gateway| gateway.settle(call, as_of)).await
+    async fn settle(
+        self: Arc<Self>,
+        call: u64,
+        as_of: Moment,
+        batch: Option<Ingest>,
+    ) -> Result<CallOutcome> {
+        self.call(move |gateway| gateway.settle(call, as_of, batch)).await
     }
 
     async fn change_in_call(

@@ -129,8 +129,13 @@ impl Service for RemoteGateway {
         self.ask(Request::Rehearse(change), Vec::new()).await?.note().await
     }
 
-    async fn settle(self: Arc<Self>, call: u64, as_of: Moment) -> Result<CallOutcome> {
-        self.ask(Request::Settle(call, as_of), Vec::new()).await?.note().await
+    async fn settle(
+        self: Arc<Self>,
+        call: u64,
+        as_of: Moment,
+        batch: Option<Ingest>,
+    ) -> Result<CallOutcome> {
+        self.ask(Request::Settle(call, as_of, batch), Vec::new()).await?.note().await
     }
 
     async fn change_in_call(

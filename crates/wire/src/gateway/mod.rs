@@ -52,7 +52,7 @@ enum Request {
     History(Poll),
     Space(Option<String>),
     AreUnused(String, #[serde(deserialize_with = "skyweave_ledger::lists::bounded")] Vec<String>),
-    Settle(u64, Moment),
+    Settle(u64, Moment, Option<Ingest>),
 }
 
 impl Request {

@@ -171,7 +171,9 @@ impl Port {
             Request::Change(change, as_of, call) => {
                 single(&gateway.change_in_call(change, as_of, call).await?, &[])
             }
-            Request::Settle(call, as_of) => single(&gateway.settle(call, as_of).await?, &[]),
+            Request::Settle(call, as_of, batch) => {
+                single(&gateway.settle(call, as_of, batch).await?, &[])
+            }
             Request::Join(address, call) => single(&gateway.join(address, call).await?, &[]),
             Request::BackUp => {
                 let wanted = receive_series(inbox).map_ok(|(id, _)| id);

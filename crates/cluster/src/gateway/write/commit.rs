@@ -90,7 +90,10 @@ fn fit_in(state: &State, commit: &Commit, seen: &Noted, may_evolve: bool) -> Res
         .catalogs
         .columns_to_fit(catalog, key)
         .is_some_and(|(owner, _)| owner.layout.motion.is_declared);
-    if is_declared && !state.catalogs.layout_of(commit)?.motion.is_declared {
+    if seen.has_doubtful_motion
+        && is_declared
+        && !state.catalogs.layout_of(commit)?.motion.is_declared
+    {
         return Err(columns_changed(catalog));
     }
     Ok(Fit { lookup, ..skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)? })

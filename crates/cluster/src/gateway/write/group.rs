@@ -14,7 +14,7 @@ use skyweave_batch::{Run, log_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Catalogs, Commit, Entry, Footprint, Group, Layout, Segment, Shape, State, Target, Verdicts,
-    Version, columns_changed,
+    Version, columns_changed, split_name,
 };
 use skyweave_protocol::{Ingest, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
@@ -37,8 +37,9 @@ const ORDER_OF_A_NEIGHBOURHOOD: u8 = 5;
 
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
 /// the bits of the radius with which they ask for objects.
-/// Last comes their user, if that one has more than their [share](super::shares).
-pub(super) type Groups = Gathering<(Version, Shape, bool, Option<u64>, Option<Arc<str>>), Member>;
+/// Then come their user, if that one has more than their [share](super::shares), and their [width](width_class).
+pub(super) type Groups =
+    Gathering<(Version, Shape, bool, Option<u64>, Option<Arc<str>>, u16), Member>;
 
 /// A batch in a group.
 pub(super) struct Member {
@@ -58,6 +59,14 @@ fn size_if_small(sorted: &Sorted, most_rows: u64) -> Option<(usize, Vec<Cell>)> 
     let bytes = runs.iter().map(|(bytes, _)| bytes).sum();
     let footprint = Footprint::of(runs.iter().flat_map(|(_, keys)| keys.iter().copied()));
     (bytes <= MOST_BYTES && footprint.is_compact()).then(|| (bytes, footprint.for_batch()))
+}
+
+/// The ledger charges each batch of a group to a quota by its number of rows. So in a private space,
+/// batches share a group only if their rows are equally wide to within a tenth.
+fn width_class(catalog: &str, bytes: usize, rows: u64) -> u16 {
+    const CLASSES_PER_DOUBLING: f64 = 8.0;
+    let class = |_| ((bytes as f64 / rows as f64).log2() * CLASSES_PER_DOUBLING) as u16;
+    split_name(catalog).0.map_or(0, class)
 }
 
 impl Gateway {
@@ -106,7 +115,8 @@ impl Gateway {
             if let Some((created, shape)) = kept {
                 let is_urgent = Priority::current() == Priority::High;
                 let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
-                let kind = (created, shape, is_urgent, bits, seat.apart_for.clone());
+                let width = width_class(&ingest.catalog, bytes, sorted.fingerprint.rows);
+                let kind = (created, shape, is_urgent, bits, seat.apart_for.clone(), width);
                 let batches = catalogs.get(&ingest.catalog).map_or(0, |of| of.totals().batches);
                 let least_wait =
                     self.writing.traffic.note(created, batches, self.writing.relaying.usual());

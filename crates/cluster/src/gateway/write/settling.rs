@@ -17,6 +17,7 @@ impl Gateway {
         &self,
         call: u64,
         Moment { version, era }: Moment,
+        batch: Option<Ingest>,
     ) -> Result<CallOutcome> {
         // A join is closed in a cluster that may not have enough nodes to be enrolled.
         let state = self.roster.latest().await?;
@@ -28,7 +29,19 @@ impl Gateway {
         if let done @ CallOutcome::Committed(_) = state.outcome_of(call, version) {
             return Ok(done);
         }
-        Ok(self.roster.record(&Entry::Close(call, version)).await?.outcome_of(call, version))
+        let state = self.roster.record(&Entry::Close(call, version)).await?;
+        let outcome = state.outcome_of(call, version);
+        let (CallOutcome::Forgotten, Some(Ingest { catalog, key, part, .. })) = (outcome, &batch)
+        else {
+            return Ok(outcome);
+        };
+        let state = self.keys.recall_batch(state, (catalog, key, &[])).await?;
+        let is_unstored = match state.check_attempt(catalog, key, *part, version) {
+            Ok(()) => (state.catalogs.earlier(catalog, key, *part))
+                .is_ok_and(|earlier| earlier.is_none_or(|(stored, _)| stored <= version)),
+            Err(refusal) => refusal.is_outdated(),
+        };
+        Ok(if is_unstored { CallOutcome::Nothing } else { outcome })
     }
 
     /// The `refusal` of an attempt at `ingest` that was not let in, unless an earlier one has stored it.
