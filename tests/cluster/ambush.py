@@ -37,6 +37,11 @@ class Ambush(Relay):
         super().deliver()
         assert self.answered.wait(120)
 
+    def _accept(self):
+        while True:
+            with suppress(ConnectionRefusedError):  # The gateway is being restarted.
+                super()._accept()
+
     def _spring(self, client):
         try:
             self._meanwhile()

@@ -6,7 +6,8 @@ Every write makes a version. So the versions that nobody else made show what the
 import itertools
 import random
 import subprocess
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -14,8 +15,11 @@ import pytest
 
 import skyweave
 from skyweave import Conflict, InvalidInput, NotFound, OutcomeUnknown
+from tests.backup.late_sender import address_of, admin_token
+from tests.backup.old_verdicts import connect, outgrow_a_checkpoint
 from tests.cluster.ambush import Ambush
 from tests.local_cluster import BINARY, Cluster, eventually
+from tests.web.sites import serve
 
 NUMBERS = itertools.count()
 
@@ -242,3 +246,26 @@ def test_a_late_join_or_drain_does_not_undo_the_other(tmp_path, late):
             ambush.deliver()
         statuses = {each["name"]: each["status"] for each in cluster.health()["nodes"]}
         assert (statuses[node["name"]] == "serving") == (late == "drain")
+
+
+def test_a_retraction_whose_record_is_forgotten_stays_in_doubt(tmp_path):
+    admin_token(secrets := tmp_path / "secrets")
+    skyweave.open(tmp_path / "store").close()
+    serving = partial(serve, tmp_path / "store", "--secrets", secrets)
+
+    def unshare_and_restart():
+        vera.unshare("vera~stars", "ada")
+        outgrow_a_checkpoint(vera)
+        servers.close()
+        skyweave.open(tmp_path / "store").close()
+        ambush.redirect(address_of(servers.enter_context(serving())))
+
+    with ExitStack() as servers:
+        first = servers.enter_context(serving())
+        vera = connect(first["url"], secrets, "vera")
+        vera.ingest("vera~stars", rows(1), key="first")
+        vera.share("vera~stars", "ada", write=True)
+        with closing(Ambush(address_of(first))) as ambush:
+            ambush.set("vera~stars", unshare_and_restart, holds=False, after=1)
+            with pytest.raises(OutcomeUnknown, match="ask its owner"):
+                connect(ambush.url, secrets, "ada").retract("vera~stars", "first", timeout=120)
