@@ -14,4 +14,4 @@
 
 **The cost.** A real strip from RA 0 to 24 degrees, over 40 tall and with no unit, now needs `unit="deg"`. The test used to expect it to pass, but it has the very values of a sky in hours. A visit within 24 degrees of RA 0 has its positions looked at once more.
 
-**Independent check.** The mark comes back in a statement's answer, and refuses a column that was converted under the same notes. That refusal is still open.
+**Independent check.** The mark comes back in a statement's answer, and refused a column that was converted under the same notes. Now only statements heed it, and there such a column still needs `1 * ra`.

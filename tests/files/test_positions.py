@@ -442,3 +442,11 @@ def test_a_placeholder_in_a_table_for_sql_is_not_joined(sky, rows, kind):
     assert count("ra % 360") == 2
     with pytest.raises(InvalidInput, match="RA is -999"):
         sky.sql(f"SELECT 1 FROM {rows} WHERE in_cone(ra, dec, 81, 20, 1)", tables=tables).count()
+
+
+def test_hours_that_a_statement_has_returned_are_not_doubted_once_converted(sky, name):
+    rows = sky.sql("SELECT * FROM t", tables={"t": spread(0, 24, -90, 90)}).to_arrow()
+    degrees = pa.array(15 * rows["ra"].to_numpy())
+    rows = rows.set_column(rows.schema.get_field_index("ra"), rows.field("ra"), degrees)
+    assert sky.ingest(name, rows).rows == 1000
+    assert sky.sql("SELECT separation_arcsec(1 * ra, dec, 0, 0) FROM t", tables={"t": rows}).count()

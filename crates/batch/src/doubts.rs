@@ -55,6 +55,13 @@ pub fn unit_by_range(
     Ok(extent.likely_unit().map(PositionUnit::option))
 }
 
+/// Refuses an `ra` in a statement that has that mark. Any other table has its own rows judged.
+pub fn check_range_is_not_in_doubt(ra: &Field) -> Result<()> {
+    let (Some(unit), None) = (ra.metadata().get(FILLS_SKY_IN), unit_of(ra)) else { return Ok(()) };
+    let (name, unit) = (ra.name(), unit.parse::<PositionUnit>()?.plural());
+    Err(invalid!("column '{name}' has no unit, and has just the range of the sky in {unit}"))
+}
+
 /// Refuses half of a position that may as well be in the unit of the other half as in degrees.
 fn check_is_not_unsure(half: &Field) -> Result<()> {
     let other = half.metadata().get(OTHER_HALF_IN).filter(|_| unit_of(half).is_none());
@@ -72,12 +79,6 @@ pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
     if let Some(field) = position.into_iter().find(|field| degrees_per_unit(field).is_some()) {
         let (name, unit) = (field.name(), unit_of(field).unwrap_or_default());
         return Err(invalid!("column '{name}' is in '{unit}'; convert it to degrees"));
-    }
-    if let (Some(unit), None) = (position[0].metadata().get(FILLS_SKY_IN), unit_of(position[0])) {
-        let (name, unit) = (position[0].name(), unit.parse::<PositionUnit>()?.plural());
-        return Err(invalid!(
-            "column '{name}' has no unit, and has just the range of the sky in {unit}"
-        ));
     }
     let Some((field, unit)) = unit_in_name(position) else { return Ok(()) };
     Err(invalid!(

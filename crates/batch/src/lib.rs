@@ -49,7 +49,8 @@ pub use declared::{
     Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
 };
 pub use doubts::{
-    FILLS_SKY_IN, NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position, unit_by_range,
+    FILLS_SKY_IN, NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position,
+    check_range_is_not_in_doubt, unit_by_range,
 };
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};

@@ -46,6 +46,7 @@ pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     let mut metadata = field.metadata().clone();
     // Each batch may have another.
     metadata.remove(crate::EPOCH_OF_FILE);
+    metadata.remove(crate::FILLS_SKY_IN);
     if marked_role(field).is_some() {
         metadata.remove(MARK_KEY);
     }

@@ -7,7 +7,9 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
-use skyweave_batch::{check_degrees, check_frame, check_implied_frame, implied_frame};
+use skyweave_batch::{
+    check_degrees, check_frame, check_implied_frame, check_range_is_not_in_doubt, implied_frame,
+};
 use skyweave_query::{SkyFunction, carry};
 
 use crate::lineage::{bare_column, is_stored_position};
@@ -51,7 +53,7 @@ fn check_labels(
     let pairs: Vec<_> =
         pairs.map(|pair| pair.each_ref().map(|half| half.as_ref().unwrap_or(&computed))).collect();
     for &pair in &pairs {
-        check_degrees(pair).map_err(|error| {
+        check_degrees(pair).and(check_range_is_not_in_doubt(pair[0])).map_err(|error| {
             error.within(
                 "in a statement, use degrees(x) for radians, 15 * x for hours or 1 * x for degrees",
             )
