@@ -12,6 +12,6 @@
 
 **Its test** is `test_a_leap_second_stays_before_the_times_that_follow_it` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
-**The cost.** Opening a file reads its INT96 columns twice. The files of a folder are refused if only some have nanoseconds there.
+**The cost.** Opening a file reads its INT96 columns twice.
 
-**Independent check.** INT96 files of one writer clash, in a folder or as batches, if only some have nanoseconds. That refusal is still open.
+**Independent check.** INT96 files of one writer clashed if only some had nanoseconds. A folder now has nanoseconds if any of its files does. As separate batches of one catalog they are still refused.

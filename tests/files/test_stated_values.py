@@ -78,9 +78,9 @@ def test_a_leap_second_stays_before_the_times_that_follow_it(select, tmp_path, n
 def test_the_times_of_impala_keep_their_nanoseconds(select, tmp_path):
     fine = pa.array([1_700_000_000_123_456_789, None], pa.timestamp("ns"))
     times = pa.table({"fine": fine, "far": pa.array([2**57, 0], pa.timestamp("us"))})
-    for name in "ab":
+    for name, rows in ("a", times[1:]), ("b", times):
         path = tmp_path / f"{name}.parquet"
-        pq.write_table(times, path, use_deprecated_int96_timestamps=True, store_schema=False)
+        pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
     assert select(tmp_path, "DISTINCT *").to_arrow().sort_by("fine") == times
 
 

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use skyweave_batch::{OTHER_FRAME, clashing_units, implied_frame, unit_in_description, unit_of};
 use skyweave_error::{Result, contain, invalid};
 
@@ -16,6 +16,9 @@ use crate::parallel::Job;
 use crate::partitions::PartitionTypes;
 use crate::recipe::{Column, Recipe};
 use crate::source::Selection;
+
+const FINE_TIMES: DataType = DataType::Timestamp(TimeUnit::Nanosecond, None);
+const COARSE_TIMES: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// The columns that one file gives to its table.
 #[derive(Clone)]
@@ -183,7 +186,10 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
                 }
             }
             let (ours, theirs) = (field.data_type(), other.data_type());
-            if ours != theirs {
+            // A file's INT96 times are in nanoseconds only if some have them.
+            if [ours, theirs].contains(&&FINE_TIMES) && [ours, theirs].contains(&&COARSE_TIMES) {
+                field.set_data_type(FINE_TIMES);
+            } else if ours != theirs {
                 if loosened(ours) != loosened(theirs) {
                     return Err(differs("type", first, ours, theirs));
                 }
