@@ -14,3 +14,6 @@ right side's too.
 
 **Cost.** A stored receipt with such a condition is now refused with that message. `match` with `batch` gives its pairs
 under a mended condition.
+
+**What the fix broke at first.** Sending such a stored visit again was `InvalidInput`, which says that it is not stored.
+A repeat is no longer judged by the matches that were stored with it. `tests/embedded/test_store_of_5727d02d.py` pins that.

@@ -248,7 +248,11 @@ impl Gateway {
         if !matches.is_empty() && matched_at >= state.calendar.horizon {
             let then = earlier.and_then(|_| state.catalogs.called(catalog, matched_at));
             let own = (&catalog[..], then.map_or(&intake.layout, |of| of.layout_at(matched_at)));
-            self.tasks_of(own, matches, (&state, matched_at)).await?;
+            // An earlier build may have taken a match that is now refused. Only its table is, then.
+            let stored = then.map(|of| of.batch(key)).transpose()?.flatten();
+            if stored.is_none_or(|batch| matches.iter().any(|it| !batch.matches.contains(it))) {
+                self.tasks_of(own, matches, (&state, matched_at)).await?;
+            }
         }
         Ok(Admitted { state, intake, earlier })
     }
