@@ -13,3 +13,7 @@ undecided, in whichever order works. See [0531](0531-names-are-bound-before-term
 **Test.** `test_a_condition_does_not_fail_on_a_row_that_its_other_terms_decide`.
 
 **Cost.** Nothing more is computed unless a term fails.
+
+**What the first fix missed.** The same statement still failed in a `HAVING`, over a `LIMIT` and in a join on ids, which
+DataFusion's own operators test. Their conditions now get the same guards. An `AND` among a statement's columns, in a
+`CASE` or in an aggregate's `FILTER` still has none.

@@ -14,4 +14,6 @@ within reach of a left row.
 **Test.** `test_a_condition_does_not_fail_on_a_row_that_is_near_no_left_row`.
 
 **Cost.** Nothing more is computed unless a filter fails. With motions or errors, the reach is a bound, so a row a
-little beyond the limit can still fail. So can any right row of a self-match whose filter is only for the left side.
+little beyond the limit can still fail.
+A self-match also asks whether a row would pass on the other side. A row on which that fails is taken not to, and each
+such row is found by halving.

@@ -246,10 +246,19 @@ def test_a_condition_does_not_fail_on_a_row_that_its_other_terms_decide(sky, sto
         "NOT (10 % n = 0 OR n = 0)": [2, 3, 5, 6, 7, 8],
         "(n <> 0 AND 10 % n = 0) OR id = 7": [0, 1, 4, 7],
     }.items():
-        statement = f"SELECT id FROM {stars} WHERE {where}"
-        for answer in sky.search(stars, where=where), sky.sql(statement):
+        sums = f"SELECT a.id, (a.v + b.v) / 2 AS v, (a.n + b.n) / 2 AS n FROM {stars} a, {stars} b"
+        sources = [
+            stars,
+            f"(SELECT id, sum(v) AS v, sum(n) AS n FROM {stars} GROUP BY id)",
+            f"({sums} WHERE a.id = b.id)",
+            f"({sums} WHERE a.id - b.id = 0)",
+        ]
+        statements = [sky.sql(f"SELECT id FROM {source} WHERE {where}") for source in sources]
+        for answer in sky.search(stars, where=where), *statements:
             assert sorted(answer.to_arrow()["id"].to_pylist()) == ids, where
     assert sky.search(stars, skyweave.Cone(10, 0, 0.035), where="sqrt(v) < 2").count() == 3
+    first_three = {"region": skyweave.Cone(10, 0, 0.025), "where": {"left": "sqrt(v) < 2"}}
+    assert sky.match(stars, stars, 40, **first_three).count() == 3
     on_pairs = "right.n > left.id AND 10 % right.n > left.id"
     assert sky.match(places, stars, 1, where=on_pairs).count() == 0
     with pytest.raises(skyweave.InvalidInput, match="square root"):

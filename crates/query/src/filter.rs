@@ -170,6 +170,28 @@ impl Filter {
         Ok(())
     }
 
+    /// The same, but a row on which the condition fails is set aside too.
+    pub(crate) fn narrow_leniently(
+        &self,
+        columns: Vec<ArrayRef>,
+        selected: &mut [bool],
+        segments: &dyn Segments,
+    ) -> Result<()> {
+        let mut pending = Vec::from_iter(Some(0..selected.len()));
+        while let Some(rows) = pending.pop() {
+            let some = columns.iter().map(|column| column.slice(rows.start, rows.len())).collect();
+            if self.narrow(some, &mut selected[rows.clone()], segments).is_ok() {
+                continue;
+            }
+            segments.check_wanted()?;
+            match rows.start.midpoint(rows.end) {
+                only if only == rows.start => selected[rows].fill(false),
+                middle => pending.extend([middle..rows.end, rows.start..middle]),
+            }
+        }
+        Ok(())
+    }
+
     /// About how many nanoseconds [`Filter::narrow`] could take over so many rows.
     pub(crate) fn steps(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<usize> {
         Ok(Cost::of_row(&self.test, &self.batch(columns, rows)?).times(rows).steps)

@@ -47,7 +47,12 @@ impl Tested<'_> {
     }
 
     /// Those of the rows that `matter` for which `test` has this `value`.
-    fn guarded(&self, test: &Term, value: bool, matter: BooleanBuffer) -> Result<BooleanBuffer> {
+    pub(crate) fn guarded(
+        &self,
+        test: &Term,
+        value: bool,
+        matter: BooleanBuffer,
+    ) -> Result<BooleanBuffer> {
         (self.check_wanted)()?;
         if matter.count_set_bits() == 0 {
             return Ok(matter);

@@ -169,6 +169,8 @@ impl<'a> Run<'a> {
     /// Which of the selected rows are in the snapshot and pass the filters of `side`, unless that is
     /// sure to be all its rows.
     pub(super) fn passing(&self, side: Side) -> Result<Option<Vec<bool>>> {
+        // Only its own side's filters can fail on a row.
+        let narrow = if side == self.side { Filter::narrow } else { Filter::narrow_leniently };
         let mut passing = self.selected.clone();
         if let (Some(shown), Some(versions)) = (&self.slice.shown, self.versions()?) {
             let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
@@ -181,7 +183,7 @@ impl<'a> Run<'a> {
             let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
             self.with_inputs(filter, |rows, inputs| match &mut passing[rows] {
                 passing if passing.contains(&true) => {
-                    filter.narrow(inputs?, passing, self.segments)
+                    narrow(filter, inputs?, passing, self.segments)
                 }
                 _ => Ok(()),
             })

@@ -20,7 +20,7 @@ use super::cost::{Cost, SLICE_STEPS, weigh};
 use super::gate::{Appetite, check_steps, gate};
 use super::source::{begun, source};
 use super::widths::Widths;
-use super::{Plan, large_join, over};
+use super::{Plan, guards, large_join, over};
 use crate::carry;
 
 /// Room for later texts and lists to be longer than the first. More is paid for from the pool.
@@ -142,7 +142,11 @@ async fn prepare(join: Plan, divisions: u32, context: Arc<TaskContext>) -> Resul
     let context = TaskContext::default()
         .with_session_config(config.with_batch_size(batch_rows))
         .with_runtime(context.runtime_env());
-    Ok(Ready { join: over(join, vec![left, right])?, context: Arc::new(context), held })
+    Ok(Ready {
+        join: guards::in_join(over(join, vec![left, right])?)?,
+        context: Arc::new(context),
+        held,
+    })
 }
 
 /// The same rows, and the widths of the first of them.

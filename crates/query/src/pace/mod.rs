@@ -13,6 +13,7 @@ mod cores;
 mod cost;
 mod gate;
 mod grouping;
+mod guards;
 mod join;
 mod large_join;
 mod sort;
@@ -55,7 +56,7 @@ pub fn execute_paced(plan: Plan, context: &Arc<TaskContext>) -> Result<SendableR
     execute_stream(paced.data, context.clone())
 }
 
-fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
+fn pace(operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     if join::is_join(&operator) {
         return Ok(join::pace(operator, 0, context));
     }
@@ -114,11 +115,12 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     {
         return Ok(merged);
     }
+    let operator = over(operator, vec![input])?;
     // A filter would gather the slices into large batches again.
     if let Some(filter) = operator.downcast_ref::<FilterExec>() {
-        operator = Arc::new(filter.with_batch_size(1)?);
+        return guards::in_filter(filter.with_batch_size(1)?, context);
     }
-    stop::heed_in_windows(over(operator, vec![input])?, context)
+    stop::heed_in_windows(operator, context)
 }
 
 /// A row's other columns are repeated for each item of its longest list.
