@@ -29,3 +29,6 @@ Square fields at random places had a counterpart for half their left rows. These
 
 **What is left.** A pixel with fewer than 8 rows cannot be told from sparse sky. In the most crowded fields nearly every gap is under 16 square arcseconds, and the density is up to
 half too low. That floor is there so that repeated detections of one star do not pass for a crowd. Pixels of an order below 8 may have billions of rows, and are still only counted.
+
+**A wrong guess.** We took the 64 gaps around a row to be local. For a lone star beside a cluster, most of them are the cluster's. So a row must now also have neighbours on the sky.
+The table was made before that change.

@@ -11,4 +11,7 @@ had been seen.
 
 **Test.** `test_floats_that_were_all_null_give_way_to_long_ids`.
 
-**Cost.** If its first values are declared integers, later fractions need `evolve=True`, as in any column of integers.
+**Cost.** One more bit in what the ledger notes of a column.
+
+**Independent check.** A tester found that null floats, then 18, then 18.5 were now refused. The ledger now notes that the
+column began as floats, and it becomes floats again without `evolve` if no integer would be rounded.

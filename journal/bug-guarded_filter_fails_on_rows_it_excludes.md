@@ -17,3 +17,6 @@ undecided, in whichever order works. See [0531](0531-names-are-bound-before-term
 **What the first fix missed.** The same statement still failed in a `HAVING`, over a `LIMIT` and in a join on ids, which
 DataFusion's own operators test. Their conditions now get the same guards. An `AND` among a statement's columns, in a
 `CASE` or in an aggregate's `FILTER` still has none.
+
+**Independent check.** A tester found that the client still tried terms in their written order on rows that have no
+position. It now uses the same rule.

@@ -17,3 +17,8 @@ other choice, but the manual promises to take it.
 
 **Cost.** Ordering such a column needs a cast. A column that an earlier build has already turned into text has no mark
 until a later file gives it numbers.
+
+**Independent check.** A tester found that `0930` in one file and `1001` in the next were marked, though they have no word.
+The mark is now kept only if the column has held text that is no number.
+The same tester found a cost that remains. A gateway cannot tell that a column was named in `as_text`, so a later file
+of digits that is sent without that option marks it, and nothing clears a mark. Ordering it then needs a cast in SQL.

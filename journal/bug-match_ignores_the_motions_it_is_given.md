@@ -15,3 +15,6 @@ declares by itself still moves nothing. `skyweave verify` makes the same choice.
 movement. They now give none.
 
 **Cost.** A program that gave these arguments and wanted the stored positions must leave them out.
+
+**Independent check.** A tester found that a `pm_error` alone on the right kept the left side from moving. A side that has
+real motions now comes first.

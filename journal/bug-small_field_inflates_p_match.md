@@ -15,3 +15,8 @@ formula have the new density, written again in NumPy.
 **Cost.** The keys of a pixel's right rows are now gone through, where they were only counted, and those in other cells
 are fetched. This was not timed. The probabilities in earlier batches' receipts change where their pixels were partly
 covered.
+
+**Independent check.** A tester found that a compact cluster lent its density to the lone stars of a sparse field around
+it, and so did a star's own scattered detections. A quarter of the true pairs fell under 0.5. A row that has no
+neighbours on the sky now keeps the density of its whole pixel, which
+`test_clumps_do_not_make_the_lone_stars_of_a_sparse_field_doubtful` pins.

@@ -285,3 +285,9 @@ def test_a_visit_is_refused_for_a_condition_that_no_row_could_be_tested_by(sky, 
         with pytest.raises(skyweave.InvalidInput, match="cannot use the condition"):
             sky.ingest(name, row, key="visit", match={name: skyweave.Match(1, where=where)})
     assert sky.receipt(name, "visit") is None
+
+
+def test_a_later_term_guards_a_row_that_has_no_position():
+    left = {"id": [1, 2], "ra": [10.0, float("nan")], "dec": [0.0, 0.0], "v": [1.0, -999.0]}
+    right = {"id": [3], "ra": [10.0], "dec": [0.0]}
+    assert skyweave.match(left, right, 1, where="sqrt(v) < 2 AND v > 0").count() == 1

@@ -338,6 +338,19 @@ def test_words_alone_and_names_are_still_put_in_order(sky, name, tmp_path, headi
     assert sky.search(name, where=f"{heading} BETWEEN 'a' AND 'c'").count() == 1
 
 
+@pytest.mark.parametrize("codes", [("0930", "1001"), ("1001", "0930")])
+def test_padded_codes_from_different_files_are_still_put_in_order(sky, name, tmp_path, codes):
+    for code in codes:
+        send_as_csv(sky, name, tmp_path / "a.csv", code)
+    assert sky.search(name, where="n >= '0945'").count() == 1
+
+
+def test_floats_that_were_all_null_still_take_fractions_after_whole_numbers(sky, name):
+    for number, x in enumerate([pa.nulls(1, pa.float64()), 18, 19, 18.5]):
+        sky.ingest(name, star(number, x=x))
+    assert column(sky, name, "x").to_pylist() == [None, 18, 19, 18.5]
+
+
 def test_floats_that_were_all_null_give_way_to_long_ids(sky, name):
     sky.ingest(name, star(1, gaia_id=pa.nulls(1, pa.float64())))
     sky.ingest(name, star(2, gaia_id=2**62 + 1))

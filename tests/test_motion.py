@@ -76,6 +76,8 @@ def test_a_match_uses_the_epochs_and_motions_that_it_is_given(sky, catalogs):
     for keep in "matched", "both":
         assert len(sky.match(IN_2026, GAIA, 1, epoch=2026, keep=keep).to_arrow()) == 1
         assert len(sky.match(GAIA, IN_2026, 1, right_epoch=2026, keep=keep).to_arrow()) == 1
+    vague = {"error": 0.1, "right_error": 0.1, "right_pm_error": 5, "right_epoch": 2026}
+    assert sky.match(GAIA, IN_2026, sigma=3, **vague).count() == 1
     with pytest.raises(InvalidInput, match=r"left side has no epoch.*at_epoch"):
         sky.match(IN_2026, GAIA, 1, right_pm=("pmra", "pmdec")).count()
 

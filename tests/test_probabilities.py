@@ -30,8 +30,9 @@ def densities(left, right, order, shown):
     )
     size, key_area = 4 ** (29 - order), 360**2 / np.pi / 12 / 4**29
 
-    def around(key):
-        inside = np.sort(theirs[(theirs // size == key // size) & shown] % size)
+    def around(key, apart):
+        is_inside = (theirs // size == key // size) & shown
+        inside = np.sort(theirs[is_inside] % size)
         starts, gaps = np.r_[0, inside], np.diff(np.r_[0, inside, size]) * key_area
         wide = np.flatnonzero(gaps > 16 / 3600**2)
         if order < 8 or len(wide) < 8 or gaps.max() <= 16 * median_high(gaps[wide]):
@@ -39,9 +40,13 @@ def densities(left, right, order, shown):
         first = np.clip((starts[wide] <= key % size).sum() - 32, 0, max(len(wide) - 64, 0))
         wide = wide[first : first + 64]
         near = gaps[wide[0] : wide[-1] + 1]
-        return 1 / near[near <= 8 * median_high(gaps[wide])].mean()
+        local = 1 / near[near <= 8 * median_high(gaps[wide])].mean()
+        reach = 30 + 3600 * np.sqrt(32 / np.pi / local)
+        is_lone = ((apart >= 15) & (apart < reach) & is_inside).sum() < 3
+        has_holes = near.max() > 8 * median_high(gaps[wide])
+        return len(gaps) / gaps.sum() if has_holes and is_lone else local
 
-    return np.array([around(key) for key in ours])
+    return np.array(list(map(around, ours, separations(left, right, None))))
 
 
 def probabilities(left, right, forms, prior, sigma, shown=True):
@@ -110,6 +115,20 @@ def test_in_a_self_match_each_row_weighs_all_the_others_and_each_pair_comes_once
     assert sky.match(catalogs[0], catalogs[0], **asked).to_arrow().sort_by(order).equals(once)
     receipt = sky.ingest(name, LEFT, **declaring(CIRCLES), match={name: Match(**asked)})
     assert receipt.matches[name].sort_by(order).equals(once)
+
+
+@pytest.mark.parametrize(("clumps", "detections"), [(40, 1), (0, 30)])
+def test_clumps_do_not_make_the_lone_stars_of_a_sparse_field_doubtful(clumps, detections):
+    rng = np.random.default_rng(1)
+    field, centres = rng.uniform(0, 2, (1200, 2)), rng.uniform(0, 2, (clumps, 2))
+    left = rng.normal(field[:400], 3 / 3600)
+    right = np.r_[
+        rng.normal(np.repeat(field, detections, 0), 3 / 3600),
+        rng.normal(np.repeat(centres, 100, 0), 20 / 3600),
+    ]
+    sides = ({"ra": 10 + side[:, 0], "dec": side[:, 1]} for side in (left, right))
+    pairs = skyweave.match(*sides, sigma=5, prior=Prior(0.5), find="best", error=3, right_error=3)
+    assert pc.mean(pairs.to_arrow()["p_any"]).as_py() > 0.9
 
 
 @pytest.mark.parametrize("stars", [200, 750, 20_000], ids=["1.5 arcmin", "3 arcmin", "15 arcmin"])

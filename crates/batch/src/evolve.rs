@@ -90,6 +90,10 @@ pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
             Seen::WORD,
             texts.is_some_and(|texts| texts.iter().flatten().any(|it| !is_placeholder(it))),
         ),
+        (
+            Seen::NO_NUMBER,
+            texts.is_some_and(|texts| texts.iter().flatten().any(|it| it.parse::<f64>().is_err())),
+        ),
         (Seen::INNER_NOTED, values.data_type().is_nested()),
     ];
     let found = kinds.into_iter().filter_map(|(kind, is_there)| is_there.then_some(kind));
@@ -120,7 +124,10 @@ pub(crate) fn joined_type(
     {
         return Some(DataType::Utf8);
     }
-    let is_asked = is_plain && (is_asked || ours.is_guessed());
+    let is_float_again = ours.seen.has(Seen::NULL_FLOAT)
+        && given.is_floating()
+        && matches!(known, DataType::Int64 | DataType::UInt64);
+    let is_asked = is_plain && (is_asked || ours.is_guessed() || is_float_again);
     let are_small = [ours, theirs].map(|column| !column.seen.has(Seen::LARGE_INTEGER));
     wider(known, given, Leeway { is_asked, are_small })
 }
@@ -156,7 +163,7 @@ pub(crate) fn joined_field(
     ours: Column<'_>,
     theirs: &Field,
     kind: DataType,
-    is_id: bool,
+    may_mix: bool,
 ) -> Result<FieldRef> {
     let name = ours.field.name();
     if let Some([new, known]) = clashing_units(theirs, ours.field) {
@@ -164,7 +171,7 @@ pub(crate) fn joined_field(
             "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
         ));
     }
-    let mixture = new_mixture(ours, theirs, &kind).filter(|_| !is_id);
+    let mixture = new_mixture(ours, theirs, &kind).filter(|_| may_mix);
     if unrecorded_unit(theirs, ours.field).or(mixture).is_none() && kind == *ours.field.data_type()
     {
         return Ok(ours.field.clone());
@@ -265,11 +272,17 @@ fn join(
         ));
     }
     let mut found = columns_by_name(&given.schema);
-    let (mut fields, mut seen) = (Vec::new(), Vec::new());
+    let (mut fields, mut seen) = (Vec::new(), Vec::<Seen>::new());
     for column in 0..layout.key() {
         let ours = ours.get(column);
         let theirs = found.remove(ours.field.name().as_str()).map(|column| theirs.get(column));
         seen.push(ours.seen.with(theirs.map_or(Seen::NOTHING, |theirs| theirs.seen)));
+        if ours.is_empty()
+            && ours.field.data_type().is_floating()
+            && theirs.is_some_and(|it| !it.is_empty() && it.field.data_type().is_integer())
+        {
+            seen[column] = seen[column].with(Seen::NULL_FLOAT);
+        }
         let is_position = column == layout.ra || column == layout.dec;
         fields.push(
             match theirs
@@ -282,7 +295,7 @@ fn join(
                         ours,
                         theirs.field,
                         kind.ok_or_else(|| other_type(ours, theirs, is_asked))?,
-                        column == layout.id,
+                        column != layout.id && seen[column].has(Seen::NO_NUMBER),
                     )?
                 }
             },

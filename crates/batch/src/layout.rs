@@ -123,7 +123,7 @@ pub(crate) fn fitted_layout(
             continue;
         }
         match joined_type(ours, theirs, may_evolve).filter(|kind| !is_fixed || kind == known) {
-            Some(kind) => fields[column] = joined_field(ours, field, kind, is_id)?,
+            Some(kind) => fields[column] = joined_field(ours, field, kind, !is_id)?,
             None if is_id => return Err(other_type(ours, theirs, may_evolve)),
             None => refusals[column] = Some(other_type(ours, theirs, may_evolve)),
         }

@@ -80,6 +80,10 @@ impl Seen {
     pub const WORD: Self = Self(8);
     /// The integers inside a struct or a list were looked at too, which earlier builds did not do.
     pub const INNER_NOTED: Self = Self(16);
+    /// Text that is no number, as `0930` is one.
+    pub const NO_NUMBER: Self = Self(32);
+    /// Nulls that were floats, before its first values made it a column of integers.
+    pub const NULL_FLOAT: Self = Self(64);
     /// What is assumed where nothing was noted.
     pub const ANYTHING: Self = Self(u8::MAX);
 

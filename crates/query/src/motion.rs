@@ -11,12 +11,14 @@ use crate::{Binding, Side, Source, Test};
 /// The epoch of a match that names none, but is given an epoch or a motion with one of its tables. As in
 /// a receipt, the right rows move to the left rows' epochs, unless only the left ones can move.
 pub fn implied_epoch([left, right]: [&Layout; 2]) -> Result<Option<AtEpoch>> {
-    for (moving, at_epoch) in [(right, AtEpoch::Left), (left, AtEpoch::Right)] {
-        if moving.motion.changes_with_time() || has_overlooked_motion(moving)? {
+    let choices = [(right, AtEpoch::Left), (left, AtEpoch::Right)];
+    for (moving, at_epoch) in choices {
+        if moving.motion.has(Quantity::PmEast) || has_overlooked_motion(moving)? {
             return Ok(Some(at_epoch));
         }
     }
-    Ok(None)
+    // Nothing moves, but errors may still grow.
+    Ok(choices.into_iter().find(|(it, _)| it.motion.changes_with_time()).map(|(_, epoch)| epoch))
 }
 
 /// Whether its rows would stay put although they plainly have proper motions.

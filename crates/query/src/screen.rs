@@ -8,6 +8,7 @@ use skyweave_ledger::Layout;
 use tokio_util::sync::CancellationToken;
 
 use crate::filter::{Filter, terms_of};
+use crate::guarding::in_any_order;
 use crate::terms::Scope;
 use crate::{Query, Side, Source};
 
@@ -32,18 +33,19 @@ impl Query {
                 continue;
             }
             let scope = Scope { sides: vec![(side, layout)], scores: 0, is_match: true };
-            let mut passed = Vec::from_iter(doubted.values());
+            let (mut passed, mut filters) = (Vec::from_iter(doubted.values()), Vec::new());
             for condition in
                 self.conditions.iter().filter(|of| of.side.is_none_or(|only| only == side))
             {
                 for term in terms_of(condition)? {
-                    if let Some(filter) = Filter::over(&term, &scope, &CancellationToken::new())? {
-                        let columns = filter.columns.iter().map(column).collect::<Result<_>>()?;
-                        let tried = filter.batch(columns, rows.num_rows())?;
-                        filter.narrow_slice(&tried, &mut passed, &|| Ok(()))?;
-                    }
+                    filters.extend(Filter::over(&term, &scope, &CancellationToken::new())?);
                 }
             }
+            in_any_order(&filters, |filter| {
+                let columns = filter.columns.iter().map(column).collect::<Result<_>>()?;
+                let tried = filter.batch(columns, rows.num_rows())?;
+                filter.narrow_slice(&tried, &mut passed, &|| Ok(()))
+            })?;
             left_out
                 .iter_mut()
                 .zip(passed)

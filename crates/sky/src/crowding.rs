@@ -5,8 +5,10 @@
 //! usual size hardly ever occurs. Such a gap is a **hole**: sky that was not observed, which is left out.
 //! journal/0532-the-density-of-a-small-field.md has the other ways that were considered.
 
+use std::f64::consts::PI;
+
 use crate::probability::{SQUARE_ARCSEC_PER_SQUARE_DEGREE, square_degrees};
-use crate::{Cell, Key};
+use crate::{Angle, Cell, Key};
 
 /// Narrower gaps, as between the detections of one star, say nothing of how far apart stars usually are.
 const LEAST_WIDE_GAP_ARCSEC2: f64 = 16.0;
@@ -21,9 +23,15 @@ const MEDIANS_PER_HOLE: u64 = 8;
 /// The median of fewer is too uncertain to tell a hole by.
 const FEWEST_WIDE_GAPS: usize = 8;
 
-/// In a pixel with holes, the density is that of so many wide gaps around the place in question. So
-/// the sparse surroundings of a cluster are not taken to be as crowded as the cluster.
+/// In a pixel with holes, the density is that of so many wide gaps around the place in question.
 const WIDE_GAPS_AROUND: usize = 64;
+
+/// A place is part of a crowd if it has so many neighbours. Rows nearer than this may all be one star's.
+const FEWEST_NEIGHBOURS: usize = 3;
+const NEAREST_NEIGHBOUR_ARCSEC: f64 = 15.0;
+
+/// Neighbours are looked for to twice that distance, and on by the radius that holds so many of the crowd.
+const ROWS_WITHIN_REACH: f64 = 32.0;
 
 /// How the rows of one pixel are spread.
 pub struct Crowding {
@@ -59,7 +67,32 @@ impl Crowding {
         let last = around.last().map_or(self.edges.len() - 1, |gap| gap + 1);
         let holes = self.holes(around, MEDIANS_PER_HOLE);
         let keys = self.edges[last] - self.edges[first] - holes.iter().sum::<u64>();
-        (last - first - holes.len()) as f64 / (keys as f64 * square_degrees(Cell::DEEPEST_ORDER))
+        let local = density(last - first - holes.len(), keys);
+        if holes.is_empty() || self.is_in_a_crowd(key, local) {
+            return local;
+        }
+        // A lone star shows that the sky around it is sparse, and not unobserved.
+        let gaps = self.edges.len() - 1;
+        density(gaps, self.edges[gaps] - self.edges[0])
+    }
+
+    /// Whether `key` has neighbours on the sky, as it would even in a corner of a field of this `density`.
+    fn is_in_a_crowd(&self, key: Key, density: f64) -> bool {
+        let reach_arcsec =
+            (ROWS_WITHIN_REACH * SQUARE_ARCSEC_PER_SQUARE_DEGREE / (PI * density)).sqrt();
+        let [nearest, farthest] =
+            [NEAREST_NEIGHBOUR_ARCSEC, 2.0 * NEAREST_NEIGHBOUR_ARCSEC + reach_arcsec]
+                .map(Angle::from_arcsec);
+        let place = |key| Cell::containing(key, Cell::DEEPEST_ORDER).centre();
+        let (here, rows) = (place(key), &self.edges[1..self.edges.len() - 1]);
+        // Those whose keys are near are likeliest, so the search goes outwards.
+        let (before, after) = rows.split_at(rows.partition_point(|&other| other < key));
+        let steps = 0..before.len().max(after.len());
+        let outwards =
+            steps.flat_map(|step| [before.iter().nth_back(step), after.get(step)]).flatten();
+        let mut neighbours =
+            outwards.filter(|&&other| (nearest..farthest).contains(&place(other).separation(here)));
+        neighbours.nth(FEWEST_NEIGHBOURS - 1).is_some()
     }
 
     /// The sizes of those `wide` gaps that are over so many `medians` of them.
@@ -73,4 +106,9 @@ impl Crowding {
         sizes.retain(|&size| size > medians * median);
         sizes
     }
+}
+
+/// So many `gaps` per square degree of so many `keys`.
+fn density(gaps: usize, keys: u64) -> f64 {
+    gaps as f64 / (keys as f64 * square_degrees(Cell::DEEPEST_ORDER))
 }
