@@ -86,7 +86,7 @@ def test_the_periods_of_pandas_may_not_differ_in_frequency(sky, name, tmp_path):
     sky.ingest(name, seen("D"))
     with pytest.raises(InvalidInput, match="freq"):
         sky.ingest(name, seen("M"))
-    sky.ingest(name, tmp_path / "D.parquet")
+    sky.ingest(name, tmp_path / "D.parquet", key="again")
     assert list(map(str, sky.search(name).to_pandas()["seen"])) == ["2020-01-01"] * 2
 
 
