@@ -44,7 +44,7 @@ wheel: tools
 # Fault tests have time limits, so the machine must not be full by accident. Only the seeds run beside
 # the compiler, for their time is simulated. Each of pytest's workers has one cluster at a time.
 # The audit's nights come afterwards, and have the cores and the disk to themselves.
-# The known issues come last. They are expected to fail, and run side by side under a time limit.
+# The known issues come last. They are expected to fail. Only the light ones run, a few at a time.
 WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
 TEST_PROGRAMS := $(TARGET)/test-programs.json
 test: tools

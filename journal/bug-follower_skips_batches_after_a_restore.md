@@ -12,3 +12,5 @@
 |---|---|
 | a restored store leaps past the lost numbers, and refuses those in the gap | The promise of the next version, and the tests and checkers that rest on it. A back-up does not know how many were lost, and two restores of it need different leaps, so versions would become very large numbers drawn from a clock or at random |
 | a consumer saves a cursor that has the version's digest, as a running follower does | Nothing, but it is a new interface, and a program that saves a number gains nothing |
+
+**Test.** [`follower_skips_batches_after_a_restore.py`](../tests/known_issues/follower_skips_batches_after_a_restore.py), which is expected to fail.

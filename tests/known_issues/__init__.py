@@ -1,11 +1,19 @@
 """The bugs that are still open, each as a script that shows it.
 
     .venv/bin/python -m tests.known_issues.NAME    # one of them
-    .venv/bin/python -m pytest tests -m known_issue    # all of them, side by side
+    .venv/bin/python -m pytest tests/known_issues    # the light ones, as in `make test`
+    .venv/bin/python -m pytest tests/known_issues --runxfail    # all of them, with what they print
 
 A script prints what it saw. It exits with 1 while its bug stands, with 0 once that is fixed, and
 with 2 if it could not set the scene.
 
-To add a bug, put its script here, and give it a line in docs/known-issues.md that links
-to `journal/bug-<the script's name>.md`. To remove one, delete the script and that line.
+A few run at a time, and the light ones together must take under 90 seconds. A script is heavy if it
+takes long, starts a cluster, or needs root, gigabytes, a quiet machine or a package that is not in
+requirements-dev.txt. Name it in `HEAVY`, in test_known_issues.py. It is then reported as an
+expected failure, and runs only on request.
+
+To add a bug, put its script here, and link to `journal/bug-<the script's name>.md` from
+docs/known-issues.md and from the open bugs in journal/README.md. Tell of it in the README, and mark
+the promises that it breaks in docs/promises.md. To remove one, delete all of those but the
+journal's file.
 """

@@ -1,14 +1,17 @@
-"""What the scripts share: their exit codes, made-up rows, and a way to report a call."""
+"""What the scripts share: their exit codes, made-up rows, and ways to make and report a call."""
 
 import sys
 import tempfile
 import time
 import traceback
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+from adbc_driver_flightsql import dbapi
 
 import skyweave
+from tests.web.sites import serve
 
 FIXED, STANDS, NO_SCENE = 0, 1, 2
 
@@ -42,3 +45,12 @@ def fails(what, call):
     outcome = repr(error) if error else "done"
     print(f"{what}, after {time.monotonic() - began:.1f} s: {outcome}\n", end="", flush=True)
     return error is not None
+
+
+@contextmanager
+def flight_sql(store):
+    """Serves a store, and gives a connection to it through ADBC's driver."""
+    with serve(store) as site:
+        login = {"username": "anything", "password": site["token"]}
+        with dbapi.connect(site["url"], db_kwargs=login, autocommit=True) as connection:
+            yield connection

@@ -17,10 +17,26 @@ from tests.documents.reader import ROOT
 from tests.known_issues._scene import FIXED, STANDS
 from tests.local_cluster import BINARY
 
-LIMIT_SECONDS = 200
+AT_ONCE = 4
+LIGHT_SECONDS, HEAVY_SECONDS = 60, 900
 BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
+HEAVY = {
+    "camera_stalls_behind_one_slow_disk",
+    "count_distinct_of_a_large_join_is_refused",
+    "failed_restore_blows_up_the_next_ones_margins",
+    "old_cluster_takes_a_new_ones_nodes",
+    "retractions_grow_for_ever",
+    "steady_slow_link_is_cut_off",
+}
+
+
+def expected_to_fail(bug):
+    mark = pytest.mark.xfail(
+        reason="docs/known-issues.md lists it", run=bug not in HEAVY, strict=False
+    )
+    return pytest.param(bug, marks=mark)
 
 
 def run(bug):
@@ -36,7 +52,7 @@ def run(bug):
             start_new_session=True,
         )
         with suppress(subprocess.TimeoutExpired):
-            script.wait(LIMIT_SECONDS)
+            script.wait(HEAVY_SECONDS if bug in HEAVY else LIGHT_SECONDS)
         with suppress(ProcessLookupError):
             os.killpg(script.pid, signal.SIGKILL)
         script.wait()
@@ -49,16 +65,18 @@ def run(bug):
 
 @pytest.fixture(scope="module")
 def runs(request):
-    """Starts the scripts of all the tests that were selected at once, for they mostly wait."""
+    """Runs the scripts of the tests that were selected, a few at a time."""
     selected = [item for item in request.session.items if item.get_closest_marker("known_issue")]
     bugs = [item.callspec.params["bug"] for item in selected]
-    with ThreadPoolExecutor(len(bugs)) as pool:
+    if not request.config.getoption("runxfail"):
+        bugs = [bug for bug in bugs if bug not in HEAVY]
+    with ThreadPoolExecutor(AT_ONCE) as pool:
         yield {bug: pool.submit(run, bug) for bug in bugs}
+        pool.shutdown(cancel_futures=True)
 
 
 @pytest.mark.known_issue
-@pytest.mark.xfail(reason="docs/known-issues.md lists it", strict=False)
-@pytest.mark.parametrize("bug", BUGS)
+@pytest.mark.parametrize("bug", [expected_to_fail(bug) for bug in BUGS])
 def test_a_known_issue_is_fixed(bug, runs):
     code, output = runs[bug].result()
     print(output)
