@@ -15,6 +15,7 @@ from skyweave import (
     _batch,
     _columns,
     _datasets,
+    _forking,
     _native,
     _nested,
     _reading,
@@ -209,6 +210,7 @@ def _to_arrow(
         return _datasets.stream_of_dataset(table)
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         return _datasets.stream_of_scanner(table)
+    _forking.prepare_pyarrow()
     if _arguments.is_coordinate(table):
         table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}
     if is_instance(table, "astropy.io.fits", "FITS_rec"):

@@ -66,6 +66,34 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
     assert child.run(program, tmp_path).split() == ["True", "True", "0", "1400"]
 
 
+def test_a_child_that_is_forked_during_its_parents_first_ingest_can_ingest(tmp_path):
+    program = """
+        import os, signal, threading
+
+        star = {"id": [1], "ra": [10.0], "dec": [20.0]}
+        is_importing, is_forking = threading.Event(), threading.Event()
+
+        def hold_up_pandas(event, details):
+            if event == "import" and details[0] == "pandas":
+                is_importing.set()
+                is_forking.wait()
+
+        sys.addaudithook(hold_up_pandas)
+        os.register_at_fork(before=is_forking.set)
+        sky = skyweave.open(arguments[0])
+        sender = threading.Thread(target=sky.ingest, args=("stars", star))
+        sender.start()
+        is_importing.wait()
+        if (forked := os.fork()) == 0:
+            signal.alarm(50)
+            skyweave.open(arguments[0]).ingest("stars", star)
+            os._exit(0)
+        sender.join()
+        print(os.waitpid(forked, 0)[1], sky.search("stars").count())
+    """
+    assert child.run(program, tmp_path).split() == ["0", "2"]
+
+
 def test_a_forked_child_neither_keeps_its_parents_store_in_use_nor_lets_go_of_it(tmp_path):
     program = """
         import multiprocessing, os, pathlib

@@ -1,0 +1,23 @@
+"""Keeping `fork` from copying a lock that pyarrow holds while it imports pandas."""
+
+# These two lock something for a fork, which that import may need. The hook that is registered last
+# runs first, so they must have been imported before this module registers its own.
+import concurrent.futures.thread  # noqa: F401
+import logging  # noqa: F401
+import os
+import threading
+from functools import cache
+
+import pyarrow as pa
+
+_no_fork = threading.Lock()
+os.register_at_fork(
+    before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_no_fork.release
+)
+
+
+@cache
+def prepare_pyarrow() -> None:
+    """Has pyarrow make its first conversion of Python's or NumPy's values. A fork waits for it."""
+    with _no_fork:
+        pa.array([0])
