@@ -1,5 +1,6 @@
 """Back-ups pass between clusters of any size and embedded stores, while things happen to them."""
 
+import json
 import shutil
 import time
 
@@ -7,7 +8,7 @@ import pytest
 
 import skyweave
 from tests.backup import history
-from tests.backup.commands import CONFLICT, files_of, finish, halted_at, run, wait_for
+from tests.backup.commands import CONFLICT, files_of, finish, halted_at, refusal, run, wait_for
 from tests.local_cluster import Cluster
 from tests.skies import all_sky, crowds, rows_of
 from tests.test_old_keys import VISITS, fill
@@ -133,6 +134,46 @@ def test_a_back_up_goes_on_beside_a_drop_though_its_batches_are_in_key_files(
             if is_made_again:
                 sky.ingest("scratch", VISITS[2])
         assert finish(slow)["version"] == dropped - 1
+
+
+def test_a_back_up_that_must_begin_again_fails_if_versions_have_expired_meanwhile(tmp_path):
+    vault = tmp_path / "vault"
+    with Cluster(tmp_path / "cluster", "--gateways=1") as cluster, cluster.connect() as sky:
+        sky.ingest("stars", VISITS[0])
+        run(cluster, "backup", vault)
+        sky.ingest("night", VISITS[1])
+        [manifest] = vault.glob("version-*")
+        with halted_at(manifest, cluster, "backup", vault, then=manifest.read_bytes()) as slow:
+            sky.expire(sky.drop("night"))
+            cluster.send(gateways := cluster.processes(role="gateway"))
+            cluster.start(gateways)
+        assert "have expired since it began" in slow.communicate()[1]
+        assert list(vault.glob("version-*")) == [manifest]
+
+
+def test_a_place_tells_its_cluster_from_a_copy_though_both_have_forgotten_a_catalog(tmp_path):
+    vault, data, copy = tmp_path / "vault", tmp_path / "cluster/data", tmp_path / "copy"
+
+    def after_a_stop(meanwhile):
+        cluster.command("down")
+        meanwhile()
+        cluster.description = json.loads(cluster.command("up", "--json"))
+        return cluster.connect()
+
+    with Cluster(tmp_path / "cluster", "--nodes=5", "--gateways=1") as cluster:
+        cluster.connect().ingest("stars", VISITS[0])
+        sky = after_a_stop(lambda: shutil.copytree(data, copy))
+        sky.ingest("night", VISITS[1])
+        run(cluster, "backup", vault)
+        sky.expire(sky.drop("night"))
+        cluster.send(node := cluster.processes(name="node-1"))
+        cluster.start(node)
+        run(cluster, "backup", shutil.copytree(vault, tmp_path / "same"))
+
+        sky = after_a_stop(lambda: (shutil.rmtree(data), copy.rename(data)))
+        sky.ingest("night", VISITS[2])
+        sky.expire(sky.drop("night"))
+        refusal(CONFLICT, cluster, "backup", vault)
 
 
 @pytest.fixture(scope="module")

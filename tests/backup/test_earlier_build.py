@@ -19,7 +19,7 @@ import pytest
 
 import skyweave
 from tests.backup import history
-from tests.backup.commands import run
+from tests.backup.commands import finish, halted_at, run
 from tests.backup.exact_skies import all_sky
 from tests.embedded.test_wrong_ledger import described
 from tests.local_cluster import Cluster
@@ -131,6 +131,17 @@ def test_its_checkpoint_is_read(earlier):
         assert ledger.execute("SELECT count(*) FROM checkpoints").fetchall() == [(1,)]
     live_past_a_checkpoint(earlier / "new")
     assert answers(earlier / "folded") == answers(earlier / "new")
+
+
+@pytest.mark.parametrize("earlier", ["5aa71dc"], indirect=True)
+def test_a_back_up_goes_on_beside_a_drop_though_the_last_one_has_no_mark(earlier):
+    store, vault = earlier / "store", earlier / "vault"
+    with skyweave.open(store) as sky:
+        fill(sky, "seen", next(iter(history.VISITS.values())))
+        [manifest] = vault.glob("version-*")
+        with halted_at(manifest, store, "backup", vault, then=manifest.read_bytes()) as slow:
+            dropped = sky.drop("names")
+    assert finish(slow)["version"] == dropped - 1
 
 
 def test_its_keys_still_get_their_receipts_once_they_are_filed(earlier):

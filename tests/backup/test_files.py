@@ -1,5 +1,6 @@
 """What a back-up's files are, and what happens when they are not what they should be."""
 
+import os
 import shutil
 import subprocess
 from contextlib import ExitStack
@@ -66,6 +67,27 @@ def test_a_back_up_is_closed_to_the_machines_other_users(store, tmp_path):
     vault = tmp_path / "vault"
     subprocess.run([BINARY, "backup", vault, "--store", store], umask=0o022, check=True)
     assert {path.stat().st_mode & 0o777 for path in [vault, *vault.rglob("*")]} == {0o600, 0o700}
+
+
+def test_a_back_up_says_how_to_get_past_the_lost_files_of_a_dropped_catalog(store, tmp_path):
+    next(store.glob("segments/*.pack")).unlink()
+    run(store, "drop", "optical")
+    assert "skyweave expire --before 2" in refusal(UNAVAILABLE, store, "backup", tmp_path / "vault")
+    run(store, "expire", "--before=2")
+    run(store, "backup", tmp_path / "vault")
+    run(store, "health", "--check")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it plays root's nightly job")
+@pytest.mark.parametrize(("mode", "modes"), [(0o755, {0o600, 0o700}), (0o775, {0o660, 0o770})])
+def test_a_back_up_belongs_to_those_who_own_its_place(store, tmp_path, mode, modes):
+    (vault := tmp_path / "vault").mkdir()
+    vault.chmod(mode)
+    os.chown(vault, 65534, 100)
+    run(store, "backup", vault)
+    made = [path.stat() for path in vault.rglob("*")]
+    assert {(file.st_uid, file.st_gid) for file in made} == {(65534, 100)}
+    assert {file.st_mode & 0o777 for file in made} == modes
 
 
 def test_a_second_back_up_copies_only_what_is_new_and_keeps_the_first(store, vault, tmp_path):

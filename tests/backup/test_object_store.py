@@ -22,3 +22,17 @@ def test_a_bucket_keeps_back_ups_as_a_folder_does(bucket, tmp_path):
     run(copy, "restore", place)
     with skyweave.open(copy) as sky:
         assert history.answers(sky, version) == expected
+
+
+def test_a_prefix_means_itself_and_an_earlier_releases_encoded_one_is_still_found(bucket, tmp_path):
+    store, prefix, encoded = tmp_path / "store", "pachón~[1]/", "pach%C3%B3n%7E%5B1%5D/"
+    with skyweave.open(store) as sky:
+        sky.ingest("stars", {"id": [1], "ra": [1.0], "dec": [1.0]})
+    run(store, "backup", f"s3://vault/{prefix}")
+    files = list(bucket.objects.filter(Prefix=prefix))
+    assert len(files) == 3
+    assert run(tmp_path / "new", "restore", f"s3://vault/{prefix}") == {"version": 1}
+    for file in files:
+        bucket.put_object(Key=file.key.replace(prefix, encoded), Body=file.get()["Body"].read())
+        file.delete()
+    assert run(tmp_path / "old", "restore", f"s3://vault/{prefix}") == {"version": 1}

@@ -49,7 +49,8 @@ impl Source<'_> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Likeness {
     Same,
-    /// One has a change that the other has moved to a file, or has dropped and forgotten.
+    /// One has a change that the other has moved to a file, or has dropped and forgotten. Or they
+    /// differ in something whose changes are not kept, such as an owner.
     Unknown,
     Different,
 }
@@ -196,7 +197,8 @@ fn compare(one: &Contents, other: &Contents) -> Likeness {
         }
     };
     let reached = history(one).filter(|(version, _)| *version <= other.origin.version);
-    reached.map(likeness).max().unwrap_or(Likeness::Same)
+    let at_best = if one.is_described_like(other) { Likeness::Same } else { Likeness::Unknown };
+    reached.map(likeness).fold(at_best, Likeness::max)
 }
 
 fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {

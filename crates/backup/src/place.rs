@@ -3,11 +3,12 @@
 use std::fmt;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use skyweave_error::{Error, Result, invalid};
@@ -39,11 +40,23 @@ impl Place {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 let bucket = skyweave_s3::settings(bucket)?.build();
                 let bucket = bucket.map_err(|cause| invalid!("cannot use {name} ({cause})"))?;
+                let parts = Vec::from_iter(prefix.split('/').filter(|part| !part.is_empty()));
+                let prefix = Key::parse(parts.join("/")).map_err(|cause| {
+                    invalid!("cannot use {name} ({cause}); choose another prefix")
+                })?;
                 Medium::Bucket(Arc::new(PrefixStore::new(bucket, prefix)))
             }
             _ => return Err(invalid!("'{name}' is no place for back-ups; give a folder or s3://")),
         };
         Ok(Self { name: name.trim_end_matches('/').into(), medium })
+    }
+
+    /// Where releases up to 5727d02d put the back-ups of this name, if that is elsewhere. They
+    /// percent-encoded some characters of a bucket's prefix.
+    pub(crate) fn former(&self) -> Option<Self> {
+        let (bucket, prefix) = self.name.strip_prefix("s3://")?.split_once('/')?;
+        let former = format!("s3://{bucket}/{}", Key::from(prefix));
+        Self::new(&former).ok().filter(|former| former.name != self.name)
     }
 
     /// The names of the files in `folder`, of which there are none if it does not exist.
@@ -88,9 +101,11 @@ impl Place {
     pub(crate) async fn write(&self, file: &str, bytes: Vec<u8>) -> Result<()> {
         match &self.medium {
             Medium::Folder(root) => {
-                let path = root.join(file);
-                blocking(move || replace(&path, &bytes).map_err(|of| Error::writing(&path, &of)))
-                    .await
+                let (root, path) = (root.clone(), root.join(file));
+                blocking(move || {
+                    replace(&root, &path, &bytes).map_err(|of| Error::writing(&path, &of))
+                })
+                .await
             }
             Medium::Bucket(bucket) => {
                 let put = bucket.put(&file.into(), bytes.into()).await;
@@ -107,9 +122,11 @@ impl Place {
         let ours = bytes.to_vec();
         match &self.medium {
             Medium::Folder(root) => {
-                let path = root.join(file);
-                blocking(move || create(&path, &ours).map_err(|of| Error::writing(&path, &of)))
-                    .await?;
+                let (root, path) = (root.clone(), root.join(file));
+                blocking(move || {
+                    create(&root, &path, &ours).map_err(|of| Error::writing(&path, &of))
+                })
+                .await?;
             }
             Medium::Bucket(bucket) => {
                 match bucket.put_opts(&file.into(), ours.into(), PutMode::Create.into()).await {
@@ -128,17 +145,20 @@ impl Place {
     /// Makes `folder` if need be, and makes the files that are in it survive a loss of power.
     pub(crate) async fn sync(&self, folder: &str) -> Result<()> {
         let Medium::Folder(root) = &self.medium else { return Ok(()) };
-        let (path, is_inner) = (root.join(folder), !folder.is_empty());
+        let (root, path, is_inner) = (root.clone(), root.join(folder), !folder.is_empty());
         blocking(move || {
             let is_new = !path.exists();
             create_folder(&path)?;
             // A place that was there may be used for other things too. Its folder of segments is not,
             // and may have an earlier release's files, which anyone could read.
-            if is_new || is_inner {
-                // Some file systems have no permissions.
-                let _ = fs::set_permissions(&path, Permissions::from_mode(0o700));
-            }
-            File::open(&path).and_then(|of| of.sync_all()).map_err(|of| Error::writing(&path, &of))
+            let close_and_sync = |folder: File| {
+                let is_link = path.symlink_metadata()?.ino() != folder.metadata()?.ino();
+                if (is_new || is_inner) && !is_link {
+                    give_to_owner(&root, &folder, if is_inner { 0o770 } else { 0o700 });
+                }
+                folder.sync_all()
+            };
+            File::open(&path).and_then(close_and_sync).map_err(|of| Error::writing(&path, &of))
         })
         .await
     }
@@ -173,13 +193,13 @@ fn found<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>> {
     }
 }
 
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    draft(path, bytes)?.persist(path).map(drop).map_err(|failure| failure.error)
+fn replace(root: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    draft(root, path, bytes)?.persist(path).map(drop).map_err(|failure| failure.error)
 }
 
 /// Does nothing if there is a file at `path` already.
-fn create(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    match draft(path, bytes)?.persist_noclobber(path) {
+fn create(root: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    match draft(root, path, bytes)?.persist_noclobber(path) {
         // Some file systems have neither hard links nor a way to rename without replacing.
         Err(failure) if !path.try_exists()? => {
             failure.file.persist(path).map(drop).map_err(|of| of.error)
@@ -188,12 +208,24 @@ fn create(path: &Path, bytes: &[u8]) -> io::Result<()> {
     }
 }
 
-/// A durable file of `bytes` beside `path`. It may hold private tables, so only its owner can read it.
-fn draft(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+/// A back-up has private tables. So its files are for the owner of its place at `root`, and for that
+/// folder's group if it may write there. Only root can give a file away, and some file systems have
+/// no permissions at all, so to fail is no error.
+fn give_to_owner(root: &Path, file: &File, mode_if_shared: u32) {
+    let Ok(place) = root.metadata() else { return };
+    let _ = fchown(file, Some(place.uid()), None);
+    let is_shared = fchown(file, None, Some(place.gid())).is_ok() && place.mode() & 0o020 != 0;
+    let mode = if is_shared { mode_if_shared } else { mode_if_shared & 0o700 };
+    let _ = file.set_permissions(Permissions::from_mode(mode));
+}
+
+/// A durable file of `bytes` beside `path`.
+fn draft(root: &Path, path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     let mut draft = tempfile::Builder::new()
         .prefix(".draft-")
         .permissions(Permissions::from_mode(0o600))
         .tempfile_in(path.parent().unwrap_or(path))?;
+    give_to_owner(root, draft.as_file(), 0o660);
     draft.write_all(bytes)?;
     draft.as_file().sync_all().map(|()| draft)
 }

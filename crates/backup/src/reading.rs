@@ -6,7 +6,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Contents, Version};
 use skyweave_protocol::SegmentRows;
 
-use crate::manifest::{self, Manifest};
+use crate::manifest::{self, Listed, Manifest};
 use crate::{FILES_AT_ONCE, Place, segment_file};
 
 /// A back-up whose manifest is sound.
@@ -20,12 +20,7 @@ impl Backup {
     ///
     /// If several were taken at that version, this is the whole one that reaches furthest back.
     pub async fn open(place: Place, version: Option<Version>) -> Result<Self> {
-        let mut manifests = manifest::list(&place).await?;
-        let mut versions = Vec::from_iter(manifests.iter().rev().map(|of| of.origin.version));
-        versions.dedup();
-        let version = version.or(versions.first().copied());
-        manifests.retain(|listed| Some(listed.origin.version) == version);
-
+        let (place, manifests) = locate(place, version).await?;
         let mut ranked = Vec::new();
         if manifests.len() > 1 {
             for listed in &manifests {
@@ -41,14 +36,13 @@ impl Backup {
             }
         }
         // There is no choice, or else none is whole. Any damage is named when it is reached.
-        let Some(listed) = ranked.first().map(|(_, listed)| *listed).or(manifests.first()) else {
-            let newest = versions.iter().take(20).map(Version::to_string);
-            return Err(Error::NotFound(match newest.collect::<Vec<_>>().join(", ").as_str() {
-                "" => format!("{place} has no whole back-up; check the path, or back up again"),
-                some => format!("{place} has no back-up of that version; choose one of {some}"),
-            }));
-        };
+        let listed = ranked.first().map_or(&manifests[0], |(_, listed)| *listed);
         Ok(Self { manifest: listed.read(&place).await?, place })
+    }
+
+    /// Succeeds if there is a back-up for [`Backup::open`] to read. This reads none of it.
+    pub async fn require(place: Place, version: Option<Version>) -> Result<()> {
+        locate(place, version).await.map(drop)
     }
 
     /// What it has.
@@ -67,6 +61,34 @@ impl Backup {
         };
         stream::iter(files).map(read).buffered(FILES_AT_ONCE).boxed()
     }
+}
+
+/// The one or more manifests of `version`, and where they are.
+async fn locate(place: Place, version: Option<Version>) -> Result<(Place, Vec<Listed>)> {
+    let found = manifests_of(&place, version).await;
+    if let (Err(Error::NotFound(_)), Some(former)) = (&found, place.former())
+        && let Ok(manifests) = manifests_of(&former, version).await
+    {
+        return Ok((former, manifests));
+    }
+    Ok((place, found?))
+}
+
+/// Those of `version`, or else of the newest. It fails if there is none.
+async fn manifests_of(place: &Place, version: Option<Version>) -> Result<Vec<Listed>> {
+    let mut manifests = manifest::list(place).await?;
+    let mut versions = Vec::from_iter(manifests.iter().rev().map(|of| of.origin.version));
+    versions.dedup();
+    let version = version.or(versions.first().copied());
+    manifests.retain(|listed| Some(listed.origin.version) == version);
+    if !manifests.is_empty() {
+        return Ok(manifests);
+    }
+    let newest = versions.iter().take(20).map(Version::to_string);
+    Err(Error::NotFound(match newest.collect::<Vec<_>>().join(", ").as_str() {
+        "" => format!("{place} has no whole back-up; check the path, or back up again"),
+        some => format!("{place} has no back-up of that version; choose one of {some}"),
+    }))
 }
 
 /// What was read, unless it is damaged. A failure that may pass is no reason to choose another.

@@ -1,7 +1,7 @@
 //! Taking a back-up: the segments that its place lacks, and then the manifest.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::channel::mpsc;
@@ -38,14 +38,24 @@ struct Kept {
 }
 
 /// Backs up the latest version. `progress` is told of each segment's rows, and of how many all have.
+///
+/// The attempts at one back-up share a `horizon`: the oldest version when the first of them began.
 pub async fn back_up(
     gateway: Arc<dyn Service>,
     place: &Place,
+    horizon: &OnceLock<Version>,
     progress: impl Fn(u64, u64),
 ) -> Result<Summary> {
     let (want, wanted) = mpsc::unbounded();
     let Shipment { contents, mark, segments } =
         gateway.clone().back_up(wanted.map(Ok).boxed()).await?;
+    // A later version will do, but only with all the older ones that there were.
+    if contents.horizon > *horizon.get_or_init(|| contents.horizon) {
+        return Err(Error::Unavailable(format!(
+            "the back-up was interrupted, and the versions before {} have expired since it began; run it again to back up what there is now",
+            contents.horizon
+        )));
+    }
     let origin = contents.origin;
     let source = Source { gateway: &gateway, has_marks: mark.is_some() };
     ownership::check_source(place, &contents, source).await?;

@@ -1,6 +1,7 @@
 //! Backing up and restoring. The files are this process's to read and write, and never a gateway's.
 
 use std::path::{Path, absolute};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -11,6 +12,7 @@ use skyweave_protocol::{Patience, Shipment};
 
 use crate::doubt::Doubt;
 use crate::gateways::{GatewayPeer, Persistence};
+use crate::runtime::Runtime;
 use crate::{Call, Sky};
 
 /// An attempt that fails is followed by others for this long, which outlasts a gateway's restart.
@@ -25,15 +27,33 @@ impl Sky {
             return Err(invalid!("{destination} is a store's own folder; back up to another"));
         }
         let (place, progress) = (&Place::new(destination)?, &call.progress.clone());
+        let horizon = &OnceLock::new();
         let attempt = |gateway: GatewayPeer| {
             progress.restart(&[]);
-            skyweave_backup::back_up(gateway.far.clone(), place, |rows, all| {
+            skyweave_backup::back_up(gateway.far.clone(), place, horizon, |rows, all| {
                 progress.copied(rows, all)
             })
         };
         self.0
             .runtime
             .wait(&mut call, self.0.session.gateways.call(Patience::LONG, PERSISTENCE, attempt))
+    }
+
+    /// Succeeds if it is worth making a store in `folder` in order to [restore](Sky::restore) there.
+    pub fn check_restore(
+        source: &str,
+        version: Option<Version>,
+        folder: &Path,
+        mut call: Call,
+    ) -> Result<()> {
+        let (source, target) = (Place::new(source)?, folder.to_string_lossy());
+        Runtime::new()?.wait(&mut call, async {
+            Backup::require(source, version).await?;
+            match Backup::require(Place::new(&target)?, None).await {
+                Ok(()) => Err(invalid!("{target} holds back-ups; restore into a new folder")),
+                Err(_) => Ok(()),
+            }
+        })
     }
 
     /// Restores the back-up that was taken at `version`, or else the newest, all or nothing.

@@ -445,7 +445,11 @@ impl Catalogs {
         let mut freed = Vec::new();
         for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
             if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
-                freed.extend(catalog.segments.iter().cloned());
+                match self.rules {
+                    Rules::Current => freed.extend(catalog.stored().cloned()),
+                    // Key files were garbage at once, and so did not hold up a node's release.
+                    Rules::OfFormat11 => freed.extend(catalog.segments.iter().cloned()),
+                }
             } else {
                 freed.extend(catalog.expire(horizon));
                 self.by_creation.insert(created, catalog);

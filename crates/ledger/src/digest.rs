@@ -1,7 +1,7 @@
 //! Digests of what the catalogs held at each version, which tell a store from a copy of its folder
 //! that has gone its own way.
 //!
-//! A digest is a sum of hashes, of the name, the columns, the batches and the retractions of each
+//! A digest is a sum of hashes, of the name, the columns and their roles, the batches and the retractions of each
 //! catalog that the version has. The ledger never changes any of those while it keeps the version. Nothing about
 //! segments goes in, for merging and repair do change them. The batches' hashes are added up in their
 //! [totals](crate::Totals). The other sums are made again when a checkpoint or a back-up is read.
@@ -65,7 +65,12 @@ impl Sums {
 fn digest_of<'a>(catalogs: impl Iterator<Item = &'a Catalog>, version: Version) -> Result<Digest> {
     let mut digest = 0_u64;
     for catalog in catalogs.filter(|catalog| catalog.is_in(version)) {
-        let sum = catalog.sums.at(version).wrapping_add(catalog.totals_at(version)?.sum);
+        let mut sum = catalog.sums.at(version).wrapping_add(catalog.totals_at(version)?.sum);
+        // The sums have only its first name.
+        let name = catalog.name_at(version);
+        if name != catalog.name_at(Version(0)) {
+            sum = xxh3_64_with_seed(name.as_bytes(), sum);
+        }
         digest = digest.wrapping_add(xxh3_64(&sum.to_le_bytes()));
     }
     Ok(Digest(digest))
@@ -99,7 +104,10 @@ impl State {
 }
 
 fn hash_heading(name: &String, layout: &Layout) -> u64 {
-    let roles = [layout.id, layout.ra, layout.dec].map(|column| (column as u64).to_le_bytes());
+    let motion = layout.motion.columns.iter().flat_map(|(&quantity, &at)| [quantity as usize, at]);
+    let declared = layout.motion.is_declared.then_some(1);
+    let roles = [layout.id, layout.ra, layout.dec].into_iter().chain(motion).chain(declared);
+    let roles = Vec::from_iter(roles.map(|number| (number as u64).to_le_bytes()));
     let names = layout.schema.fields().iter().map(|field| field.name()).chain([name]);
     // The same bits mean other values in another type. A nested type is spelled out by its leaves.
     let kinds = layout.schema.flattened_fields().into_iter().map(|field| field.data_type());

@@ -84,14 +84,16 @@ impl Ledger {
         self.log.absent_members().await
     }
 
-    /// As [`Log::last_mark`].
+    /// As [`Log::last_mark`]. A cluster's log has no marks, so its state gives them.
     pub async fn last_mark(&self) -> Result<Option<Mark>> {
-        self.log.last_mark().await
+        let state = self.known();
+        Ok(self.log.last_mark().await?.or_else(|| state.mark_at(state.position)))
     }
 
     /// As [`Log::has_had`].
     pub async fn has_had(&self, mark: Mark) -> Result<bool> {
-        self.log.has_had(mark).await
+        Ok(self.log.has_had(mark).await?
+            || self.latest().await?.mark_at(mark.position) == Some(mark))
     }
 
     /// The state to fold the log into, if the entries outweigh `least_bytes` and the last

@@ -45,6 +45,7 @@ mod segments;
 mod shapes;
 mod sizes;
 mod spots;
+mod starts;
 mod state;
 mod stretches;
 mod table_weight;

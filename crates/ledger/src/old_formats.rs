@@ -210,6 +210,7 @@ impl From<State> for today::State {
         Self {
             calls: Default::default(),
             closed_calls: Default::default(),
+            starts: Default::default(),
             foundings: Default::default(),
             turns: Default::default(),
             position: old.position,

@@ -11,12 +11,13 @@ use crate::table_weight::least_bytes_of_table;
 pub(crate) enum Rules {
     #[default]
     Current,
-    /// These differ in four ways:
+    /// These differ in these ways:
     ///
     /// - A batch in a log segment needed no room, unless it created its catalog.
     /// - A table's bytes were [shared out evenly](Owner::counted_evenly) among its rows.
     /// - The drop of a shared table spared the loads that had begun since it was asked for.
     /// - A new catalog took the grants of such a load.
+    /// - An expired catalog's key files were not kept for the work that was under way.
     OfFormat11,
 }
 

@@ -13,6 +13,7 @@ use crate::groups::{InLog, LatestVerdicts};
 use crate::objects::{Foundings, check_not_companion};
 use crate::old_rules::Rules;
 use crate::proofs::Proofs;
+use crate::starts::Starts;
 use crate::teams::Teams;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
@@ -59,6 +60,8 @@ pub struct State {
     pub turns: Turns,
     /// The calls whose attempts can no longer take effect.
     pub(crate) closed_calls: ClosedCalls,
+    /// What tells this cluster from a copy of its folders.
+    pub(crate) starts: Starts,
 }
 
 /// One process's time as steward.
@@ -192,9 +195,7 @@ impl State {
                 self.check_has_reached(as_of)?;
                 self.closed_calls.close(call, as_of, self.version(), self.calendar.now)?
             }
-            Entry::Doubt(doubts) => {
-                doubts.into_iter().for_each(|of| self.proofs.doubt(of, position))
-            }
+            Entry::Doubt(doubts) => doubts.into_iter().for_each(|of| self.doubt(of)),
             Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
             Entry::Place(cells) => self.place(cells, Teams::of),

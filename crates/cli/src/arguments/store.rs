@@ -4,7 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use skyweave_client::{Call, Health, Sky, TilingPolicy};
+use skyweave_client::{Call, Health, Sky, TilingPolicy, Version};
 use skyweave_error::{Result, invalid};
 
 use super::values;
@@ -46,6 +46,14 @@ impl StoreOptions {
         self.reach(|folder, call| Sky::open_within(folder, TilingPolicy::default(), call))
     }
 
+    /// A restore from or to the wrong place must leave no store behind.
+    pub(crate) fn open_to_restore(&self, source: &str, version: Option<Version>) -> Result<Sky> {
+        self.reach(|folder, call| {
+            Sky::check_restore(source, version, folder, self.watch().call())?;
+            Sky::open_within(folder, TilingPolicy::default(), call)
+        })
+    }
+
     pub(crate) fn health(&self) -> Result<Health> {
         match self.store_and_url() {
             (Some(folder), None) => Sky::examine(&folder, self.watch().call()),
@@ -62,7 +70,7 @@ impl StoreOptions {
         Watch::since(self.started, self.timeout)
     }
 
-    fn reach(&self, open: fn(&Path, Call) -> Result<Sky>) -> Result<Sky> {
+    fn reach(&self, open: impl FnOnce(&Path, Call) -> Result<Sky>) -> Result<Sky> {
         match self.store_and_url() {
             (Some(folder), None) => open(&folder, self.watch().call()),
             (None, Some(url)) => {

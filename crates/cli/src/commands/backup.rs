@@ -69,7 +69,7 @@ impl Backup {
 impl Restore {
     pub(crate) fn run(self) -> Result<()> {
         let (Self { source, at, json, store }, watch) = (&self, self.store.watch());
-        let sky = store.open_or_create()?;
+        let sky = store.open_to_restore(source, at.map(Version))?;
         // An interrupted restore must live to say whether it is in doubt.
         signals::defer();
         let version = sky.restore(source, at.map(Version), watch.call_with_bar("restoring"))?;

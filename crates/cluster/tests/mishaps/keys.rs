@@ -211,6 +211,17 @@ async fn a_retraction_that_a_filing_overtakes_still_succeeds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_key_files_of_an_expired_catalog_are_kept_for_a_back_up_that_is_under_way() {
+    let site = aged(1, 4).await;
+    let (needed, gateway) = (stars(&site).await, site.gateway());
+    let dropped = gateway.clone().change(Change::Drop("stars".into()), Version(4).into());
+    let dropped = dropped.await.unwrap();
+    gateway.change(Change::Expire(dropped), dropped.into()).await.unwrap();
+    let state = site.state().await;
+    assert!(needed.stored().all(|segment| state.kept().any(|(_, kept)| kept == segment.id)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_key_file_never_passes_for_empty() {
     let site = aged(3, 4).await;
     let stars = stars(&site).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Holders, Layout, Members, Placement, Segment};
+use skyweave_ledger::{Holders, Layout, Members, Placement, Segment, Version};
 use skyweave_protocol::Shipment;
 use skyweave_store::{SegmentId, budget};
 
@@ -30,6 +30,15 @@ fn with_object_ids(segment: &Segment, rows: RecordBatch) -> Result<RecordBatch> 
     RecordBatch::try_new(schema, columns).map_err(Error::internal)
 }
 
+fn failure_of(id: SegmentId, dropped: Option<Version>) -> String {
+    let remedy = dropped.map(|at| {
+        format!(
+            " of a dropped catalog (if it is lost for good, run `skyweave expire --before {at}`)"
+        )
+    });
+    format!("cannot back up segment {id}{}", remedy.unwrap_or_default())
+}
+
 impl Gateway {
     pub(in crate::gateway) async fn ship(
         self: Arc<Self>,
@@ -49,7 +58,10 @@ impl Gateway {
         let (contents, mark) = (state.contents()?, self.roster.ledger.last_mark().await?);
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| {
-                (segment.id, (catalog.layout_stored(segment).clone(), segment.clone()))
+                (
+                    segment.id,
+                    (catalog.layout_stored(segment).clone(), segment.clone(), catalog.dropped),
+                )
             })
             .collect();
         let read = move |id| {
@@ -57,11 +69,10 @@ impl Gateway {
             let (gateway, members) = (self.clone(), state.members.clone());
             let found = known.get(&id).cloned();
             start(async move {
-                let (layout, segment) =
+                let (layout, segment, dropped) =
                     found.ok_or_else(|| invalid!("this version has no segment {id}"))?;
                 let rows = gateway.read_whole(&members, &layout, &segment).await;
-                let unread =
-                    |error: Error| error.within(format_args!("cannot back up segment {id}"));
+                let unread = |error: Error| error.within(failure_of(id, dropped));
                 Ok((id, with_object_ids(&segment, rows.map_err(unread)?)?))
             })
         };

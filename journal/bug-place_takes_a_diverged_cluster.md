@@ -1,0 +1,16 @@
+# A place accepted a copy of its cluster that had gone its own way
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** A cluster was put back to an older copy of all its folders, took another batch, and dropped and expired that catalog. Its back-up then joined those of the first history.
+
+**Cause.** A cluster had no marks of who wrote an entry, and the checks that stood in for them passed whatever they could not tell.
+
+**Fix.** The ledger's state keeps the position and the random incarnation of each start of a node (`ledger/src/starts.rs`). A copy has to start its nodes, so the last start before an entry is that entry's mark.
+Raft's own checksums could not serve, for they go when the log is folded.
+
+**Test.** `test_a_place_tells_its_cluster_from_a_copy_though_both_have_forgotten_a_catalog`, in `tests/backup/test_clusters.py`.
+
+**Cost.** Checkpoints of format 12 have one more list, of up to 65,536 starts. No verdict depends on it.
+
+**What remains.** While a place's newest back-up is an earlier release's, it has no mark, and the old checks apply.
