@@ -23,3 +23,8 @@ entries is refused too, if its original has folded its log twice since. It must 
 
 **Independent check.** A later one looked for honest stores that are now refused. A store of the real `5aa71dc` with 3,700 batches took 5,600 more, was folded until its old entries were trimmed, and opened each time with all its rows.
 But [one whose `segments/last-entry` belongs to another user was refused](bug-store_first_opened_by_root_is_refused.md) after two folds, which has since been mended.
+
+**Keeping the rows.** If no later build had opened a store of that commit, an older copy's ledger was still accepted there, and the later batches were swept. To refuse it is impossible,
+for that build left the very same files after an ingest that was killed just before its commit. So while a ledger's last entry has no writer, the packs that it has never heard of are
+moved to `segments/unclaimed`, and not deleted. The test is `test_a_ledger_of_a_build_that_left_no_witness_deletes_no_pack_that_it_never_knew`, in `tests/embedded/test_evidence.py`.
+It uses a store that was made to look like that commit's, and not the real program.

@@ -13,6 +13,7 @@
 - A store whose ledger has hard links first gives itself its own ledger, journal and position. So snapshots and their original can each be read and written.
 
 To tidy only for writers would have been simpler. But the manual promises that an opening frees space, and one batch sent to the copy would still have ruined the original.
+The first version compared the ledgers' paths, and so refused a store that was mounted at a second path. It now compares their folders' identities.
 
 **Test.** Four tests of linked copies, in `tests/embedded/test_copies.py`.
 

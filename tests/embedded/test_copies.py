@@ -11,6 +11,7 @@ import pytest
 
 import skyweave
 from tests.embedded import child
+from tests.embedded.test_disk import SMALL_DISK, mounted
 from tests.embedded.test_processes import READER
 from tests.embedded.test_wrong_ledger import STAR, fill
 from tests.local_cluster import BINARY, eventually
@@ -67,16 +68,21 @@ def test_a_copy_that_shares_one_part_is_refused_until_its_original_has_gone(tmp_
     shutil.copytree(store, tmp_path / "whole")
     assert rows_in(tmp_path / "whole") == 100 * BATCHES
     shutil.rmtree(store)
+    with pytest.raises(skyweave.Unavailable, match=f"delete {copy}/segments/home"):
+        fill(copy, 1)
+    (copy / "segments/home").unlink()
     fill(copy, 1)
     assert rows_in(copy) == 100 * (BATCHES + 1)
     assert len(list(copy.glob("segments/*.pack"))) < BATCHES
 
 
-@pytest.mark.parametrize("original", ["moved", "of an earlier release"])
+@pytest.mark.parametrize("original", ["moved", "replaced", "of an earlier release"])
 def test_a_linked_copy_whose_original_is_unknown_is_read_without_being_tidied(tmp_path, original):
     store, copy = linked_store(tmp_path, "segments")
     if original == "moved":
         store = store.rename(tmp_path / "moved")
+    elif original == "replaced":
+        store, copy = store.rename(tmp_path / "moved"), copy.rename(store)
     else:
         (store / "segments/home").unlink(missing_ok=True)
     assert rows_in(copy) == 100 * BATCHES
@@ -95,12 +101,45 @@ def test_a_store_and_its_hard_linked_snapshots_each_go_their_own_way(tmp_path, o
     assert {rows_in(tmp_path / store) for store in order} == {100 * (BATCHES + 1)}
 
 
+def test_a_store_parts_from_its_newest_snapshot_though_an_older_one_is_open(tmp_path):
+    for snapshot in "older", "newest":
+        fill(tmp_path / "store", 1)
+        shutil.copytree(tmp_path / "store", tmp_path / snapshot, copy_function=os.link)
+    with skyweave.open(tmp_path / "older"):
+        fill(tmp_path / "store", 1)
+    assert rows_in(tmp_path / "newest") == 200
+
+
+def test_a_renamed_store_can_make_room_though_its_segments_link_to_a_full_disk(tmp_path):
+    store, disk = tmp_path / "store", tmp_path / "disk"
+    store.mkdir()
+    disk.mkdir()
+    (store / "segments").symlink_to(disk)
+    with mounted(disk, *SMALL_DISK):
+        fill(store, 1)
+        store = store.rename(tmp_path / "renamed")
+        with pytest.raises(OSError, match="No space"):
+            (disk / "filler").write_bytes(bytes(20 << 20))
+        with skyweave.open(store) as sky:
+            sky.expire(sky.drop("stars"))
+        skyweave.open(store).close()
+        assert not list(disk.glob("*.pack"))
+
+
 def test_a_hard_linked_snapshot_is_refused_while_its_original_is_open(tmp_path):
     with skyweave.open(tmp_path / "store") as sky:
         sky.ingest("stars", STAR)
         shutil.copytree(tmp_path / "store", tmp_path / "snapshot", copy_function=os.link)
         with pytest.raises(skyweave.Unavailable, match="through a link"):
             skyweave.open(tmp_path / "snapshot")
+
+
+def test_a_store_that_is_mounted_at_a_second_path_is_no_linked_copy(tmp_path):
+    fill(tmp_path / "store", 1)
+    (alias := tmp_path / "alias").mkdir()
+    with mounted(alias, "--bind", tmp_path / "store"):
+        fill(alias, 1)
+    assert rows_in(tmp_path / "store") == 200
 
 
 def test_a_reader_is_refused_once_its_mirror_has_been_refreshed_in_place(tmp_path):

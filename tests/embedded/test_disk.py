@@ -2,6 +2,8 @@
 
 import mmap
 import signal
+import subprocess
+from contextlib import contextmanager
 
 import astropy.units as u
 import mocpy
@@ -13,7 +15,9 @@ import pytest
 import skyweave
 from tests import brute_force
 from tests.embedded import child
+from tests.local_cluster import BINARY, eventually
 from tests.skies import all_sky, crowds, rows_of
+from tests.web.sites import serve
 
 FULL_DISK = """
     import resource
@@ -52,6 +56,55 @@ def test_a_write_on_a_full_disk_leaves_no_file(tmp_path, file):
     assert "disk is full" in message
     assert file in message
     assert [path.name for path in tmp_path.iterdir()] == ["store"]
+
+
+def test_a_store_is_served_though_its_first_server_met_a_full_disk(tmp_path):
+    skyweave.open(tmp_path).close()
+    line = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$0" serve --store "$1"', BINARY, tmp_path]
+    assert "secrets" in subprocess.run(line, capture_output=True, text=True).stderr
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        assert not skyweave.connect(served["url"], served["token"]).catalogs()
+
+
+@contextmanager
+def mounted(folder, *what):
+    if subprocess.run(["mount", *what, folder]).returncode:
+        pytest.skip("it needs the right to mount")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+SMALL_DISK = "-t", "tmpfs", "-o", "size=12m", "disk"
+
+
+def test_an_opening_frees_garbage_though_there_is_no_room_to_write_to_the_ledger(tmp_path):
+    with mounted(tmp_path, *SMALL_DISK):
+        with skyweave.open(tmp_path) as sky:
+            sky.ingest("stars", all_sky(1, 100))
+            sky.ingest("mistake", all_sky(2, 10_000))
+            sky.expire(sky.drop("mistake"))
+        with pytest.raises(OSError, match="No space"):
+            (tmp_path / "filler").write_bytes(bytes(20 << 20))
+        with skyweave.open(tmp_path) as sky:
+            sky.ingest("stars", all_sky(3, 100))
+            assert len(sky.search("stars").to_arrow()) == 200
+
+
+def test_a_store_that_is_full_of_its_own_garbage_frees_it_while_it_is_open(tmp_path):
+    def is_stored():
+        try:
+            return sky.ingest("stars", rows, key="again")
+        except skyweave.Unavailable as error:
+            assert "full" in str(error)
+
+    with mounted(tmp_path, *SMALL_DISK), skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", rows := all_sky(1, 170_000))
+        sky.expire(sky.drop("stars"))
+        assert not is_stored()
+        # So few tries add too few entries for the store to be tidied in the usual way.
+        eventually(is_stored, within_seconds=60, every_seconds=5.5)
 
 
 def flip_bits(pack):

@@ -11,7 +11,7 @@ import pytest
 import skyweave
 from tests.backup.test_files import flip
 from tests.embedded.test_copies import rows_in
-from tests.embedded.test_wrong_ledger import described, fill, parted
+from tests.embedded.test_wrong_ledger import as_of_an_earlier_build, described, fill, parted
 from tests.local_cluster import BINARY
 from tests.skies import all_sky
 from tests.web.sites import serve
@@ -48,6 +48,16 @@ def test_a_witness_that_cannot_be_read_does_not_vouch_for_an_older_ledger(tmp_pa
     with pytest.raises(skyweave.Unavailable, match=witness):
         skyweave.open(ours)
     assert packs_of(ours) == before
+
+
+def test_a_ledger_of_a_build_that_left_no_witness_deletes_no_pack_that_it_never_knew(tmp_path):
+    ours, copy = parted(tmp_path)
+    [later] = {pack.name for pack in packs_of(ours)} - {pack.name for pack in packs_of(copy)}
+    for store in ours, copy:
+        as_of_an_earlier_build(store)
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    assert [rows_in(ours), rows_in(ours)] == [5, 5]
+    assert os.listdir(ours / "segments/unclaimed") == [later]
 
 
 @pytest.mark.parametrize("has_mount_point", [True, False])
@@ -95,6 +105,16 @@ def test_a_served_store_mends_its_ledger_before_it_is_called_healthy(tmp_path, t
         assert check_health(served).returncode == 0
     fill(tmp_path, 1)
     assert rows_in(tmp_path) == 300
+
+
+def test_a_served_store_mends_the_name_of_its_last_writer_too(tmp_path):
+    fill(tmp_path, 2)
+    [note] = (tmp_path / "segments/last-entry").iterdir()
+    writer = int(note.name.split("-by-")[1]).to_bytes(8)
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        flip(ledger := tmp_path / "ledger.sqlite", ledger.read_bytes().index(writer) + 3)
+        assert check_health(served).returncode == 0
+    assert rows_in(tmp_path) == 200
 
 
 def test_a_ledger_that_cannot_be_mended_takes_no_batch_and_can_still_be_backed_up(tmp_path):

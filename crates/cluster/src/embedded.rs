@@ -5,8 +5,10 @@
 //! garbage is deleted by whichever process opens the store alone, or is for now its only user.
 
 mod collector;
+mod hard_links;
 mod home;
 mod ledger_check;
+mod unclaimed;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{EmbeddedLog, Ledger, State};
+use skyweave_ledger::{EmbeddedLog, Ledger, Log, State};
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder};
@@ -23,6 +25,7 @@ use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::collector::Collector;
+use self::home::Standing;
 pub(crate) use self::ledger_check::LedgerCheck;
 use crate::{Gateway, Limits, Settings, StorageNode, StoreLock, Upkeep, Workers};
 
@@ -96,33 +99,8 @@ async fn open(
     let folder = std::path::absolute(folder).map_err(|cause| Error::writing(folder, &cause))?;
     let segments = folder.join(SEGMENTS_FOLDER);
     check_has_its_segments(&folder).await?;
-    // The anchor comes first, so the ledger's first look at it shows that all the parts are of one store.
-    let held = on_disk(&folder, |folder| {
-        let segments = folder.join(SEGMENTS_FOLDER);
-        create_folder(folder)?;
-        create_folder(&segments)?;
-        let (anchor, access) = (Anchor::open(&segments)?, Access::like(&folder.join(LEDGER_FILE)));
-        Ok((anchor, access, Arc::new(StoreLock::open(&segments, &folder.join("lock"), access)?)))
-    });
-    let (anchor, access, lock) = held.await?;
-    let is_alone = lock.try_alone();
-    if is_alone {
-        let lock = lock.clone();
-        let prepare = move |folder: &Path| {
-            // A store on a full disk can still be read.
-            if let Err(error) = home::part_from_snapshots(folder) {
-                tracing::warn!(%error, "cannot part the store from its hard links");
-            }
-            lock.end_opening()
-        };
-        on_disk(&folder, prepare).await?;
-    } else {
-        lock.share().await?;
-    }
-    let is_home = on_disk(&folder, home::check).await?;
-    if is_home && let Err(error) = on_disk(&folder, home::claim).await {
-        tracing::warn!(%error, "cannot note where the store is");
-    }
+    let (anchor, access, lock, is_alone) = lock_store(&folder).await?;
+    let is_home = on_disk(&folder, home::enter).await? == Standing::Home;
 
     let workers = Workers::default();
     let store =
@@ -141,6 +119,16 @@ async fn open(
     }
     let ledger = Ledger::new(log.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
+
+    let tidies = is_alone && is_home && purpose == Purpose::Use && state.cluster.is_some();
+    if tidies && log.last_mark().await?.is_none() {
+        let (store, state, lock) = (store.clone(), state.clone(), lock.clone());
+        let set_aside = move |folder: &Path| {
+            let _alone = lock;
+            unclaimed::set_aside(folder, &store, &state, access)
+        };
+        on_disk(&folder, set_aside).await?;
+    }
 
     let settings = Settings {
         name: NODE.to_owned(),
@@ -164,16 +152,48 @@ async fn open(
     let ledger = gateway.steward().roster.ledger.clone();
     gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
-        if state.cluster.is_some()
-            && is_home
-            && purpose == Purpose::Use
-            && let Err(error) = tidy(&gateway, store.clone(), log, lock.clone()).await
-        {
+        if tidies && let Err(error) = tidy(&gateway, store.clone(), log, lock.clone()).await {
             tracing::warn!(%error, "cannot tidy the store");
         }
         lock.share().await?;
     }
     Ok((gateway, lock, (node, store)))
+}
+
+/// Takes the locks of the store in `folder`, and says whether this process has it alone.
+async fn lock_store(folder: &Path) -> Result<(Anchor, Access, Arc<StoreLock>, bool)> {
+    // The anchor comes first, so the ledger's first look at it shows that all the parts are of one store.
+    let take = |folder: &Path| {
+        let segments = folder.join(SEGMENTS_FOLDER);
+        create_folder(folder)?;
+        create_folder(&segments)?;
+        let (anchor, access) = (Anchor::open(&segments)?, Access::like(&folder.join(LEDGER_FILE)));
+        let lock = Arc::new(StoreLock::open(&segments, &folder.join("lock"), access)?);
+        let is_alone = lock.try_alone();
+        if is_alone {
+            lock.end_opening()?;
+            // A store on a full disk can still be read.
+            if let Err(error) = hard_links::part(folder) {
+                tracing::warn!(%error, "cannot part the store from its hard links");
+            }
+        }
+        Ok((anchor, access, lock, is_alone))
+    };
+    let mut is_last_try = false;
+    loop {
+        let (anchor, access, lock, is_alone) = on_disk(folder, take).await?;
+        if !is_alone {
+            lock.share().await?;
+        }
+        // Whoever parts a store from its snapshots holds the locks of them all, and then replaces its own.
+        let held = lock.clone();
+        let is_own = move |folder: &Path| {
+            Ok(held.is_in_place() && !hard_links::is_linked(&folder.join("lock")))
+        };
+        if std::mem::replace(&mut is_last_try, true) || on_disk(folder, is_own).await? {
+            return Ok((anchor, access, lock, is_alone));
+        }
+    }
 }
 
 /// Does `work` at `path` on a thread of its own, so that whoever opens the store can give up. It may
@@ -271,23 +291,42 @@ async fn tidy(
     gateway.flush_on_opening().await;
     let tidied = gateway.steward().tidy_alone().await;
     log.set_tidying(false);
-    let state = tidied?;
+    let is_recorded = tidied.is_ok();
+    let state = match tidied {
+        Ok(state) => state,
+        Err(error) => {
+            tracing::warn!(%error, "cannot merge, or note what is garbage");
+            gateway.steward().roster.latest().await?
+        }
+    };
     let abandoned = CancellationToken::new();
     let _when_dropped = abandoned.clone().drop_guard();
     let sweep = move || {
         // If the caller gives up, others must still stay out until the sweep has stopped.
         let _alone = lock;
-        sweep(&store, &log, &state, Epoch(u64::MAX), &abandoned)
+        let kept = if is_recorded { kept_by(&state) } else { needed_alone(&store, state.clone()) };
+        sweep(&store, &log, &state, &kept, Epoch(u64::MAX), &abandoned)
     };
     spawn_blocking(sweep).await.map_err(Error::internal)?
 }
 
-/// Deletes what was written before `fence` and `state` has no use for. Once it is `abandoned`, this
+/// What a store that nobody else has open needs, even though its ledger keeps more. On a disk that
+/// is quite full, the ledger cannot let go of anything until some room has been made.
+fn needed_alone(store: &Store, mut state: State) -> BTreeSet<SegmentId> {
+    state.calendar.fence = Epoch(u64::MAX);
+    if state.replacements_to_see().into_iter().flatten().all(|segment| store.has(segment.id)) {
+        return state.catalogs.segments().map(|(_, segment)| segment.id).collect();
+    }
+    kept_by(&state)
+}
+
+/// Deletes what was written before `fence` and is not `kept`. Once it is `abandoned`, this
 /// stops after the current pack.
 fn sweep(
     store: &Store,
     log: &EmbeddedLog,
     state: &State,
+    kept: &BTreeSet<SegmentId>,
     fence: Epoch,
     abandoned: &CancellationToken,
 ) -> Result<()> {
@@ -301,7 +340,7 @@ fn sweep(
     // An earlier ledger needs what is about to go, so none may ever be accepted again.
     log.confirm_to_store()?;
     store.keep_position(state.position.0)?;
-    store.sweep_with_rests(fence, &kept_by(state), |_| !abandoned.is_cancelled()).map(drop)
+    store.sweep_with_rests(fence, kept, |_| !abandoned.is_cancelled()).map(drop)
 }
 
 fn kept_by(state: &State) -> BTreeSet<SegmentId> {

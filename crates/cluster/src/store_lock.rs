@@ -1,7 +1,8 @@
 //! How the processes that use an embedded store know of each other.
 
-use std::fs::{File, TryLockError};
-use std::io::Write;
+use std::fs::{File, Metadata, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -48,6 +49,13 @@ impl StoreLock {
     /// Whether nobody else uses the store. Either way, others may wait until it is shared.
     pub(crate) fn try_alone(&self) -> bool {
         self.files.iter().all(|(_, file)| file.try_lock().is_ok())
+    }
+
+    /// Whether its files are still those that their paths lead to.
+    pub(crate) fn is_in_place(&self) -> bool {
+        let inode = |file: io::Result<Metadata>| file.ok().map(|file| file.ino());
+        let mut all = self.files.iter().chain([&self.users]);
+        all.all(|(path, file)| inode(path.metadata()) == inode(file.metadata()))
     }
 
     /// Whether nobody else shares the store at this moment. Others may open it straight afterwards.

@@ -1,6 +1,6 @@
 //! The store: opening it, and adding to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
@@ -214,6 +214,13 @@ impl Store {
             // A pack that cannot be deleted only wastes space, and a sweep finds it again.
             let _ = self.packs.remove(name);
         }
+    }
+
+    /// The names of the files that belong to none of these `stagings`.
+    pub fn files_outside(&self, stagings: &BTreeSet<StagingId>) -> Vec<String> {
+        let others =
+            self.packs.names().into_iter().filter(|name| !stagings.contains(&name.staging));
+        others.map(|name| name.to_string()).collect()
     }
 
     /// How much is here, and how much room is left.

@@ -58,7 +58,14 @@ impl Collector {
         let _when_dropped = abandoned.clone().drop_guard();
         let sweep = move || {
             let _in_use = lock;
-            super::sweep(&store, &log, &state, state.calendar.fence, &abandoned)
+            super::sweep(
+                &store,
+                &log,
+                &state,
+                &super::kept_by(&state),
+                state.calendar.fence,
+                &abandoned,
+            )
         };
         let swept = spawn_blocking(sweep).await.map_err(Error::internal)?;
         *self.last.lock() = Instant::now();

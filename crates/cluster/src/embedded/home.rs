@@ -1,123 +1,161 @@
 //! Keeping one ledger to one folder of segments, though a copy of a store may share either by a link.
 //!
-//! Such a copy has the same contents as its original, so only the files' identities tell them apart.
-//! The segments remember the path of their store, which is their *home*. A folder that shares one
-//! of the two parts with that home, and not the other, would ruin it by tidying, and is refused.
+//! Such a copy has the same contents as its original, and would ruin it by tidying. So the segments
+//! remember their *home*: the path of their store, and which two folders held its ledger and them.
 
-use std::ffi::OsString;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::ffi::OsStr;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::EmbeddedLog;
-use skyweave_store::{Access, fresh_id};
+use skyweave_store::Access;
 
+use super::hard_links::{is_linked, replace};
 use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
 
 const HOME_FILE: &str = "segments/home";
-const JOURNAL_FILE: &str = "ledger.sqlite-journal";
+const PARTS: [&str; 2] = [SEGMENTS_FOLDER, LEDGER_FILE];
 
-/// The files that are changed in place. The ledger is last, for it shows whether the others are done.
-const CHANGING_FILES: [&str; 3] = ["segments/highest-position", JOURNAL_FILE, LEDGER_FILE];
+/// What a folder may do to the store that it leads to.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    /// Anything, for it is the home, or has no link.
+    Home,
+    /// It has a link, and the segments do not say whose they are. It is read without being tidied,
+    /// and becomes the home when it is written to.
+    Unproven,
+    /// It links to one part of a home that is no longer where it was. It may only be read.
+    Guest,
+}
 
-/// Gives the store in `folder` files of its own in place of hard links, so that nothing that it does
-/// reaches a snapshot. Nobody else may have the store open.
-pub(super) fn part_from_snapshots(folder: &Path) -> Result<()> {
-    let ledger = folder.join(LEDGER_FILE);
-    let is_linked =
-        |path: &PathBuf| path.symlink_metadata().is_ok_and(|of| of.is_file() && of.nlink() > 1);
-    if !is_linked(&ledger) {
-        return Ok(());
+#[derive(PartialEq)]
+struct Home {
+    /// The [`lasting_name`] of the folder that holds each of the [`PARTS`].
+    folders: [Vec<u8>; 2],
+    path: PathBuf,
+}
+
+impl Home {
+    fn at(folder: &Path) -> Result<Self> {
+        let path = folder.canonicalize().map_err(|cause| unreadable(folder, &cause))?;
+        let folders = [path.join(SEGMENTS_FOLDER), real_parent(&path, LEDGER_FILE)];
+        Ok(Self { folders: folders.map(|folder| lasting_name(&folder)), path })
     }
-    // This undoes any commit that was cut short, while the journal still goes with the ledger.
-    drop(EmbeddedLog::open(&ledger)?);
-    for path in CHANGING_FILES.map(|name| folder.join(name)).into_iter().filter(is_linked) {
-        let copied = File::open(&path).and_then(|old| replace(&path, old, Access::like(&ledger)));
-        copied.map_err(|cause| Error::writing(&path, &cause))?;
+
+    fn remembered_in(folder: &Path) -> Result<Option<Self>> {
+        let file = folder.join(HOME_FILE);
+        let bytes = match std::fs::read(&file) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(|cause| unreadable(&file, &cause))?,
+        };
+        let lines = Vec::from_iter(bytes.splitn(3, |byte| *byte == b'\n'));
+        let [segments, ledger, path] = lines[..] else { return Ok(None) };
+        Ok(Some(Self {
+            folders: [segments.into(), ledger.into()],
+            path: OsStr::from_bytes(path).into(),
+        }))
     }
+
+    /// To fail is no error, for a store on a full disk must still be able to make room.
+    fn remember(&self) {
+        if Self::remembered_in(&self.path).is_ok_and(|home| home.as_ref() == Some(self)) {
+            return;
+        }
+        let [segments, ledger] = &self.folders;
+        let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
+        let access = Access::like(&self.path.join(LEDGER_FILE));
+        if let Err(cause) = replace(&self.path.join(HOME_FILE), &bytes[..], access) {
+            tracing::warn!(%cause, "cannot note where the store is");
+        }
+    }
+
+    fn standing(&self) -> Result<Standing> {
+        let home = Self::remembered_in(&self.path)?;
+        // A copy may have taken the path of a home that was renamed. But in a file system's own
+        // snapshot even the folders' names are the same, and then the path has to decide.
+        let is_displaced = |home: &Self| {
+            home.folders == self.folders
+                && Self::at(&home.path).is_ok_and(|there| there.folders != home.folders)
+        };
+        if let Some(home) = home.as_ref().filter(|home| !is_displaced(home)) {
+            check_apart(&self.path, &home.path)?;
+        }
+        let is_same =
+            |part: usize| home.as_ref().is_some_and(|of| of.folders[part] == self.folders[part]);
+        let are_same = [0, 1].map(is_same);
+        if are_same == [true, true] {
+            return Ok(Standing::Home);
+        }
+        let parents = PARTS.map(|part| real_parent(&self.path, part));
+        parents.iter().try_for_each(|parent| check_apart(&self.path, parent))?;
+        Ok(match (are_same, parents.map(|parent| parent != self.path)) {
+            ([true, _], [true, _]) | ([_, true], [_, true]) => Standing::Guest,
+            (_, [false, false]) if !is_linked(&self.path.join(LEDGER_FILE)) => Standing::Home,
+            _ => Standing::Unproven,
+        })
+    }
+}
+
+/// The standing of a `folder` that is being opened. It fails if that is surely a linked copy.
+pub(super) fn enter(folder: &Path) -> Result<Standing> {
+    let own = Home::at(folder)?;
+    let standing = own.standing()?;
+    if standing == Standing::Home {
+        own.remember();
+    }
+    Ok(standing)
+}
+
+/// Makes a `folder` that is about to be written to the home of its segments, unless it may not be.
+pub(super) fn claim(folder: &Path) -> Result<()> {
+    let own = Home::at(folder)?;
+    if own.standing()? == Standing::Guest {
+        return Err(Error::Unavailable(format!(
+            "{0} has a link to a part of a store that was in another folder, so writing to it could ruin that one. Make a whole copy, as `cp -rL` does. If this is the only one now, delete {0}/{HOME_FILE}",
+            folder.display()
+        )));
+    }
+    own.remember();
     Ok(())
 }
 
-/// Fails if `folder` shares just one of its parts with another store. Otherwise it says whether it
-/// surely shares none. It cannot be sure of a link, unless it is the home of its segments.
-pub(super) fn check(folder: &Path) -> Result<bool> {
-    let own = folder.canonicalize().map_err(|cause| unreadable(folder, &cause))?;
-    let home = home_of(folder)?;
-    if home.as_ref() == Some(&own) {
-        return Ok(true);
-    }
-    let parts = [SEGMENTS_FOLDER, LEDGER_FILE];
-    let targets = parts.iter().filter_map(|part| own.join(part).canonicalize().ok());
-    let mut others = Vec::from_iter(targets.filter_map(|target| Some(target.parent()?.to_owned())));
-    others.retain(|other| *other != own);
-    let has_links =
-        !others.is_empty() || own.join(LEDGER_FILE).metadata().is_ok_and(|of| of.nlink() > 1);
-    for other in home.iter().chain(&others) {
-        let is_shared =
-            |part| identity(&other.join(part)).map(|of| Some(of) == identity(&own.join(part)));
-        let (shared, apart) = match parts.map(is_shared) {
-            [Some(true), Some(false)] => (SEGMENTS_FOLDER, LEDGER_FILE),
-            [Some(false), Some(true)] => (LEDGER_FILE, SEGMENTS_FOLDER),
-            // Hard links to one ledger are about to become two ledgers.
-            [Some(true), Some(true)] if ledger_path(other) != ledger_path(&own) => {
-                (SEGMENTS_FOLDER, LEDGER_FILE)
-            }
-            _ => continue,
-        };
-        let (folder, other) = (folder.display(), other.display());
-        return Err(Error::Unavailable(format!(
-            "{folder} shares `{shared}` with the store in {other} through a link, so using it would ruin that one. Make a whole copy, as `cp -rL` does. If this folder is to take the other's place, move {other}/{apart} away"
-        )));
-    }
-    Ok(!has_links)
-}
-
-/// Makes `folder` the home of its segments.
-pub(super) fn claim(folder: &Path) -> Result<()> {
-    check(folder)?;
-    let own = folder.canonicalize().map_err(|cause| unreadable(folder, &cause))?;
-    if home_of(folder)?.as_ref() == Some(&own) {
-        return Ok(());
-    }
-    let (path, access) = (folder.join(HOME_FILE), Access::like(&folder.join(LEDGER_FILE)));
-    replace(&path, own.as_os_str().as_bytes(), access).map_err(|of| Error::writing(&path, &of))
-}
-
-fn home_of(folder: &Path) -> Result<Option<PathBuf>> {
-    let path = folder.join(HOME_FILE);
-    match fs::read(&path) {
-        Ok(bytes) => {
-            Ok(Some(PathBuf::from(OsString::from_vec(bytes))).filter(|of| of.is_absolute()))
+/// Fails if there is a store in `other` that shares just one of its parts with that in `own`.
+fn check_apart(own: &Path, other: &Path) -> Result<()> {
+    let is_shared =
+        |part| identity(&other.join(part)).map(|of| Some(of) == identity(&own.join(part)));
+    let ledgers_folder = |store| identity(&real_parent(store, LEDGER_FILE));
+    let (shared, apart) = match PARTS.map(is_shared) {
+        [Some(true), Some(false)] => (SEGMENTS_FOLDER, LEDGER_FILE),
+        [Some(false), Some(true)] => (LEDGER_FILE, SEGMENTS_FOLDER),
+        // Hard links to one ledger are about to become two ledgers.
+        [Some(true), Some(true)] if ledgers_folder(other) != ledgers_folder(own) => {
+            (SEGMENTS_FOLDER, LEDGER_FILE)
         }
-        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-        Err(cause) => Err(unreadable(&path, &cause)),
-    }
+        _ => return Ok(()),
+    };
+    let (own, other) = (own.display(), other.display());
+    Err(Error::Unavailable(format!(
+        "{own} shares `{shared}` with the store in {other} through a link, so using it would ruin that one. Make a whole copy, as `cp -rL` does. If this folder is to take the other's place, move {other}/{apart} away, and delete {own}/{HOME_FILE}"
+    )))
 }
 
-fn ledger_path(folder: &Path) -> Option<PathBuf> {
-    folder.join(LEDGER_FILE).canonicalize().ok()
+/// The folder that a `part` of a `store` really lies in.
+fn real_parent(store: &Path, part: &str) -> PathBuf {
+    let target = store.join(part).canonicalize().ok();
+    target.as_deref().and_then(Path::parent).unwrap_or(store).to_owned()
 }
 
 fn identity(path: &Path) -> Option<(u64, u64)> {
     path.metadata().ok().map(|file| (file.dev(), file.ino()))
 }
 
-/// Puts a new file of these `contents` at `path`, atomically and durably. It is as open as the old one.
-fn replace(path: &Path, mut contents: impl Read, access: Access) -> io::Result<()> {
-    let draft = path.with_extension(format!("draft-{}", fresh_id()));
-    let mut write = || {
-        let mut file = access.open(File::options().write(true), &draft)?;
-        if let Ok(old) = path.metadata() {
-            let _ = fchown(&file, None, Some(old.gid()));
-            let _ = file.set_permissions(old.permissions());
-        }
-        io::copy(&mut contents, &mut file)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        File::open(path.parent().unwrap_or(path))?.sync_all()
-    };
-    write().inspect_err(|_| _ = fs::remove_file(&draft))
+/// What a folder keeps when it is renamed, and a copy does not get. Its device's number may change
+/// with any restart, and its inode may be used again, so this is its inode and its time of birth.
+fn lasting_name(folder: &Path) -> Vec<u8> {
+    let Ok(found) = folder.metadata() else { return Vec::new() };
+    let born = found.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    format!("{}-{}", found.ino(), born.unwrap_or_default().as_nanos()).into_bytes()
 }

@@ -69,6 +69,7 @@ impl LedgerCheck {
         let state = self.ledger.known();
         let checkpoint = spawn_blocking(move || Checkpoint::of(&state));
         self.ledger.fold(checkpoint.await.map_err(Error::internal)??).await?;
+        self.log.rewrite_last_writer().await?;
         self.log.check().await?;
         tracing::warn!(%damage, "the ledger was written again from memory; check the disk");
         Ok(())

@@ -1,9 +1,10 @@
 //! Reading the embedded log as its next opening will have to. A follower reads each entry only once.
 
+use rusqlite::TransactionBehavior::Immediate;
 use skyweave_error::{Error, Result};
 use tokio::task::spawn_blocking;
 
-use super::EmbeddedLog;
+use super::{EmbeddedLog, has_table};
 use crate::codec::decode;
 use crate::sizes::Checkpointed;
 use crate::{Entry, Log, Position, Stretch};
@@ -27,6 +28,23 @@ impl EmbeddedLog {
         self.damage.lock().is_some()
     }
 
+    /// Writes again who wrote the last entry, which is all that an opening needs besides a checkpoint.
+    /// Every call reads that page, so SQLite still has it as it was before it rotted.
+    pub async fn rewrite_last_writer(&self) -> Result<()> {
+        let rewrite = self.with(|connection| {
+            let transaction = connection.transaction_with_behavior(Immediate)?;
+            if has_table(&transaction, "writers")? {
+                let last =
+                    "DELETE FROM writers WHERE position = (SELECT max(position) FROM writers)
+                    RETURNING position, writer";
+                let row: (i64, i64) = transaction.query_row(last, [], |row| row.try_into())?;
+                transaction.execute("INSERT INTO writers VALUES (?, ?)", row)?;
+            }
+            transaction.commit()
+        });
+        rewrite.await
+    }
+
     async fn read_afresh(&self, head: Position) -> Result<()> {
         let path = self.path.clone();
         let open = move || {
@@ -38,6 +56,8 @@ impl EmbeddedLog {
             Self::open(&path)
         };
         let fresh = spawn_blocking(open).await.map_err(Error::internal)??;
+        let fresh = Self { witness: self.witness.clone(), ..fresh };
+        fresh.pin().await?;
         let mut reached = Position(0);
         while reached < head {
             let through = head.min(Position(reached.0 + ENTRIES_PER_READ));

@@ -226,3 +226,13 @@ fn a_pack_that_was_unreadable_is_unchecked_until_the_scrub_has_reached_its_end()
     let (lacking, usage) = real.store.take_stock(&[id(0)]);
     assert_eq!((lacking, usage.unchecked_bytes), (vec![], 0));
 }
+
+#[test]
+fn a_pack_that_is_touched_during_a_reading_is_not_taken_for_damaged() {
+    let real = Real::new();
+    let pack = real.pack(1, [0]);
+    let reading = real.store.read(id(0), &[0]).unwrap();
+    writable(&pack).set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(reading.confirm().is_err());
+    assert_eq!(real.store.lacks(&[id(0)]), []);
+}

@@ -1,7 +1,7 @@
 //! `skyweave serve`: a gateway's two ports, in front of an embedded store.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use skyweave_client::TilingPolicy;
@@ -58,6 +58,18 @@ pub(crate) struct Serve {
     limits: LimitOptions,
 }
 
+/// Makes the folder of `secrets` in `store` whole or not at all, for a later start trusts what it finds.
+fn create_whole_secrets(store: &Path, secrets: &Path) -> Result<()> {
+    let draft = tempfile::TempDir::with_prefix_in(".secrets-", store);
+    let draft = draft.map_err(|cause| Error::writing(secrets, &cause))?;
+    create_secrets(draft.path(), &[])?;
+    match std::fs::rename(&draft, secrets) {
+        // Another server of this store may have been quicker.
+        Err(cause) if !secrets.exists() => Err(Error::writing(secrets, &cause)),
+        _ => Ok(()),
+    }
+}
+
 impl Serve {
     pub(crate) fn run(self) -> Result<()> {
         check_exposure(self.listen, self.tls)?;
@@ -65,7 +77,7 @@ impl Serve {
         require_embedded(&self.store)?;
         let own = self.store.join("secrets");
         if self.secrets.is_none() && !own.exists() {
-            create_secrets(&own, &[])?;
+            create_whole_secrets(&self.store, &own)?;
         }
         let secrets = GatewaySecrets::load(self.secrets.as_ref().unwrap_or(&own))?;
         prepare_process(LevelFilter::WARN)?;

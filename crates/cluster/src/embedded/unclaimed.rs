@@ -1,0 +1,32 @@
+//! Keeping the packs that a ledger has never heard of, where nothing shows that it is their own.
+//!
+//! Commit 5aa71dc did not record who wrote an entry. So in one of its stores, the batches that the
+//! ledger of an older copy lacks look just like those of an ingest that was killed.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::State;
+use skyweave_store::{Access, Store};
+
+use super::{SEGMENTS_FOLDER, kept_by};
+
+const FOLDER: &str = "unclaimed";
+
+/// Moves such packs to where no sweep looks. Nobody else may have the store open.
+pub(super) fn set_aside(folder: &Path, store: &Store, state: &State, access: Access) -> Result<()> {
+    let known = BTreeSet::from_iter(kept_by(state).into_iter().map(|segment| segment.staging));
+    let (files, segments) = (store.files_outside(&known), folder.join(SEGMENTS_FOLDER));
+    let aside = segments.join(FOLDER);
+    for file in &files {
+        let made = if aside.is_dir() { Ok(()) } else { access.create_folder(&aside) };
+        let moved = made.and_then(|()| std::fs::rename(segments.join(file), aside.join(file)));
+        moved.map_err(|cause| Error::writing(&aside, &cause))?;
+    }
+    if !files.is_empty() {
+        let (files, folder) = (files.len(), aside.display());
+        tracing::warn!(files, %folder, "set aside files that the ledger does not name");
+    }
+    Ok(())
+}
