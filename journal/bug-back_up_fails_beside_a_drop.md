@@ -11,3 +11,6 @@
 **Test.** `test_a_back_up_goes_on_beside_a_drop_though_its_batches_are_in_key_files`, in `tests/backup/test_clusters.py`.
 
 **Cost.** In that case the contents are fetched once more.
+
+**Independent check.** A tester found that a rename, and a rename back between the two questions, was still refused. [Clusters now have marks](bug-place_takes_a_diverged_cluster.md),
+so those questions are asked only while a place's newest back-up is an earlier release's.

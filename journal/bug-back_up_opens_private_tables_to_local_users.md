@@ -11,3 +11,5 @@
 **Test.** `test_a_back_up_is_closed_to_the_machines_other_users`, in `tests/backup/test_files.py`.
 
 **Cost.** Another user can no longer copy or restore a back-up without being given it.
+
+**Independent check.** A tester of this fix found [roots_back_up_locks_the_owner_out_of_the_place](bug-roots_back_up_locks_the_owner_out_of_the_place.md).

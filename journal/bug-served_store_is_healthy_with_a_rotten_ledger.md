@@ -14,3 +14,5 @@ If it is damaged, the process writes a checkpoint from its memory and checks aga
 **Cost.** Unasked checks are at least ten seconds apart, and take at most a 500th of the time. One batch may wait for each. `health` reads the whole ledger.
 
 **What remains.** Rot between the last check and the end of the process is found only by the next opening. An embedded store has no second copy.
+
+**Independent check.** A tester of this fix found [rotten_table_of_writers_passes_health](bug-rotten_table_of_writers_passes_health.md), [idle_server_cannot_mend_anothers_entries](bug-idle_server_cannot_mend_anothers_entries.md).

@@ -185,3 +185,25 @@ def test_all_that_root_makes_in_a_users_store_belongs_to_that_user(tmp_path):
     )
     assert any(path.suffix == ".pack" for path in set(store.rglob("*")) - before)
     assert {(path.stat().st_uid, path.stat().st_gid) for path in store.rglob("*")} == {(user, user)}
+
+
+def test_a_store_that_had_no_room_to_part_from_its_snapshot_takes_no_batch(tmp_path):
+    with mounted(tmp_path, *SMALL_DISK):
+        fill(tmp_path / "store", 1)
+        shutil.copytree(tmp_path / "store", tmp_path / "snapshot", copy_function=os.link)
+        with pytest.raises(OSError, match="No space"):
+            (tmp_path / "filler").write_bytes(bytes(20 << 20))
+        with skyweave.open(tmp_path / "store") as sky:
+            (tmp_path / "filler").unlink()
+            with pytest.raises(skyweave.Unavailable, match="open the store again"):
+                sky.ingest("more", STAR)
+        fill(tmp_path / "store", 1)
+        assert rows_in(tmp_path / "snapshot") == 100
+
+
+def test_whoever_may_read_the_ledger_may_read_where_its_home_is(tmp_path):
+    fill(tmp_path, 1)
+    (tmp_path / "segments/home").unlink()
+    (tmp_path / "ledger.sqlite").chmod(0o664)
+    subprocess.run([BINARY, "catalogs", "--store", tmp_path], umask=0o077, check=True)
+    assert (tmp_path / "segments/home").stat().st_mode & 0o777 == 0o664

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -12,7 +13,7 @@ import skyweave
 from tests.backup.test_files import flip
 from tests.embedded.test_copies import rows_in
 from tests.embedded.test_wrong_ledger import as_of_an_earlier_build, described, fill, parted
-from tests.local_cluster import BINARY
+from tests.local_cluster import BINARY, eventually
 from tests.skies import all_sky
 from tests.web.sites import serve
 
@@ -135,3 +136,20 @@ def test_a_ledger_that_cannot_be_mended_takes_no_batch_and_can_still_be_backed_u
         subprocess.run([BINARY, "backup", vault, *access], check=True)
     subprocess.run([BINARY, "restore", vault, "--store", tmp_path / "new"], check=True)
     assert rows_in(tmp_path / "new") == 200
+
+
+def test_an_idle_server_mends_an_entry_that_another_process_wrote(tmp_path):
+    def bytes_read():
+        return int(Path(f"/proc/{served['pid']}/io").read_text().split()[1])
+
+    skyweave.open(tmp_path).close()
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        before = bytes_read()
+        with skyweave.open(tmp_path) as sky:
+            sky.ingest("stars", described(300_000))
+        # Its checks have read that entry, though nobody has asked it for anything.
+        eventually(lambda: bytes_read() > before + 600_000)
+        rot(tmp_path, "log", "entry")
+        # It is healthy once it has also scrubbed the other process's pack.
+        eventually(lambda: check_health(served).returncode == 0)
+    assert rows_in(tmp_path) == 1

@@ -111,9 +111,16 @@ async fn open(
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
     let (log, its_folder) = (log.witnessed_by(store.clone(), anchor), folder.clone());
-    // A store that may be a linked copy becomes the home of its segments only by being written to.
-    let log =
-        Arc::new(if is_home { log } else { log.guarded_by(move || home::claim(&its_folder)) });
+    let log = Arc::new(if is_alone && on_disk(&folder, hard_links::check_parted).await.is_err() {
+        log.guarded_by(move || {
+            hard_links::check_parted(&its_folder).and_then(|()| home::claim(&its_folder))
+        })
+    } else if !is_home {
+        // A store that may be a linked copy becomes the home of its segments only by being written to.
+        log.guarded_by(move || home::claim(&its_folder))
+    } else {
+        log
+    });
     if is_alone && log.lacks_only_tidying().await? && has_all_segments(&folder, &store).await? {
         log.forget_lacking_tidying().await?;
     }

@@ -24,24 +24,35 @@ pub(super) fn part(folder: &Path) -> Result<()> {
         drop(EmbeddedLog::open(&ledger)?);
     }
     for path in UNSHARED_FILES.map(|name| folder.join(name)).iter().filter(|of| is_linked(of)) {
-        let copied = File::open(path).and_then(|old| replace(path, old, Access::like(&ledger)));
+        let copied = File::open(path).and_then(|old| replace(path, old, &ledger));
         copied.map_err(|cause| Error::writing(path, &cause))?;
     }
     Ok(())
+}
+
+/// Fails if an entry of the store in `folder` would go into a snapshot too.
+pub(super) fn check_parted(folder: &Path) -> Result<()> {
+    if !is_linked(&folder.join(LEDGER_FILE)) {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!(
+        "{} shares its ledger with a snapshot, and could not copy it; free some space, and open the store again",
+        folder.display()
+    )))
 }
 
 pub(super) fn is_linked(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|file| file.is_file() && file.nlink() > 1)
 }
 
-/// Puts a new file of these `contents` at `path`, atomically and durably. It is as open as the old one.
-pub(super) fn replace(path: &Path, mut contents: impl Read, access: Access) -> io::Result<()> {
+/// Puts a new file of these `contents` at `path`, atomically and durably. It is as open as the `ledger`.
+pub(super) fn replace(path: &Path, mut contents: impl Read, ledger: &Path) -> io::Result<()> {
     let draft = path.with_extension(format!("draft-{}", fresh_id()));
     let mut write = || {
-        let mut file = access.open(File::options().write(true), &draft)?;
-        if let Ok(old) = path.metadata() {
-            let _ = fchown(&file, None, Some(old.gid()));
-            let _ = file.set_permissions(old.permissions());
+        let mut file = Access::like(ledger).open(File::options().write(true), &draft)?;
+        if let Ok(model) = ledger.metadata() {
+            let _ = fchown(&file, None, Some(model.gid()));
+            let _ = file.set_permissions(model.permissions());
         }
         io::copy(&mut contents, &mut file)?;
         file.sync_all()?;

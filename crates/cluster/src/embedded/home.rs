@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use skyweave_error::{Error, Result};
-use skyweave_store::Access;
 
 use super::hard_links::{is_linked, replace};
 use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
@@ -66,8 +65,8 @@ impl Home {
         }
         let [segments, ledger] = &self.folders;
         let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
-        let access = Access::like(&self.path.join(LEDGER_FILE));
-        if let Err(cause) = replace(&self.path.join(HOME_FILE), &bytes[..], access) {
+        let ledger = self.path.join(LEDGER_FILE);
+        if let Err(cause) = replace(&self.path.join(HOME_FILE), &bytes[..], &ledger) {
             tracing::warn!(%cause, "cannot note where the store is");
         }
     }

@@ -52,6 +52,8 @@ impl LedgerCheck {
         let began = Instant::now();
         // This comes first, so that a sender who gives up meanwhile gets through the next time.
         *next = began + TIME_BETWEEN_CHECKS;
+        // Only what is in memory can mend the file later. If this fails, the check says why.
+        let _ = self.ledger.latest().await;
         let checked = self.log.check().await;
         *next = began + TIME_BETWEEN_CHECKS.max(began.elapsed() * REST_PER_CHECK);
         match checked {
