@@ -138,6 +138,9 @@ def test_the_ledger_of_a_copy_is_refused_though_it_ends_in_the_same_entry(tmp_pa
             # A retraction's entry has its call's random number, and this one has none.
             sky.expire(2)
     last = "SELECT position, entry FROM log ORDER BY position DESC"
+    # Each call has a random name, which is all that the two last entries differ in.
+    position, entry = ask(ours, last)
+    edit(copy, f"UPDATE log SET entry = x'{entry.hex()}' WHERE position = {position}")
     assert ask(ours, last) == ask(copy, last)
     assert_refused_and_unharmed(
         ours, lambda ledger: shutil.copy(copy / "ledger.sqlite", ledger), "gone its own way"
