@@ -158,9 +158,11 @@ fn no_command_on_a_copy_of_a_clusters_folder_reaches_the_original() {
     assert!(Command::new("cp").arg("-a").args(parts).status().unwrap().success());
 
     site.fail("cluster up --dir copy", 6, "only one can run at a time");
-    for command in ["status --dir copy", "start --dir copy node-0", "add --dir copy"] {
+    processes(&site.cluster).iter().filter(|process| process["role"] == "ledger").for_each(kill);
+    for command in ["status --dir copy", "start --dir copy ledger-0", "add --dir copy"] {
         site.fail(&format!("cluster {command}"), 6, "a copy of it is running");
     }
+    site.succeed("cluster up --dir c");
     site.succeed("cluster down --dir copy");
     assert!(processes(&site.status()).iter().all(|process| process["alive"] == true));
 }

@@ -3,12 +3,16 @@
 //! They have the same addresses and secrets, so the processes of one would pass for those of another.
 //! Only one of them may therefore run at a time.
 
+use std::fs;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_security::LedgerSecrets;
 
+use super::folder::Folder;
+use super::life::Life;
 use super::ports::right_to_start;
 use super::readiness::{START_TIMEOUT, wait_until};
 use super::spawn::as_member;
@@ -43,8 +47,38 @@ impl LocalCluster {
         Ok(right)
     }
 
-    /// Fails if this cluster is down, and yet its url and its token would lead somewhere.
+    /// Fails if any process of a copy is running.
     pub(super) fn check_no_copy_runs(&self) -> Result<()> {
+        let place = match self.running_copy() {
+            Some(folder) => format!(" in {}", folder.display()),
+            None if self.is_down_yet_answers() => String::new(),
+            None => return Ok(()),
+        };
+        Err(Error::Unavailable(format!(
+            "cannot use the cluster in {}, because a copy of it is running{place}. {ONE_AT_A_TIME}",
+            self.folder.0.display()
+        )))
+    }
+
+    /// Another folder with the same secrets, in which a process was started at one of these addresses.
+    fn running_copy(&self) -> Option<PathBuf> {
+        let authority = |folder: &Folder| fs::read(folder.secrets().join("authority.pem")).ok();
+        let own = authority(&self.folder)?;
+        fs::read_dir("/proc").ok()?.flatten().find_map(|entry| {
+            let pid = entry.file_name().to_str()?.parse().ok()?;
+            let line = fs::read(entry.path().join("cmdline")).ok()?;
+            let address =
+                line.split(|byte| *byte == 0).skip_while(|word| word != b"--listen").nth(1)?;
+            self.processes().iter().find(|process| process.address.as_bytes() == address)?;
+            let folder = Folder(entry.path().join("cwd"));
+            let is_copy =
+                Life::of(pid).ok()?.runs_outside(&self.folder.0) && authority(&folder)? == own;
+            fs::read_link(folder.0).ok().filter(|_| is_copy)
+        })
+    }
+
+    /// This shows a copy that another user runs, whose folder cannot be seen.
+    fn is_down_yet_answers(&self) -> bool {
         let is_up = || self.processes().iter().any(|process| self.is_alive(process));
         let is_answered = || {
             let members = Vec::from_iter(self.with_role(Role::Ledger).map(as_member));
@@ -53,12 +87,6 @@ impl LocalCluster {
             names.is_ok_and(|names| !names.is_empty())
         };
         // Another command may start this very cluster meanwhile.
-        if is_up() || !is_answered() || is_up() {
-            return Ok(());
-        }
-        Err(Error::Unavailable(format!(
-            "the cluster in {} is down, and a copy of it is running. {ONE_AT_A_TIME}",
-            self.folder.0.display()
-        )))
+        !is_up() && is_answered() && !is_up()
     }
 }
