@@ -353,34 +353,34 @@ impl Files {
 
     /// What should be on the disk now.
     pub(crate) fn inventory(&self) -> Option<Inventory> {
-        let (label, _) = self.label.as_ref()?;
         let extents = self.chain.iter().map(|(extent, _)| *extent).collect();
-        Some(Inventory { ledger: label.ledger, extents })
+        Some(Inventory { label: self.label.clone()?, extents })
     }
 }
 
 /// The files that have been synced, for checking them while others are written.
 #[derive(Clone)]
 pub(crate) struct Inventory {
-    ledger: u64,
+    label: (Label, Span),
     pub(crate) extents: Vec<Extent>,
 }
 
 impl Inventory {
     /// Reads the label and one file back.
     pub(crate) async fn check(&self, disk: &dyn Disk, extent: Extent) -> io::Result<()> {
-        if format::decode_label(&disk.read(LABEL, usize::MAX).await?)?.0.ledger != self.ledger {
-            return Err(damage("the label is another ledger's"));
+        if format::decode_label(&disk.read(LABEL, usize::MAX).await?)? != self.label {
+            return Err(damage("the label is not the last that was written"));
         }
         let name = file_name(extent.number);
         let bytes = &disk.read(&name, extent.bytes).await?;
-        let mut records = Reader { ledger: self.ledger, number: extent.number, bytes }.records();
+        let mut records =
+            Reader { ledger: self.label.0.ledger, number: extent.number, bytes }.records();
         let is_sound = records.any(|(_, end)| end == extent.bytes);
         if is_sound { Ok(()) } else { Err(damage(format!("{name} fails its checksums"))) }
     }
 
-    /// Whether this file is still a part of the log.
-    pub(crate) fn has(&self, extent: Extent) -> bool {
-        self.extents.iter().any(|kept| kept.number == extent.number)
+    /// Whether the label is as it was `earlier`, and this file is still a part of the log.
+    pub(crate) fn has_kept(&self, earlier: &Self, extent: Extent) -> bool {
+        self.label == earlier.label && self.extents.iter().any(|kept| kept.number == extent.number)
     }
 }

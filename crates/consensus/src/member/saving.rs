@@ -346,7 +346,8 @@ impl Member {
             // A save that is under way may have deleted the file on purpose.
             let _ = self.flush().await;
             let core = &mut *self.core.lock();
-            let is_kept = core.disk.inventory.as_ref().is_some_and(|now| now.has(*extent));
+            let is_kept =
+                core.disk.inventory.as_ref().is_some_and(|now| now.has_kept(&inventory, *extent));
             if is_kept && core.disk.is_writable() && !planted!(NeverMends) {
                 self.mend(core, &cause);
             }

@@ -121,3 +121,16 @@ async fn a_member_goes_on_though_the_repair_of_its_disk_took_its_last_file() {
     until("it votes", || nemesis.is_voting(4)).await;
     assert!(usable_index(&disk).await > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_label_that_has_gone_back_is_mended() {
+    let (world, nemesis, follower) = founded(5).await;
+    let disk = world.disk(nemesis.machine(0));
+    let old = disk.read("label", usize::MAX).await.unwrap();
+    append(&follower, 40).await;
+    let last = fold_twice(&Client::new(world.links(1), 1, TUNING)).await;
+    sleep(ms(1000)).await;
+    disk.replace("label", old).await.unwrap();
+    sleep(ms(1000)).await;
+    assert!(usable_index(&disk).await > last);
+}
