@@ -102,6 +102,8 @@ async fn a_disk_that_is_full_of_an_obsolete_log_is_freed_of_it() {
     for _ in 0..200 {
         client.append(vec![1; 400]).await.unwrap();
     }
+    // The leader has time to send every entry, so it has no reason of its own to send the base.
+    sleep(ms(20_000)).await;
     assert!(!nemesis.is_voting(place));
     let last = fold_twice(&client).await;
     sleep(ms(5000)).await;
