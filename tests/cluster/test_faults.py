@@ -90,7 +90,10 @@ def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluste
     cluster.send(members)
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda member: cluster.command("start", member["name"]), members))
-    assert cluster.status()["healthy"]
+    logs = Path(cluster.folder).glob("logs/ledger-*")
+    assert cluster.status()["healthy"], "\n".join(
+        [str(cluster.health()), *map(Path.read_text, logs)]
+    )
 
 
 def test_health_lists_a_dead_node_as_down(cluster):
