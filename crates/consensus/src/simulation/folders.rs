@@ -2,10 +2,10 @@
 
 use tokio::time::sleep;
 
-use super::disks::{append, until};
-use super::replacements::is_running;
+use super::disks::{append, fold, until};
+use super::replacements::{heal_and_check, is_running};
 use super::schedules::{founded, member_at};
-use super::story::{examine, heal, until_all_vote};
+use super::story::{examine, heal};
 use super::world::{PLACES, TUNING, ms};
 use crate::files::Found;
 use crate::{Client, Disk, MemoryDisk};
@@ -63,25 +63,27 @@ async fn usable_index(disk: &MemoryDisk) -> u64 {
 async fn a_member_that_is_behind_a_checkpoint_keeps_its_log_at_every_step_of_catching_up() {
     for restarts in [true, false] {
         for steps in 0.. {
-            let (world, mut nemesis, _) = founded(2).await;
+            let (world, mut nemesis, follower) = founded(2).await;
             let (machine, disk) = (nemesis.machine(4), world.disk(nemesis.machine(4)));
+            // A checkpoint of so many entries takes several answers to copy.
+            append(&follower, 700).await;
             sleep(ms(500)).await;
             nemesis.cut(vec![machine], ms(600_000), false);
             if restarts {
                 world.kill(machine, false);
             }
             let before = usable_index(&disk).await;
-            let last = fold_twice(&Client::new(world.links(1), 1, TUNING)).await;
+            fold(&follower, 3).await;
+            let last = follower.append().await.unwrap();
 
             disk.halt_after(steps);
             heal(&mut nemesis);
             sleep(ms(5000)).await;
             world.kill(machine, true);
             let after = usable_index(&disk).await;
-            assert!(before > 0 && after >= before, "{after} after {steps} steps ({restarts})");
+            assert!(before > 700 && after >= before, "{after} after {steps} steps ({restarts})");
             nemesis.set_disk(4, disk.copy());
-            heal(&mut nemesis);
-            until_all_vote(&nemesis).await.unwrap();
+            heal_and_check(&mut nemesis).await;
             assert!(usable_index(&world.disk(machine)).await >= last);
             (0..PLACES).for_each(|place| world.kill(nemesis.machine(place), false));
             if !disk.has_halted() {
