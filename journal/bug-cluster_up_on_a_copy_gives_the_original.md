@@ -15,3 +15,5 @@ We did not give the copy new ports. Its ledger has the nodes' old addresses, whe
 **The test.** `no_command_on_a_copy_of_a_clusters_folder_reaches_the_original`, in `crates/cli/tests/cluster/lifecycle.rs`.
 
 **The cost.** None. Two copies could never run at once.
+
+**Independent check.** A tester found that [a copy could still start members](bug-copy_starts_members_for_the_original.md) for an original whose own were dead.

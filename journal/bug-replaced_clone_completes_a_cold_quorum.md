@@ -18,3 +18,5 @@ A member that is killed just after its admission would look the same, so it note
 So does `a_disk_from_before_its_members_last_return_can_complete_a_cold_quorum`, under a new name. It asked for a start by itself from just the disks that the members see in this bug, so no fix could pass it.
 
 **The cost.** Each return writes the label once more. A ledger with three disks that are empty or known to be old now waits for a person.
+
+**Independent check.** A reader who had not written them found both changes of tests justified, and as strict as before.

@@ -14,3 +14,5 @@ If the disk has no room for both, the old log makes way, but only once the new o
 **The test.** `a_member_that_is_behind_a_checkpoint_keeps_its_log_at_every_step_of_catching_up`, in `crates/consensus/src/simulation/folders.rs`.
 
 **The cost.** The checkpoint is written after it has come, and not while it comes.
+
+**Independent check.** A reader found that `42a44db2` had made this test weaker, though its message speaks only of sharing code. To save time, it had dropped the 700 entries and the check of their contents. Both are back.
