@@ -18,19 +18,33 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [A clone that was replaced before the upgrade still completes a quorum in a cold start](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [A consumer that resumes after a restore misses batches](bug-follower_skips_batches_after_a_restore.md)
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
+- [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
+- [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
+- [Seconds under an unknown name are left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
+- [A stated unit is ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
+- [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
+- [A first row of words becomes the header if one of them is a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
+- [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
+- [A period is a bare count over HTTP](bug-period_over_http_is_a_count.md)
 - [With one file on both sides, the right side's unit is ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
 - [A parameter in `ORDER BY` is taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
+- [The ledger stays down after a confirmed loss, if one of the lost disks is old](bug-confirmed_loss_with_an_old_disk_never_starts.md)
+- [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A failed restore multiplies the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
+- [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [`as_text` does not settle a column that a later file fills with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
+- [Parquet files with INT96 times can clash as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
 - [A later folder of files with different epochs is refused](bug-later_folder_loses_its_files_epochs.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
@@ -38,6 +52,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A far date cannot be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
 - [ADBC can miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
+- [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 
@@ -350,27 +365,39 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A save or a part that overlapped a drop of its name was tried in vain until its timeout](bug-write_beside_a_drop_spins_until_its_timeout.md)
 - [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
 - [Arrow's own Flight client could not run a query](bug-arrows_own_flight_client_cannot_run_a_query.md)
+- [A cluster's back-up failed if a table was dropped while it ran](bug-back_up_fails_beside_a_drop.md)
+- [A back-up could be read by every user of its machine](bug-back_up_opens_private_tables_to_local_users.md)
 - [A batch that an exit handler submitted was dropped](bug-batch_submitted_at_exit_is_dropped.md)
+- [`cluster up` on a copy of a folder handed out the original](bug-cluster_up_on_a_copy_gives_the_original.md)
+- [A column of nulls refused long ids](bug-column_of_nulls_refuses_long_ids.md)
 - [Radians in a comment were ignored](bug-commented_radians_are_ignored.md)
 - [A cone search beside a change of columns cut new values to the old type](bug-cone_search_beside_evolve_cuts_values.md)
 - [`count(DISTINCT)` beside `count(*)` was refused for memory](bug-count_distinct_beside_a_count_is_refused.md)
 - [Ids in a CSV became floats](bug-csv_ids_become_floats.md)
 - [Positions described as of 1950 were taken for ICRS](bug-described_1950_is_taken_for_icrs.md)
 - [Every file of a folder got the first one's epoch](bug-folder_takes_the_first_files_epoch.md)
+- [A filter failed on the rows that it left out](bug-guarded_filter_fails_on_rows_it_excludes.md)
 - [IPAC without types changed ids](bug-ipac_without_types_changes_ids.md)
 - [A join with many null keys was refused for memory](bug-join_with_many_null_keys_is_refused.md)
 - [Joined tables under commented names were read as one](bug-joined_tables_under_commented_names.md)
 - [`lag` with a fractional default rounded long ids](bug-lag_with_a_fraction_rounds_long_ids.md)
+- [A later file made the larger of 9 and 100 be 9](bug-later_csv_turns_numbers_into_text.md)
 - [The manual's light curves were refused for memory](bug-light_curves_of_a_deep_field_are_refused.md)
 - [TAP, cone search and xMatch rounded long ids that were decimals](bug-long_ids_are_rounded_over_http.md)
+- [A match ignored the epochs and motions that it was given](bug-match_ignores_the_motions_it_is_given.md)
 - [Sums and means of durations wrapped round](bug-mean_of_time_differences_wraps_round.md)
 - [`ORDER BY RAND()` gave a sample of the empty parts of the sky](bug-order_by_rand_gives_a_biased_sample.md)
 - [A file at another epoch was taken for a rerun](bug-other_epoch_is_taken_for_a_rerun.md)
 - [A prepared statement declared other types than its rows had](bug-prepared_statement_declares_the_wrong_types.md)
 - [Running `sky.ingest` of a file again doubled the catalog](bug-python_rerun_doubles_every_row.md)
+- [One query on a linked copy ruined the original](bug-reading_a_linked_copy_ruins_the_store.md)
 - [A refused batch whose future nobody read left no trace](bug-refused_submit_is_lost_without_a_word.md)
+- [The disk of a replaced clone completed a quorum in a cold start](bug-replaced_clone_completes_a_cold_quorum.md)
+- [A returning member deleted its log before it had a copy](bug-returning_member_deletes_its_log_before_it_has_a_copy.md)
+- [A served store with a rotten ledger was healthy, and took batches that were then lost](bug-served_store_is_healthy_with_a_rotten_ledger.md)
 - [`1 << 64` was 1](bug-shift_wraps_round.md)
 - [A short table passed its own count of rows](bug-short_table_passes_its_own_row_count.md)
+- [A small field got probabilities that were far too high](bug-small_field_inflates_p_match.md)
 - [SQL ignored the unit of a radius](bug-sql_radius_ignores_its_columns_unit.md)
 - [A stream that filled the same arrays again was stored with the wrong rows](bug-stream_that_refills_its_arrays_loses_rows.md)
 - [A daemon that called `submit` kept Python from exiting](bug-submitting_daemon_keeps_python_alive.md)
@@ -419,6 +446,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
 - [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
+- [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
 - [Associating in a crowd never ended](bug-associate_in_a_crowd_never_ends.md)
@@ -427,21 +455,23 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
 - [An astropy table differed from its file](bug-astropy_table_differs_from_its_file.md)
 - [Root's back-up of a user's store locked its owner out](bug-back_up_by_root_locks_the_owner_out.md)
-- [A cluster's back-up failed if a table was dropped while it ran](bug-back_up_fails_beside_a_drop.md)
-- [A back-up could be read by every user of its machine](bug-back_up_opens_private_tables_to_local_users.md)
+- [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
+- [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
+- [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
 - [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
 - [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
-- [`cluster up` on a copy of a folder handed out the original](bug-cluster_up_on_a_copy_gives_the_original.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
+- [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
 - [A cold start never ended while the first name server was down](bug-cold_start_never_ends_with_a_dead_name_server.md)
-- [A column of nulls refused long ids](bug-column_of_nulls_refuses_long_ids.md)
 - [`skyweave ingest` wrote no table after one that failed](bug-command_drops_tables_after_a_failed_one.md)
 - [`skyweave ingest --objects` needed the right to read](bug-command_needs_read_right_for_objects.md)
 - [The console's list of visits did not follow shares](bug-console_lists_unshared_visits.md)
 - [The console read a southern declination as a northern one](bug-console_reads_south_as_north.md)
 - [The console showed one user's private table to the next](bug-console_shows_the_last_users_tables.md)
+- [A copy of a cluster's folder could start members for the original](bug-copy_starts_members_for_the_original.md)
 - [Copying a store's folder from the program that wrote to it ruined the ledger](bug-copying_the_folder_while_ingesting_ruins_the_ledger.md)
 - [A damaged Avro file was read for ever](bug-damaged_avro_spins_for_ever.md)
 - [A deposed leader kept a backlog that could never be committed](bug-deposed_leader_keeps_a_backlog.md)
@@ -453,39 +483,40 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The empty rows of a spreadsheet were refused](bug-empty_rows_of_a_spreadsheet_are_refused.md)
 - [Retracted rows outlived their expiry](bug-expired_retraction_is_in_new_back_ups.md)
 - [An export forgot the declared columns](bug-export_forgets_the_declared_columns.md)
+- [A restore with swapped paths turned the place into a store](bug-failed_restore_makes_the_place_a_store.md)
 - [A filtered match with no radius froze a gateway](bug-filtered_nearest_with_no_radius_freezes_a_gateway.md)
 - [A first row of words became the header](bug-first_row_of_words_becomes_the_header.md)
-- [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A null id in FITS was a number to astropy](bug-fits_null_id_is_a_number_to_astropy.md)
 - [A `SkyCoord` in FK5 lay 25 mas from its own file](bug-fk5_file_is_not_converted.md)
 - [A folder hid a later file's frame](bug-folder_hides_a_later_files_frame.md)
 - [A member's folder without its log files passed for a sound disk](bug-folder_without_its_log_files_passes_for_sound.md)
 - [A follower was advised to skip a batch](bug-follower_is_advised_to_skip_a_batch.md)
 - [A follower missed batches once a saved result had the name](bug-follower_skips_batches_after_a_rename.md)
+- [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
 - [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
 - [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
 - [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
 - [A folder that had gained a file was stored twice](bug-grown_folder_is_stored_twice.md)
-- [A filter failed on the rows that it left out](bug-guarded_filter_fails_on_rows_it_excludes.md)
 - [A guessed id repeated in a large table](bug-guessed_id_repeats_in_a_large_table.md)
 - [A batch's match with HATS in a region lost fast stars](bug-hats_region_drops_fast_stars_of_a_batchs_epoch.md)
 - [`health` passed while two members of the ledger were dead](bug-healthy_with_two_members_dead.md)
 - [The name `ra_hmsdms` turned hours into degrees](bug-hmsdms_name_turns_hours_into_degrees.md)
 - [Idle forked workers kept a store from freeing anything](bug-idle_pool_keeps_expired_space.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](bug-idle_senders_refusal_becomes_outcome_unknown.md)
+- [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
+- [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
 - [A late attempt at a join undid a later drain](bug-late_join_undoes_a_confirmed_drain.md)
 - [A later CSV lost the words of a column of text](bug-later_csv_loses_words_of_a_text_column.md)
-- [A later file made the larger of 9 and 100 be 9](bug-later_csv_turns_numbers_into_text.md)
 - [A later sexagesimal batch became hours](bug-later_sexagesimal_batch_becomes_hours.md)
 - [The frame of a FITS_LDAC catalog was ignored](bug-ldac_frame_is_ignored.md)
 - [A leader behind a late link never gave way](bug-leader_behind_a_late_link_never_gives_way.md)
 - [A leader that could not commit never gave way](bug-leader_that_cannot_commit_never_gives_way.md)
+- [A linked copy still ruined an original that had been renamed](bug-linked_copy_still_ruins_a_renamed_store.md)
 - [A lone batch waited beside busy gateways](bug-lone_batch_waits_beside_busy_gateways.md)
 - [Two lone quotes swallowed the rows between them](bug-lone_quotes_swallow_rows.md)
 - [Masked values came back through pandas](bug-masked_values_come_back_through_pandas.md)
-- [A match ignored the epochs and motions that it was given](bug-match_ignores_the_motions_it_is_given.md)
 - [A member whose disk was full of its own old log stayed stopped](bug-member_full_of_its_own_old_log_never_resumes.md)
 - [A member that answered could become overdue](bug-member_is_overdue_though_it_answers.md)
 - [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
@@ -506,43 +537,49 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
 - [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
 - [One slow disk stopped merging on all nodes](bug-one_slow_disk_stops_merging_until_ingest_is_refused.md)
+- [A store that was opened on a full disk later wrote into its snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md)
 - [Ordinary spellings were refused](bug-ordinary_spellings_are_refused.md)
 - [The sound originals of a damaged file were deleted](bug-originals_are_deleted_though_their_merge_is_damaged.md)
+- [The owner's first opening locked a store's group out](bug-owners_read_locks_the_group_out.md)
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
 - [A gateway that had been paused answered at an expired version](bug-paused_gateway_answers_at_an_expired_version.md)
+- [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
 - [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
 - [A quota that had been raised still refused a batch](bug-raised_quota_still_refuses.md)
-- [One query on a linked copy ruined the original](bug-reading_a_linked_copy_ruins_the_store.md)
 - [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
+- [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
 - [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
 - [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
 - [A rename that raised `Conflict` took effect later](bug-refused_rename_lands_later.md)
 - [A save that was settled as `Denied` made its table later](bug-refused_save_lands_later.md)
 - [Replacing a batch gave other ids to unrelated groups](bug-replaced_batch_renumbers_unrelated_groups.md)
-- [The disk of a replaced clone completed a quorum in a cold start](bug-replaced_clone_completes_a_cold_quorum.md)
 - [A cold start counted a replaced machine, and lost a batch](bug-replaced_machine_votes_again_after_a_catch_up.md)
 - [Replacing a node before the first batch stopped a cluster](bug-replaced_node_stops_a_new_cluster.md)
 - [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
+- [A repeated restore said "restored" after one of its results had been renamed](bug-restore_says_restored_after_a_rename.md)
+- [A held result changed when a copy with other motions or names was served](bug-result_changes_on_an_older_copy.md)
 - [Retracting wide rows freed almost none of their room](bug-retraction_frees_no_room.md)
-- [A returning member deleted its log before it had a copy](bug-returning_member_deletes_its_log_before_it_has_a_copy.md)
+- [One back-up by root locked a place's owner out of it](bug-roots_back_up_locks_the_owner_out_of_the_place.md)
+- [Rot in the ledger's table of writers passed for healthy](bug-rotten_table_of_writers_passes_health.md)
 - [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
 - [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
 - [A scanner gave a computed column the old unit](bug-scanner_gives_a_computed_column_the_old_unit.md)
 - [A self-match with a prior had each pair twice](bug-self_match_with_a_prior_has_each_pair_twice.md)
 - [`sep_arcsec` in a condition was an earlier match's](bug-sep_arcsec_in_a_condition_is_the_earlier_matchs.md)
-- [A served store with a rotten ledger was healthy, and took batches that were then lost](bug-served_store_is_healthy_with_a_rotten_ledger.md)
+- [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
 - [`skip_invalid` skipped sound rows](bug-skip_invalid_skips_sound_rows.md)
 - [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)
 - [A slow gateway held up everyone's objects](bug-slow_gateway_holds_up_everyones_objects.md)
 - [Small batches of unlike widths passed a quota many times over](bug-small_batches_pass_the_quota_manyfold.md)
 - [A small batch's matches outlived their call](bug-small_batchs_matches_outlive_their_call.md)
-- [A small field got probabilities that were far too high](bug-small_field_inflates_p_match.md)
 - [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
+- [A member's stale label was never mended](bug-stale_label_is_never_mended.md)
 - [A server wrote to a mirror that had been replaced under it](bug-stale_server_spoils_a_refreshed_mirror.md)
 - [Stated hours were ignored](bug-stated_hours_are_ignored.md)
 - [A steward whose errands all failed kept the office](bug-steward_whose_errands_all_fail_never_gives_way.md)
+- [A store that was full of its own garbage never took another batch](bug-store_full_of_its_own_garbage_never_resumes.md)
 - [A store took batches while its folder of segments was not mounted](bug-store_without_its_segments_takes_batches.md)
 - [An ingest that stored its batch raised `NotFound`](bug-stored_batch_is_told_not_found.md)
 - [An integer inside a struct could not become a float](bug-struct_field_cannot_become_float.md)
@@ -550,7 +587,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The tail's metrics never fell after a drop](bug-tail_metric_never_falls_after_a_drop.md)
 - [Times met constants in the wrong unit](bug-times_meet_constants_in_the_wrong_unit.md)
 - [`to_astropy` raised pyarrow's error for a time of day](bug-to_astropy_raises_on_a_time_of_day.md)
+- [Touching a store's files during a query stopped all collection](bug-touched_file_stops_all_collection.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](bug-truncate_changes_a_value_that_has_no_more_places.md)
+- [A copy with other positions shared its store's place, and was restored instead of it](bug-twins_back_up_displaces_the_stores_own.md)
 - [The unit of other rows rescaled motions](bug-unit_of_other_rows_rescales_motions.md)
 - [Units slid to other columns](bug-units_slide_to_other_columns.md)
 - [A disk that gave nothing back was filled again and again, and passed for healthy](bug-unreadable_disk_passes_for_healthy.md)
@@ -787,3 +826,5 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [When the steward gives way](0550-when-the-steward-gives-way.md)
 - [A slow node in the steward's rounds](0551-a-slow-node-in-the-stewards-rounds.md)
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
+- [Checking the members again](0501-checking-the-members-again.md)
+- [What a store and a back-up may delete](0511-what-may-be-deleted.md)

@@ -8,9 +8,9 @@ A script prints what it saw. It exits with 1 while its bug stands, with 0 once t
 with 2 if it could not set the scene.
 
 A few run at a time, and the light ones together must take under 90 seconds. A script is heavy if it
-takes long, starts a cluster, or needs root, gigabytes, a quiet machine or a package that is not in
-requirements-dev.txt. Name it in `HEAVY`, in test_known_issues.py. It is then reported as an
-expected failure, and runs only on request.
+takes long, starts a cluster, or needs root, gigabytes, a quiet machine, another build or a package
+that is not in requirements-dev.txt. Name it in `HEAVY`, in test_known_issues.py. It is then
+reported as an expected failure, and runs only on request.
 
 To add a bug, put its script here, and link to `journal/bug-<the script's name>.md` from
 docs/known-issues.md and from the open bugs in journal/README.md. Tell of it in the README, and mark

@@ -54,3 +54,13 @@ def flight_sql(store):
         login = {"username": "anything", "password": site["token"]}
         with dbapi.connect(site["url"], db_kwargs=login, autocommit=True) as connection:
             yield connection
+
+
+def stored_csv(folder, text, **options):
+    """Ingests a CSV, and prints and gives the stored rows. There are none if it is refused."""
+    (path := folder / "stars.csv").write_text(text)
+    with skyweave.open(folder / "sky") as sky:
+        if fails("the ingest", lambda: sky.ingest("stars", path, **options)):
+            return []
+        print(stored := sky.search("stars").to_arrow().to_pylist())
+        return stored

@@ -24,11 +24,16 @@ BUGS = sorted(
 )
 HEAVY = {
     "camera_stalls_behind_one_slow_disk",
+    "clone_replaced_before_the_upgrade_completes_a_quorum",
+    "confirmed_loss_with_an_old_disk_never_starts",
     "count_distinct_of_a_large_join_is_refused",
     "failed_restore_blows_up_the_next_ones_margins",
     "old_cluster_takes_a_new_ones_nodes",
     "retractions_grow_for_ever",
+    "returning_member_clings_to_a_slow_source",
+    "snapshot_is_refused_after_a_full_disk",
     "steady_slow_link_is_cut_off",
+    "writes_wait_on_one_slow_link_to_the_leader",
 }
 
 
