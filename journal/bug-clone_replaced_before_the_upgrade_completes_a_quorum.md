@@ -1,11 +1,15 @@
-# A clone that was replaced before the upgrade still completes a quorum in a cold start
+# An old disk counted as sound if 5727d02d had written its label
 
-**This is open.** It has not been fixed yet.
+**Found by** an independent tester of the ledger, as a gap in [the fix for a replaced clone](bug-replaced_clone_completes_a_cold_quorum.md).
 
-**Found by** an independent tester of [the fix for replaced clones](bug-replaced_clone_completes_a_cold_quorum.md).
+**How it showed.** A member was replaced by a clone under 5727d02d, and all were then upgraded. The clone and two others acknowledged a batch, and those two lost their disks. The old machine answered in the cold start, and the ledger went on without the batch.
 
-**How it shows.** A member is replaced under `5727d02d`, and all are upgraded. It and two others acknowledge a batch. Those two lose their disks, and the old machine answers in the cold start. The ledger goes on by itself without the batch. That takes three bad disks, which is one more than it promises to survive, but it does promise to wait for a person then.
+**The cause.** A label of 5727d02d does not say whether its member has asked for a later turn. All such labels were read as if it had, so none could be shown to be old.
 
-**Cause.** That commit's labels are read with `is_last_turn` false, in `consensus/src/files/format.rs`. `is_outdated_in` then passes the disk, however many turns it has missed.
+**The fix.** Such a label is excused only if it has pledged itself to an epoch later than that of its last turn.
 
-**Test.** [`clone_replaced_before_the_upgrade_completes_a_quorum.py`](../tests/known_issues/clone_replaced_before_the_upgrade_completes_a_quorum.py), which is expected to fail.
+**The test.** `a_label_of_5727d02d_is_of_its_last_turn_unless_it_has_pledged_since`, in `crates/consensus/src/files/format.rs`, on a label that 5727d02d wrote.
+
+**The cost.** If a member of 5727d02d was killed between its admission and its first vote, its disk counts as old until it has joined again. A cold start then waits for a person if two more disks are bad.
+
+**What cannot be fixed.** An old disk that pledged itself under 5727d02d, in a cold start that came to nothing, looks like a sound one that did.

@@ -33,7 +33,7 @@ pub(crate) struct Label {
     /// Where the files of an earlier kind of ledger ended when the folder was first labelled.
     pub(crate) inherited: Option<End>,
     pub(crate) base: Base,
-    /// Whether nobody has asked for a later turn on this folder. It is stored after the [`Span`].
+    /// Whether a later turn shows this folder to be old. It is stored after the [`Span`].
     #[serde(skip)]
     pub(crate) is_last_turn: bool,
 }
@@ -62,7 +62,11 @@ pub(super) fn decode_label(bytes: &[u8]) -> io::Result<(Label, Span)> {
                 postcard::take_from_bytes(body).map_err(damage)?;
             let (last, is_last_turn) = match rest {
                 // The labels of 5727d02d end here. A folder that has served has at least one file.
-                [] => (label.tenancy.filter(|_| label.is_whole).map(|_| first), false),
+                // Only a pledge shows there that a later turn was asked for.
+                [] => (
+                    label.tenancy.filter(|_| label.is_whole).map(|_| first),
+                    label.tenancy.is_some_and(|held| label.promised <= held.since.0),
+                ),
                 _ => postcard::from_bytes(rest).map_err(damage)?,
             };
             Ok((Label { is_last_turn, ..label }, Span { first, last }))
@@ -162,5 +166,21 @@ impl<'a> Reader<'a> {
     pub(super) fn was_synced(self, offset: usize) -> bool {
         let starts = (offset..self.bytes.len()).filter(|start| self.bytes[*start] == MAGIC[0]);
         starts.filter_map(|start| self.record_at(start)).any(|(_, synced)| synced > offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_of_5727d02d_is_of_its_last_turn_unless_it_has_pledged_since() {
+        let (mut label, span) = decode_label(include_bytes!("folder-of-5727d02d/label")).unwrap();
+        assert!(label.is_last_turn);
+
+        label.promised += 1;
+        let mut pledged = encode_onto(&(label, span.first), vec![FORMAT]);
+        pledged.extend(xxh3_64(&pledged).to_le_bytes());
+        assert!(!decode_label(&pledged).unwrap().0.is_last_turn);
     }
 }
