@@ -1,11 +1,14 @@
-# The ledger stays down after a confirmed loss, if one of the lost disks is old
+# A pledge made an old disk count as sound
 
-**This is open.** It has not been fixed yet.
+**Found by** an independent tester of the ledger, in [the fix for a replaced clone](bug-replaced_clone_completes_a_cold_quorum.md). No release had it.
 
-**Found by** an independent tester of [the fix that caused it](bug-replaced_clone_completes_a_cold_quorum.md).
+**How it showed.** One disk was old and three were empty. The operator named those four with `--presume-lost` and confirmed the loss, as the manual says. The ledger stayed down, and its logs no longer called the disk old.
 
-**How it shows.** The logs call one disk old and three empty. The operator names all four in `--presume-lost`, and creates the files that confirm it. The ledger stays down, and no longer calls that disk old. Commit `5727d02d` starts at once, with the names that its own logs give.
+**The cause.** A member that pledges itself to an epoch notes that it has asked for a turn, so that its disk does not look old if it is stopped just then. The note also excused every turn that it had missed before.
+So the founder's second census counted three lost disks where four were named, and began no epoch. Any pledge that led to no epoch did the same, and the disk could then complete a quorum.
 
-**Cause.** A pledge clears `is_last_turn`, on the disk too (`consensus/src/member/cold_start.rs`). So the old disk is sound in the next census, and the members that were named are no longer just those that are lost. Any pledge that leads to no epoch makes an old disk pass for sound in that way.
+**The fix.** The founder tells each member whether its disk is old, and such a disk gets no note. It stays old until it has copied the log.
 
-**Test.** [`confirmed_loss_with_an_old_disk_never_starts.py`](../tests/known_issues/confirmed_loss_with_an_old_disk_never_starts.py), which is expected to fail.
+**The test.** `an_old_disk_is_still_old_after_a_pledge_that_led_to_no_epoch`, in `crates/consensus/src/member/cold_start.rs`.
+
+**The cost.** The request for a pledge has one more byte at its end, which 5727d02d neither sends nor reads.

@@ -131,6 +131,9 @@ pub(crate) enum Ask {
     Pledge {
         identity: Identity,
         pledge: Pledge,
+        /// Whether the founder's log shows the member's disk to be old.
+        #[serde(deserialize_with = "default_if_absent")]
+        is_outdated: bool,
     },
 
     /// A client's read that waits a little for an entry beyond `after`, and may be slightly behind.
@@ -280,7 +283,8 @@ pub struct Status {
     /// How long its disk takes over a save.
     #[serde(deserialize_with = "default_if_absent")]
     pub(crate) save_time: Duration,
-    /// Whether nobody has asked for a later turn than `tenancy` on its folder.
+    /// Whether a later turn than `tenancy` shows its folder to be old. It does not once the member
+    /// has asked for one on a folder that was sound.
     #[serde(deserialize_with = "default_if_absent")]
     pub(crate) is_last_turn: bool,
 }

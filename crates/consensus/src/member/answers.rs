@@ -57,7 +57,9 @@ impl Member {
     pub(super) async fn answer_about_itself(&self, ask: Ask) -> Result<Said, Failure> {
         match ask {
             Ask::Status => {}
-            Ask::Pledge { identity, pledge } => self.pledge(identity, pledge).await?,
+            Ask::Pledge { identity, pledge, is_outdated } => {
+                self.pledge(identity, pledge, is_outdated).await?;
+            }
             _ => return refused("that request has no answer"),
         }
         self.status().map_or(refused("it is starting"), |status| Ok(Said::Status(status.into())))

@@ -36,18 +36,20 @@ impl Member {
             founder: identity_at(self.settings.place).ok_or("this disk to be examined")?,
             is_founding: ledger.is_none(),
         };
-        let round = async |ask: fn(Identity, Pledge) -> Ask| {
+        let round = async |ask: fn(Identity, Pledge, bool) -> Ask| {
             let answers = (0..self.links.len()).map(async |place| {
                 let Some(identity) = identity_at(place) else { return Ok(None) };
-                let status = self.status_of(place, ask(identity, pledge), LONG_PATIENCE).await;
+                let ask = ask(identity, pledge, census.outdated.contains(&place));
+                let status = self.status_of(place, ask, LONG_PATIENCE).await;
                 let holds = |of: &Status| of.identity == identity && of.pledge == Some(pledge);
                 let missing = || format!("{} to pledge itself", self.settings.names[place]);
                 status.filter(holds).map(Some).ok_or_else(missing)
             });
             join_all(answers).await.into_iter().collect::<Result<Vec<_>, _>>()
         };
-        round(|identity, pledge| Ask::Pledge { identity, pledge }).await?;
-        let pledged = self.census_of(round(|_, _| Ask::Status).await?);
+        round(|identity, pledge, is_outdated| Ask::Pledge { identity, pledge, is_outdated })
+            .await?;
+        let pledged = self.census_of(round(|_, _, _| Ask::Status).await?);
 
         let is_on_disk = |of: &&Status| of.disk.is_writable && of.disk.promised == pledge.epoch;
         let able = Vec::from_iter(pledged.statuses.iter().map(|of| of.as_ref().filter(is_on_disk)));
@@ -118,7 +120,12 @@ impl Member {
     }
 
     /// Promises that this identity will run in no epoch below the pledge's, and puts that on disk.
-    pub(super) async fn pledge(&self, identity: Identity, pledge: Pledge) -> Result<(), Failure> {
+    pub(super) async fn pledge(
+        &self,
+        identity: Identity,
+        pledge: Pledge,
+        is_outdated: bool,
+    ) -> Result<(), Failure> {
         {
             let core = &mut *self.core.lock();
             let disk = core.disk.status(core.log());
@@ -133,7 +140,8 @@ impl Member {
             self.adopt(core, pledge.ledger);
             (core.pledge, core.disk.promised) = (Some(pledge), pledge.epoch);
             core.disk.is_whole |= pledge.is_founding;
-            core.disk.is_last_turn = false;
+            // This excuses the turn that the epoch would give, but none that was missed before.
+            core.disk.is_last_turn &= is_outdated;
             self.save_soon(core);
         }
         // A disk that cannot be written shows as that, and its pledge still binds the process.
@@ -220,6 +228,32 @@ mod tests {
         assert!(members.iter().all(|member| member.status().unwrap().is_voting()));
     }
 
+    /// Runs three members on copies of these disks for a while. Gives their disks and statuses.
+    async fn run_on(disks: [&MemoryDisk; 3], is_fickle: bool) -> ([MemoryDisk; 3], [Status; 3]) {
+        let (disks, directs) =
+            (disks.map(MemoryDisk::copy), [(); 3].map(|()| Arc::new(Direct::default())));
+        let members = [0, 1, 2].map(|place| {
+            *directs[place].is_fickle.lock() = is_fickle;
+            let links = directs.iter().map(|direct| direct.clone() as _).collect();
+            directs[place].member.get_or_init(|| start(place, 3, links, &disks[place]))
+        });
+        sleep(Duration::from_secs(5)).await;
+        (disks, members.map(|member| member.status().unwrap()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_disk_is_still_old_after_a_pledge_that_led_to_no_epoch() {
+        let (old, _) = run_on([&MemoryDisk::default(); 3], false).await;
+        let (new, _) = run_on(old.each_ref(), false).await;
+        let (pledged, statuses) = run_on([&new[0], &old[1], &new[2]], true).await;
+        assert!(statuses[1].disk.promised > 2 && statuses[1].running.is_none());
+        assert!(statuses[1].is_outdated_in(&statuses[2].tenancies));
+
+        let (_, statuses) = run_on(pledged.each_ref(), false).await;
+        assert!(statuses.iter().all(Status::is_voting));
+        assert!(!statuses[1].is_outdated_in(&statuses[2].tenancies));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn an_epoch_that_was_pledged_is_not_pledged_again_even_after_a_restart() {
         let mut disk = MemoryDisk::default();
@@ -228,7 +262,7 @@ mod tests {
             let member = start(0, 3, links, &disk);
             sleep(Duration::from_secs(1)).await;
             let pledge = Pledge { ledger: 1, epoch, founder: 2, is_founding: false };
-            let pledged = member.pledge(member.status().unwrap().identity, pledge).await;
+            let pledged = member.pledge(member.status().unwrap().identity, pledge, false).await;
             assert_eq!(pledged.is_ok(), is_taken, "{epoch}");
             disk = disk.copy();
             disk.lose_power(|| true);

@@ -41,7 +41,7 @@ pub(crate) struct Census<'a> {
     replaced: Vec<usize>,
     /// The places whose disks it shows to be old. Each was rolled back, or is on a replaced machine
     /// that cannot be recognised.
-    outdated: Vec<usize>,
+    pub(crate) outdated: Vec<usize>,
 }
 
 impl<'a> Census<'a> {
