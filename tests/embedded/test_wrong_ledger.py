@@ -135,8 +135,6 @@ def test_the_ledger_of_a_copy_is_refused_though_it_ends_in_the_same_entry(tmp_pa
         with skyweave.open(store) as sky:
             for key in keys:
                 sky.retract("stars", key)
-            # A retraction's entry has its call's random number, and this one has none.
-            sky.expire(2)
     last = "SELECT position, entry FROM log ORDER BY position DESC"
     # Each call has a random name, which is all that the two last entries differ in.
     position, entry = ask(ours, last)
