@@ -21,7 +21,7 @@ fn misuse_is_invalid_input() {
         ("match left.csv right.csv -r 1 --timeout nan", "seconds"),
         ("match left.csv right.csv -r 1 -o pairs.xyz", "pairs.xyz"),
         ("match left.csv right.csv -r 1 -o nowhere/pairs.csv", "nowhere"),
-        ("match left.csv left.csv -r 1 --left-id mag", "left.csv"),
+        ("match left.csv left.csv -r 1 --left-id mag", "one column of ids"),
         ("match left right -r 1 --store sky --left-ra mag", "--left-ra"),
         ("match left right -r 1 --store sky --ra mag", "--ra"),
         ("ingest more left.csv --store sky --match right", "--radius"),
