@@ -80,6 +80,8 @@ pub(crate) struct History {
     pub(crate) savings: Vec<Saving>,
     /// The ids of the runs that a client has tried to cancel.
     pub(crate) cancelled: Vec<String>,
+    /// What each of those runs was listed as doing.
+    pub(crate) cancelled_work: Vec<String>,
     /// The latest version that a client has been told of.
     pub(crate) acknowledged: Version,
     pub(crate) last_work_ms: u64,

@@ -43,11 +43,17 @@ pub(crate) fn on_receipt(world: &World, parcel: &Parcel, asked: &[Match], receip
         }
         return;
     }
+    let matching = format!("match batch '{}' of {}", parcel.key, parcel.catalog);
+    let is_cancelled = world.history.lock().cancelled_work.contains(&matching);
     let own: BTreeSet<_> = parcel.rows.iter().map(|row| &row.id).collect();
     for wanted in asked {
         let Match { name, catalog, columns, conditions, .. } = wanted;
         let what = format!("{wanted:?} in {what}");
         let table = receipt.matches.iter().find(|matches| matches.wanted.name == *name);
+        // A receipt whose matching is cancelled must say that its tables are unread.
+        if is_cancelled && table.is_some_and(|table| table.batches.is_none()) {
+            continue;
+        }
         let batches = table.and_then(|table| table.batches.as_deref()).unwrap_or_default();
         if !columns.is_empty() {
             columns::on_rows(world, (&parcel.catalog, receipt.version), "left_", batches);

@@ -115,6 +115,7 @@ impl Client {
             let running = gateway.far.clone().running(None).await?;
             let Some(run) = world.dice.pick_any(running) else { return Ok(false) };
             endings::on_cancel(world, &run.id);
+            world.history.lock().cancelled_work.push(run.question);
             gateway.far.clone().cancel(run.id, None).await
         });
         match within(self.patience(), cancelling).await {
