@@ -11,3 +11,5 @@
 **Test.** The tests of `tests/backup/test_expired_retractions.py` failed before the fix.
 
 **Cost.** Each expiry of a retraction rewrites the segments near its batch that span its version. A new steward, and an embedded store as it opens, read the records of expired retractions. Neither was timed.
+
+**Independent check.** A cluster under faults purged all of 69 expired retractions, and its answers were right. An embedded store never purges one that has over 1,024 later retractions behind it which leave nothing to rewrite.

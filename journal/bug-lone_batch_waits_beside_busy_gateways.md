@@ -11,3 +11,5 @@
 **Test.** `a_lone_item_waits_for_no_crowd_that_is_only_foretold` in `gateway/write/gathering.rs`. The test beside it had pinned the old wait, and now pins the new one.
 
 **Cost.** At a gateway that has seen no crowd for two seconds, the first batch of a visit leaves as a group of its own. That was not measured.
+
+**Independent check.** The changed test is as exact as the old one, which contradicted the promise. The fix itself was only read.

@@ -12,3 +12,5 @@ Moving the office was the other choice. It fails if each gateway is cut from a d
 **Test.** `a_node_that_the_stewards_sweeps_do_not_reach_is_swept_by_another_gateway` in `crates/cluster/tests/mishaps/ailing.rs` failed before the fix.
 
 **Cost.** A greeting has one more field. Several gateways may list all segments for the same node at about the same time.
+
+**Independent check.** With the steward cut from two nodes, a slow disk and a paused gateway, the cut nodes kept freeing space and nothing that was needed was lost.

@@ -11,3 +11,5 @@
 **Test.** `merging_does_not_go_at_the_pace_of_the_slowest_node` and `lost_copies_do_not_wait_for_a_slow_node` in `crates/cluster/tests/mishaps/ailing.rs`. Before the fix they left 2,440 segments unmerged and 280 endangered, and now none.
 
 **Cost.** A slow node still holds up one round a minute, in which it is tried again. What stand-ins make is later copied to it.
+
+**Independent check.** Merging kept up beside a slow disk. With the steward also cut from two nodes it fell behind until the faults ended, as it does in 5727d02d.

@@ -12,3 +12,5 @@ So the ledger also keeps the sizes of a private catalog's batches, which decide 
 **Test.** `test_retracting_wide_rows_frees_their_room`, in `tests/cluster/test_admission.py`, and `a_retraction_frees_its_own_bytes_after_a_merge_and_a_checkpoint`, in `crates/ledger/tests/state.rs`.
 
 **Cost.** [A new format](0521-format-12.md), and a look-up for each segment of a space. Every gateway keeps three numbers for each listed batch.
+
+**Independent check.** The count stayed right through a retraction, an expiry, a restart and `replaces`.

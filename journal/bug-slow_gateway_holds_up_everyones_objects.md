@@ -11,3 +11,5 @@
 **Test.** `a_gateway_with_a_slow_link_holds_up_others_only_briefly_and_sends_its_caller_elsewhere` in `crates/cluster/tests/mishaps/objects.rs` failed before the fix.
 
 **Cost.** A batch that is that slow on every gateway is not stored for as long as other senders keep founding objects in its field. It used to be stored while they all waited.
+
+**Independent check.** The other sender had no failures. But a visit of 120,000 rows whose only gateway has 10 Mbit/s now runs out its timeout, where 5727d02d stored it in 22 s.
