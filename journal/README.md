@@ -18,7 +18,6 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
-- [A clone that was replaced before the upgrade still completes a quorum in a cold start](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [A consumer that resumes after a restore misses batches](bug-follower_skips_batches_after_a_restore.md)
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
@@ -33,8 +32,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
 - [A parameter in `ORDER BY` is taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
+- [The scale of a unit is cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
-- [The ledger stays down after a confirmed loss, if one of the lost disks is old](bug-confirmed_loss_with_an_old_disk_never_starts.md)
+- [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
+- [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
@@ -42,6 +43,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A failed restore multiplies the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
+- [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [`as_text` does not settle a column that a later file fills with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
 - [Parquet files with INT96 times can clash as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
@@ -55,6 +57,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
+- [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 
 ### Fixed, and checked independently
 
@@ -365,6 +368,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A save or a part that overlapped a drop of its name was tried in vain until its timeout](bug-write_beside_a_drop_spins_until_its_timeout.md)
 - [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
 - [Arrow's own Flight client could not run a query](bug-arrows_own_flight_client_cannot_run_a_query.md)
+- [Associating in a crowd never ended](bug-associate_in_a_crowd_never_ends.md)
 - [A cluster's back-up failed if a table was dropped while it ran](bug-back_up_fails_beside_a_drop.md)
 - [A back-up could be read by every user of its machine](bug-back_up_opens_private_tables_to_local_users.md)
 - [A batch that an exit handler submitted was dropped](bug-batch_submitted_at_exit_is_dropped.md)
@@ -375,6 +379,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`count(DISTINCT)` beside `count(*)` was refused for memory](bug-count_distinct_beside_a_count_is_refused.md)
 - [Ids in a CSV became floats](bug-csv_ids_become_floats.md)
 - [Positions described as of 1950 were taken for ICRS](bug-described_1950_is_taken_for_icrs.md)
+- [Retracted rows outlived their expiry](bug-expired_retraction_is_in_new_back_ups.md)
 - [Every file of a folder got the first one's epoch](bug-folder_takes_the_first_files_epoch.md)
 - [A filter failed on the rows that it left out](bug-guarded_filter_fails_on_rows_it_excludes.md)
 - [IPAC without types changed ids](bug-ipac_without_types_changes_ids.md)
@@ -383,9 +388,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`lag` with a fractional default rounded long ids](bug-lag_with_a_fraction_rounds_long_ids.md)
 - [A later file made the larger of 9 and 100 be 9](bug-later_csv_turns_numbers_into_text.md)
 - [The manual's light curves were refused for memory](bug-light_curves_of_a_deep_field_are_refused.md)
+- [A lone batch waited beside busy gateways](bug-lone_batch_waits_beside_busy_gateways.md)
 - [TAP, cone search and xMatch rounded long ids that were decimals](bug-long_ids_are_rounded_over_http.md)
 - [A match ignored the epochs and motions that it was given](bug-match_ignores_the_motions_it_is_given.md)
 - [Sums and means of durations wrapped round](bug-mean_of_time_differences_wraps_round.md)
+- [A node that only the steward could not reach freed nothing](bug-node_cut_from_the_steward_frees_nothing.md)
+- [One slow disk stopped merging on all nodes](bug-one_slow_disk_stops_merging_until_ingest_is_refused.md)
 - [`ORDER BY RAND()` gave a sample of the empty parts of the sky](bug-order_by_rand_gives_a_biased_sample.md)
 - [A file at another epoch was taken for a rerun](bug-other_epoch_is_taken_for_a_rerun.md)
 - [A prepared statement declared other types than its rows had](bug-prepared_statement_declares_the_wrong_types.md)
@@ -393,10 +401,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [One query on a linked copy ruined the original](bug-reading_a_linked_copy_ruins_the_store.md)
 - [A refused batch whose future nobody read left no trace](bug-refused_submit_is_lost_without_a_word.md)
 - [The disk of a replaced clone completed a quorum in a cold start](bug-replaced_clone_completes_a_cold_quorum.md)
+- [Retracting wide rows freed almost none of their room](bug-retraction_frees_no_room.md)
 - [A returning member deleted its log before it had a copy](bug-returning_member_deletes_its_log_before_it_has_a_copy.md)
 - [A served store with a rotten ledger was healthy, and took batches that were then lost](bug-served_store_is_healthy_with_a_rotten_ledger.md)
 - [`1 << 64` was 1](bug-shift_wraps_round.md)
 - [A short table passed its own count of rows](bug-short_table_passes_its_own_row_count.md)
+- [A slow gateway held up everyone's objects](bug-slow_gateway_holds_up_everyones_objects.md)
 - [A small field got probabilities that were far too high](bug-small_field_inflates_p_match.md)
 - [SQL ignored the unit of a radius](bug-sql_radius_ignores_its_columns_unit.md)
 - [A stream that filled the same arrays again was stored with the wrong rows](bug-stream_that_refills_its_arrays_loses_rows.md)
@@ -449,7 +459,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
-- [Associating in a crowd never ended](bug-associate_in_a_crowd_never_ends.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
@@ -464,10 +473,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
+- [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
 - [A cold start never ended while the first name server was down](bug-cold_start_never_ends_with_a_dead_name_server.md)
 - [`skyweave ingest` wrote no table after one that failed](bug-command_drops_tables_after_a_failed_one.md)
 - [`skyweave ingest --objects` needed the right to read](bug-command_needs_read_right_for_objects.md)
+- [A pledge made an old disk count as sound](bug-confirmed_loss_with_an_old_disk_never_starts.md)
 - [The console's list of visits did not follow shares](bug-console_lists_unshared_visits.md)
 - [The console read a southern declination as a northern one](bug-console_reads_south_as_north.md)
 - [The console showed one user's private table to the next](bug-console_shows_the_last_users_tables.md)
@@ -481,7 +492,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sound stream was refused when another batch declared the epochs](bug-embedded_stream_fails_beside_a_first_epoch.md)
 - [An emptied alert was left out of its folder](bug-emptied_alert_is_skipped_in_a_folder.md)
 - [The empty rows of a spreadsheet were refused](bug-empty_rows_of_a_spreadsheet_are_refused.md)
-- [Retracted rows outlived their expiry](bug-expired_retraction_is_in_new_back_ups.md)
 - [An export forgot the declared columns](bug-export_forgets_the_declared_columns.md)
 - [A restore with swapped paths turned the place into a store](bug-failed_restore_makes_the_place_a_store.md)
 - [A filtered match with no radius froze a gateway](bug-filtered_nearest_with_no_radius_freezes_a_gateway.md)
@@ -514,7 +524,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A leader behind a late link never gave way](bug-leader_behind_a_late_link_never_gives_way.md)
 - [A leader that could not commit never gave way](bug-leader_that_cannot_commit_never_gives_way.md)
 - [A linked copy still ruined an original that had been renamed](bug-linked_copy_still_ruins_a_renamed_store.md)
-- [A lone batch waited beside busy gateways](bug-lone_batch_waits_beside_busy_gateways.md)
 - [Two lone quotes swallowed the rows between them](bug-lone_quotes_swallow_rows.md)
 - [Masked values came back through pandas](bug-masked_values_come_back_through_pandas.md)
 - [A member whose disk was full of its own old log stayed stopped](bug-member_full_of_its_own_old_log_never_resumes.md)
@@ -528,7 +537,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
 - [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
 - [Names with spaces shifted the position](bug-names_with_spaces_shift_the_position.md)
-- [A node that only the steward could not reach freed nothing](bug-node_cut_from_the_steward_frees_nothing.md)
 - [A NUL in a column's name broke everyone's listing](bug-nul_in_a_csv_header_spoils_a_catalog_for_good.md)
 - [`null` did not reach an alert's fields](bug-null_option_skips_an_alerts_fields.md)
 - [An old batch stayed `Unavailable` once a saved result had the name](bug-old_batch_unreadable_after_a_rename.md)
@@ -536,7 +544,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An older ledger deleted later batches if one listing failed](bug-older_copy_deletes_batches_if_a_listing_fails.md)
 - [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
 - [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
-- [One slow disk stopped merging on all nodes](bug-one_slow_disk_stops_merging_until_ingest_is_refused.md)
 - [A store that was opened on a full disk later wrote into its snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md)
 - [Ordinary spellings were refused](bug-ordinary_spellings_are_refused.md)
 - [The sound originals of a damaged file were deleted](bug-originals_are_deleted_though_their_merge_is_damaged.md)
@@ -560,7 +567,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
 - [A repeated restore said "restored" after one of its results had been renamed](bug-restore_says_restored_after_a_rename.md)
 - [A held result changed when a copy with other motions or names was served](bug-result_changes_on_an_older_copy.md)
-- [Retracting wide rows freed almost none of their room](bug-retraction_frees_no_room.md)
 - [One back-up by root locked a place's owner out of it](bug-roots_back_up_locks_the_owner_out_of_the_place.md)
 - [Rot in the ledger's table of writers passed for healthy](bug-rotten_table_of_writers_passes_health.md)
 - [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
@@ -571,7 +577,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
 - [`skip_invalid` skipped sound rows](bug-skip_invalid_skips_sound_rows.md)
 - [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)
-- [A slow gateway held up everyone's objects](bug-slow_gateway_holds_up_everyones_objects.md)
 - [Small batches of unlike widths passed a quota many times over](bug-small_batches_pass_the_quota_manyfold.md)
 - [A small batch's matches outlived their call](bug-small_batchs_matches_outlive_their_call.md)
 - [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
@@ -828,3 +833,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
 - [Checking the members again](0501-checking-the-members-again.md)
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)
+- [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)

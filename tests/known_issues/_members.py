@@ -1,4 +1,4 @@
-"""A cluster whose ledger's members can each be given their own flags, build and links."""
+"""A cluster whose ledger's members can each be given their own flags and links."""
 
 import asyncio
 import collections
@@ -47,7 +47,7 @@ class Site:
     def __init__(self, folder):
         self.folder = folder
         self.secrets = self.folder / "secrets"
-        self.running, self.members_binary = {}, BINARY
+        self.running, self.wrappers = {}, {}
         self.gateways = ["g0"]
         self._ports, self._claims, self._free = {}, [], []
 
@@ -116,11 +116,10 @@ class Site:
         return self
 
     def spawn(self, name, role, *flags):
-        binary = self.members_binary if role == "ledger" else BINARY
-        line = [binary, role, "--dir", self.folder / name, "--secrets", self.secrets, *flags]
+        line = [BINARY, role, "--dir", self.folder / name, "--secrets", self.secrets, *flags]
         with open(self.folder / f"{name}.log", "ab") as log:
             self.running[name] = subprocess.Popen(
-                line,
+                [*self.wrappers.get(name, []), *line],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -24,13 +24,14 @@ BUGS = sorted(
 )
 HEAVY = {
     "camera_stalls_behind_one_slow_disk",
-    "clone_replaced_before_the_upgrade_completes_a_quorum",
-    "confirmed_loss_with_an_old_disk_never_starts",
+    "cancelled_match_goes_on_under_its_neighbours_name",
     "count_distinct_of_a_large_join_is_refused",
     "failed_restore_blows_up_the_next_ones_margins",
     "old_cluster_takes_a_new_ones_nodes",
+    "old_retractions_are_never_purged_from_a_store",
     "retractions_grow_for_ever",
     "returning_member_clings_to_a_slow_source",
+    "slow_gateways_visit_is_never_stored",
     "snapshot_is_refused_after_a_full_disk",
     "steady_slow_link_is_cut_off",
     "writes_wait_on_one_slow_link_to_the_leader",
