@@ -16,5 +16,11 @@ The checker had never met an unread table, and took it for an empty one.
 
 ## The choice
 
-The checker accepts an unread table only from a batch whose matching a client has tried to cancel. Any other unread table still counts as empty, and a table that has rows is checked whether or not it was cancelled.
+If a client has tried to cancel a batch's matching, its sender queries the unread tables, and those are checked like any others. One stays unchecked only if a fault fails that query. Any other unread table still counts as empty.
+Our first change only skipped such tables. An independent check called that a little weaker, and proposed the query.
 We could have kept the clients from cancelling batches, but that would have changed the workload and left the new path untried.
+
+## The same check, of other changed tests
+
+The test of a copy's ledger that ends in the same entry is as strict as it was, and so are the two tests of cold starts with more than two bad disks.
+Three new kinds of fault had thinned the others in the members' 300 seeds. Those seeds now draw as they did, and 300 more have all the kinds.

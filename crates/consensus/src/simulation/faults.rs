@@ -10,7 +10,16 @@ use super::folders::used_files;
 use super::world::{CLIENTS, Machine, PLACES, World, ms};
 use crate::{Disk, MemoryDisk};
 
+pub(super) const ALL_KINDS: usize = 24;
+
+/// The first seeds do without the last three kinds of fault, and so have more of each of the others.
+pub(super) fn kinds_in(seed: u64) -> usize {
+    if seed < 300 { ALL_KINDS - 3 } else { ALL_KINDS }
+}
+
 pub(super) struct Nemesis {
+    /// How many kinds of fault it draws from.
+    pub(super) kinds: usize,
     pub(super) world: Arc<World>,
     /// Since when each place's disk may have been bad. It is good once a later process votes.
     pub(super) spoiled: [Option<Instant>; PLACES],
@@ -164,7 +173,7 @@ impl Nemesis {
         let (first, machines) = (places[0], places.map(|place| self.machine(place)));
         let everyone = world.state.lock().machines.len();
         let some = |odds| Vec::from_iter((0..everyone).filter(|_| world.one_in(odds)));
-        match world.below(24) {
+        match world.below(self.kinds) {
             0 | 1 => self.restart(first, 3000),
             2 => places[..2 + world.below(2)].iter().for_each(|place| self.restart(*place, 3000)),
             3 => self.pause(first, world.span(4000)),

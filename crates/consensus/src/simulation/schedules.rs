@@ -22,7 +22,7 @@ use crate::{
 
 pub(super) fn nemesis_of(world: &Arc<World>) -> Nemesis {
     let (spoiled, copies) = Default::default();
-    Nemesis { world: world.clone(), spoiled, allowance: 2, copies }
+    Nemesis { kinds: super::faults::ALL_KINDS, world: world.clone(), spoiled, allowance: 2, copies }
 }
 
 pub(super) async fn founded(seed: u64) -> (Arc<World>, Nemesis, Follower) {

@@ -27,15 +27,16 @@ pub(super) fn play(seed: u64) -> Report {
         tokio::select! {
             biased;
             () = watch(&world) => {}
-            outcome = tell(&world) => outcome.unwrap_or_else(|violation| world.violate(violation)),
+            outcome = tell(&world, seed) => outcome.unwrap_or_else(|violation| world.violate(violation)),
         }
         let state = std::mem::take(&mut *world.state.lock());
         Report { violations: state.violations, counts: state.counts, draws: world.draws() }
     })
 }
 
-async fn tell(world: &Arc<World>) -> Result<(), String> {
+async fn tell(world: &Arc<World>, seed: u64) -> Result<(), String> {
     let mut nemesis = Nemesis {
+        kinds: super::faults::kinds_in(seed),
         world: world.clone(),
         spoiled: [None; PLACES],
         allowance: 2,

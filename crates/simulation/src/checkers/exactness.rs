@@ -34,6 +34,12 @@ pub(crate) fn on_sums(world: &World, what: &str, given: &[Sums], expected: &[Sum
     }
 }
 
+/// Whether a client has tried to cancel the matching of this batch.
+pub(crate) fn was_cancelled(world: &World, parcel: &Parcel) -> bool {
+    let matching = format!("match batch '{}' of {}", parcel.key, parcel.catalog);
+    world.history.lock().cancelled_work.contains(&matching)
+}
+
 /// A receipt has a batch's pairs with all that its version shows, itself included.
 pub(crate) fn on_receipt(world: &World, parcel: &Parcel, asked: &[Match], receipt: &Receipt) {
     let what = format!("the receipt of {}", parcel.key);
@@ -43,14 +49,13 @@ pub(crate) fn on_receipt(world: &World, parcel: &Parcel, asked: &[Match], receip
         }
         return;
     }
-    let matching = format!("match batch '{}' of {}", parcel.key, parcel.catalog);
-    let is_cancelled = world.history.lock().cancelled_work.contains(&matching);
+    let is_cancelled = was_cancelled(world, parcel);
     let own: BTreeSet<_> = parcel.rows.iter().map(|row| &row.id).collect();
     for wanted in asked {
         let Match { name, catalog, columns, conditions, .. } = wanted;
         let what = format!("{wanted:?} in {what}");
         let table = receipt.matches.iter().find(|matches| matches.wanted.name == *name);
-        // A receipt whose matching is cancelled must say that its tables are unread.
+        // Its sender has tried to read such a table, and a fault has kept it from that.
         if is_cancelled && table.is_some_and(|table| table.batches.is_none()) {
             continue;
         }

@@ -221,7 +221,11 @@ impl Client {
         if let Ok(receipt) = &result {
             freshness::on_acknowledgement(world, receipt.version);
             objects::on_receipt(world, &parcel, receipt);
-            exactness::on_receipt(world, &parcel, &matches, receipt);
+            let mut receipt = receipt.clone();
+            if exactness::was_cancelled(world, &parcel) {
+                self.read_unread(&parcel.catalog, &mut receipt).await;
+            }
+            exactness::on_receipt(world, &parcel, &matches, &receipt);
         }
         self.sent.lock().push(parcel);
         result.is_ok()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Reply, Run, Want};
+use skyweave_protocol::{Receipt, Reply, Run, Want};
 use skyweave_query::{Find, Join, Keep, Query, Source};
 use skyweave_sky::{Angle, Region};
 use tokio::time::sleep;
@@ -106,6 +106,24 @@ impl Client {
             outcome = outcome.and(self.ask(&Asked::of(query), reading).await);
         }
         outcome
+    }
+
+    /// Queries the tables that a receipt has left unread, as its sender would.
+    pub(super) async fn read_unread(&self, catalog: &str, receipt: &mut Receipt) {
+        let reading = Reading {
+            want: Want::Rows,
+            allows_partial: false,
+            dawdle: Duration::ZERO,
+            time_left: None,
+        };
+        for place in 0..receipt.matches.len() {
+            if receipt.matches[place].batches.is_none() {
+                let asked = Asked::of(receipt.query(catalog, &receipt.matches[place]));
+                let read = within(PATIENCE, self.read(&asked, reading)).await;
+                self.world.trace.count("unread tables read", read.is_ok().into());
+                receipt.matches[place].batches = read.ok().map(|(_, whole)| whole.batches);
+            }
+        }
     }
 
     /// Cancels one of a gateway's runs, whoever's it is.
