@@ -6,8 +6,10 @@
 
 **Cause.** Until its first batch, a cluster looked for each address of `--nodes` among its members' present addresses.
 
-**Fix.** It waits only while it has fewer members than `--nodes` has addresses.
+**Fix.** It waits only while it has fewer members than `--nodes` has addresses, or fewer than five racks.
+
+The first fix only counted. Seed 1270 of the simulation then joined a node in place of the only founder of a third rack, and the cluster stored rows on two racks.
 
 **Test.** `tests/cluster/test_founding.py` failed before the fix.
 
-**Cost.** A node that is joined by hand now counts in the place of a founder that has never answered.
+**Cost.** A node that is joined by hand now counts in the place of a founder that has never answered. A cluster of fewer than five racks still needs its `--nodes` corrected, if a node moves before the first batch.

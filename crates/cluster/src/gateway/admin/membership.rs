@@ -42,12 +42,16 @@ impl Gateway {
 
     /// A new cluster waits for all its nodes, so that the first cells are not placed on just a few.
     /// They are counted, for one that has moved or been replaced no longer has the address in the settings.
+    /// The rack of one that has never answered is unknown, so others replace it only if no rack is lacking.
     fn check_founded(&self, state: &State) -> Result<()> {
         if state.version().0 > 0 {
             return Ok(());
         }
         let joined: BTreeSet<_> = state.members.iter().map(|(_, of)| &of.address).collect();
-        if state.members.iter().len() < BTreeSet::from_iter(&self.settings.nodes).len()
+        let has_enough = state.members.iter().len()
+            >= BTreeSet::from_iter(&self.settings.nodes).len()
+            && state.members.check_racks(RACKS_FOR_THE_FULL_PROMISE).is_ok();
+        if !has_enough
             && let Some(absent) =
                 self.settings.nodes.iter().find(|&address| !joined.contains(address))
         {
