@@ -834,3 +834,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Checking the members again](0501-checking-the-members-again.md)
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
+- [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
