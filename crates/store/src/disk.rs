@@ -31,12 +31,6 @@ pub trait Disk: Send + Sync {
     /// Makes the names durable, and none of the files' bytes.
     fn sync_folder(&self) -> io::Result<()>;
 
-    /// Makes every name and every byte durable, whichever process wrote them.
-    fn sync_everything(&self) -> io::Result<()> {
-        self.list()?.iter().try_for_each(|name| self.open(name)?.sync())?;
-        self.sync_folder()
-    }
-
     /// How much room there is.
     fn space(&self) -> io::Result<Space>;
 

@@ -81,13 +81,6 @@ impl Disk for Folder {
         syncing(|| File::open(self.way_in())?.sync_all())
     }
 
-    /// One call does it, however many files there are. It is not watched, for it also waits for all
-    /// that other programs have written, which may rightly take minutes.
-    #[cfg(target_os = "linux")]
-    fn sync_everything(&self) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(File::open(self.way_in())?)?)
-    }
-
     fn space(&self) -> io::Result<Space> {
         let device = using(|| rustix::fs::statvfs(self.way_in()))?;
         Ok(Space {

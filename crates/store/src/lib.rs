@@ -62,6 +62,7 @@ pub use packing::{Encoded, NewSegment, Packing, Roles};
 pub use reading::Reading;
 pub use scratch::{Charge, Quota, Scratch};
 pub use scratch_file::ScratchFile;
+pub use scrub::PackCheck;
 pub use selection::Selection;
 pub use size::{array_bytes, batch_bytes};
 pub use spill::ScratchRows;

@@ -133,16 +133,18 @@ pub(crate) struct Packs {
     pub(crate) distrust: Distrust,
     notes: RwLock<BTreeMap<PackName, Notes>>,
     open: OpenPacks,
-    /// How many packs this process has created, and how many of their names are durable.
+    /// How many packs this process has created or found, and how many of their names are durable.
     created: AtomicU64,
     named_durably: AtomicU64,
+    /// Which of those was the last to be found.
+    last_found: AtomicU64,
 }
 
 impl Packs {
     pub(crate) fn on(disk: Arc<dyn Disk>, label: Label) -> io::Result<Self> {
-        let (distrust, notes, created, named_durably) = Default::default();
+        let (distrust, notes, created, named_durably, last_found) = Default::default();
         let open = OpenPacks::new()?;
-        let packs = Self { disk, label, distrust, notes, open, created, named_durably };
+        let packs = Self { disk, label, distrust, notes, open, created, named_durably, last_found };
         packs.list_where(|_| true)?;
         Ok(packs)
     }
@@ -164,10 +166,38 @@ impl Packs {
             let is_new = !self.notes.read().contains_key(&name);
             if is_new && may_count(name) {
                 let stamp = self.disk.stamp(&name.to_string()).unwrap_or_default();
+                self.last_found.fetch_max(self.created.fetch_add(1, SeqCst) + 1, SeqCst);
                 self.notes.write().entry(name).or_insert(Notes::found(stamp));
             }
         }
         Ok(())
+    }
+
+    /// Makes a pack durable, unless it is known to be. A process that was killed may have left it
+    /// whole without syncing it, and nobody must rely on it as it is.
+    pub(crate) fn sync_if_unchecked(&self, name: PackName) -> io::Result<()> {
+        if self.note(name, |notes| notes.is_unchecked) == Some(false) {
+            return Ok(());
+        }
+        self.disk.open(&name.to_string())?.sync()?;
+        self.sync_names(self.last_found.load(SeqCst))
+    }
+
+    /// Makes the names durable of the first `count` packs that were created or found.
+    fn sync_names(&self, count: u64) -> io::Result<()> {
+        // Another writer's sync of the folder will do, if it began after these files were created and
+        // has ended. Nobody waits for one, since that writer may be a thread of low priority.
+        if self.named_durably.load(SeqCst) < count {
+            let created = self.created.load(SeqCst);
+            self.disk.sync_folder()?;
+            self.named_durably.fetch_max(created, SeqCst);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unchecked_names(&self) -> Vec<PackName> {
+        let all = self.notes.read();
+        all.iter().filter(|(_, notes)| notes.is_unchecked).filter_map(finished).collect()
     }
 
     pub(crate) fn names(&self) -> Vec<PackName> {
@@ -419,13 +449,7 @@ impl Drafts<'_> {
 
     /// Makes the packs durable and visible, and says how large they are.
     pub(crate) fn publish(mut self) -> io::Result<u64> {
-        // Another writer's sync of the folder will do, if it began after these files were created and
-        // has ended. Nobody waits for one, since that writer may be a thread of low priority.
-        if self.packs.named_durably.load(SeqCst) < self.last_created {
-            let created = self.packs.created.load(SeqCst);
-            self.packs.disk.sync_folder()?;
-            self.packs.named_durably.fetch_max(created, SeqCst);
-        }
+        self.packs.sync_names(self.last_created)?;
         let bytes = self.written.iter().map(|(_, notes)| notes.stamp.bytes).sum();
         self.packs.notes.write().extend(self.written.drain(..));
         Ok(bytes)

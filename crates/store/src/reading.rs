@@ -220,10 +220,14 @@ impl Store {
     ///
     /// Other copies are let go once a whole segment has passed, so it is then durable too.
     pub fn check(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
+        let name = self.verify(segment, columns)?;
         if columns.is_none() {
-            self.sync_inherited()?;
+            self.packs.sync_if_unchecked(name).map_err(|cause| {
+                let path = self.packs.disk.path().display();
+                Error::Unavailable(format!("cannot sync {path} ({cause}); check the disk"))
+            })?;
         }
-        self.verify(segment, columns)
+        Ok(())
     }
 
     /// Whether a whole segment is here and sound right now. It may not be durable.
@@ -236,9 +240,10 @@ impl Store {
         self.packs.disk.is_shared() || self.packs.next_for(segment, &[]).is_some()
     }
 
-    fn verify(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
+    /// Gives the pack in which the columns are sound.
+    fn verify(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<PackName> {
         self.find(segment, columns, |source| {
-            source.each(|column, file| column.whole.verify(file)).map(drop)
+            source.each(|column, file| column.whole.verify(file)).map(|_| source.name)
         })
     }
 

@@ -3,24 +3,27 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::Store;
 use crate::distrust::is_device_error;
 use crate::pack::{Directory, Segment};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
+use crate::{Stamp, Store};
 
 /// A step ends with the column that takes it past this.
 const STEP_BYTES: u64 = 4 << 20;
 
-/// How far a pass over the disk has come.
-#[derive(Default)]
-pub(crate) struct Scrub {
-    last: Option<PackName>,
-    /// What remains of that pack.
+/// How far a pass over the disk has come: the pack that it is reading, or last read.
+pub(crate) type Scrub = Option<PackCheck>;
+
+/// How far the check of one pack has come.
+pub struct PackCheck {
+    name: PackName,
     rest: Option<Rest>,
 }
 
+/// What remains of a pack.
 struct Rest {
+    stamp: Stamp,
     directory: Directory,
     segment: usize,
     column: usize,
@@ -34,31 +37,48 @@ impl Store {
     /// what was found.
     pub fn scrub(&self) -> u64 {
         let (mut scrub, mut bytes) = (self.scrub.lock(), 0);
-        if self.sync_inherited().is_err() {
-            return 0;
-        }
         while bytes < STEP_BYTES {
-            if scrub.rest.is_none() {
-                let Some(next) = self.packs.name_after(scrub.last) else { break };
-                scrub.last = Some(next);
+            if !scrub.as_ref().is_some_and(PackCheck::is_under_way) {
+                let last = scrub.as_ref().map(|check| check.name);
+                let Some(next) = self.packs.name_after(last) else { break };
+                *scrub = Some(PackCheck::of(next));
             }
-            let Some(name) = scrub.last else { break };
+            let Some(check) = &mut *scrub else { break };
             // Only the end of a pass may count for nothing.
-            bytes += scrub.advance(&self.packs, name, STEP_BYTES - bytes).unwrap_or(0).max(1);
+            bytes += check.advance(&self.packs, STEP_BYTES - bytes).unwrap_or(0).max(1);
         }
         if bytes == 0 {
-            scrub.last = None;
+            *scrub = None;
             self.try_faulty_disk();
         }
         bytes
     }
+
+    /// A check for each pack that is unchecked. They need not wait for a pass, or for each other.
+    pub fn due_checks(&self) -> Vec<PackCheck> {
+        self.packs.unchecked_names().into_iter().map(PackCheck::of).collect()
+    }
 }
 
-impl Scrub {
-    /// Checks about `budget_bytes` more of a pack. One that cannot be opened, or that has changed
-    /// since it was begun, waits for the next pass.
-    fn advance(&mut self, packs: &Packs, name: PackName, budget_bytes: u64) -> io::Result<u64> {
-        let rest = self.rest.take();
+impl PackCheck {
+    fn of(name: PackName) -> Self {
+        Self { name, rest: None }
+    }
+
+    /// Checks the next few MiB of the pack, and says how many bytes that was.
+    pub fn step(&mut self, store: &Store) -> u64 {
+        self.advance(&store.packs, STEP_BYTES).unwrap_or(0)
+    }
+
+    /// Whether the last step left some of the pack for the next.
+    pub fn is_under_way(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// Checks about `budget_bytes` more of the pack. One that cannot be opened or synced, or that has
+    /// changed since it was begun, waits for the next pass.
+    fn advance(&mut self, packs: &Packs, budget_bytes: u64) -> io::Result<u64> {
+        let (name, rest) = (self.name, self.rest.take());
         let opened = packs.stamp(name).and_then(|_| packs.disk.open(&name.to_string()));
         let mut reader = opened.and_then(Reader::uncached).inspect_err(|cause| {
             if !is_passing(cause) {
@@ -67,6 +87,7 @@ impl Scrub {
         })?;
         let mut bytes = 0;
         let mut rest = match rest {
+            Some(rest) if rest.stamp != reader.stamp => return Ok(0),
             Some(rest) if packs.note(name, |notes| notes.is_being_scrubbed) == Some(true) => rest,
             Some(_) => return Ok(0),
             None => {
@@ -78,7 +99,7 @@ impl Scrub {
                     .stamp
                     .bytes
                     .saturating_sub(directory.segments.iter().map(Segment::bytes).sum());
-                Rest { directory, segment: 0, column: 0, is_sound: true }
+                Rest { stamp: reader.stamp, directory, segment: 0, column: 0, is_sound: true }
             }
         };
         while let Some(segment) = rest.directory.segments.get(rest.segment) {
@@ -95,6 +116,7 @@ impl Scrub {
             rest.column += 1;
             bytes += column.entry.bytes;
         }
+        packs.sync_if_unchecked(name)?;
         packs.note(name, |notes| {
             notes.is_unchecked &= !std::mem::take(&mut notes.is_being_scrubbed);
             notes.is_on_trust = false;

@@ -31,8 +31,6 @@ pub struct Store {
     pub(crate) scrub: Mutex<Scrub>,
     pub(crate) sweeping: Mutex<()>,
     noting_position: Mutex<()>,
-    /// Whether packs that were here at opening may still be lost with the power.
-    may_be_unsynced: Mutex<bool>,
     /// The size of the last write that found no room, or 0 if there has been room for it since.
     refused_bytes: AtomicU64,
 }
@@ -95,7 +93,6 @@ impl Store {
         let packs =
             Arc::new(Packs::on(disk.clone(), label).map_err(|cause| unlisted(&*disk, &cause))?);
         Ok(Self {
-            may_be_unsynced: Mutex::new(packs.name_after(None).is_some()),
             packs,
             scrub: Mutex::default(),
             sweeping: Mutex::default(),
@@ -172,20 +169,6 @@ impl Store {
         // The folder may have been emptied or swapped since the first look.
         self.confirm_label()?;
         drafts.publish().map(drop).map_err(|cause| failed(disk.path(), cause))
-    }
-
-    /// Makes the packs that were here at opening durable, once. A process that was killed may have
-    /// left one that is whole but was never synced, and nobody must rely on it as it is.
-    pub(crate) fn sync_inherited(&self) -> Result<()> {
-        let (disk, mut may_be_unsynced) = (&self.packs.disk, self.may_be_unsynced.lock());
-        if *may_be_unsynced {
-            disk.sync_everything().map_err(|cause| {
-                let path = disk.path().display();
-                Error::Unavailable(format!("cannot sync {path} ({cause}); check the disk"))
-            })?;
-            *may_be_unsynced = false;
-        }
-        Ok(())
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {

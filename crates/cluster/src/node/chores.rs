@@ -1,4 +1,4 @@
-//! A node's work for the steward and for itself, all of which gives way to visits.
+//! A node's work for the steward, all of which gives way to visits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,21 +23,6 @@ const REST_PER_RECUT: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_secs(5);
 
 const WRITES_AT_ONCE: usize = 8;
-
-/// A disk that has just come back is checked quickly, for it may have come back damaged.
-const URGENT_SCRUB_BYTES_PER_SECOND: f64 = 200e6;
-const SCRUB_BYTES_PER_SECOND: f64 = 8e6;
-
-/// A node that holds over so much would be reading all night, so it reads more slowly beside visits.
-const LEAST_BYTES_SCRUBBED_SLOWLY: u64 = 1 << 30;
-const SLOW_SCRUB_BYTES_PER_SECOND: f64 = 1e6;
-
-/// The scrub reads the device itself, with up to three requests for each file, however small. So
-/// without a long rest between passes, a nearly empty node would keep its disk as busy as a full one.
-const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
-
-/// During that rest, a node looks this often for files that something else has written to.
-const LOOK_FOR_CHANGES_EVERY: Duration = Duration::from_secs(5);
 
 impl StorageNode {
     pub(super) async fn copy_segments(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
@@ -124,38 +109,6 @@ impl StorageNode {
         self.workers.as_chore(sweep).await
     }
 
-    pub(crate) async fn keep_scrubbing(&self) {
-        loop {
-            let store = self.store.clone();
-            let step = move || Ok((store.scrub(), store.usage()));
-            let (bytes, usage) = self.workers.as_chore(step).await.unwrap_or_default();
-            metrics::counter!("skyweave_bytes_scrubbed_total").increment(bytes);
-            let rate = if usage.unchecked_bytes > 0 {
-                URGENT_SCRUB_BYTES_PER_SECOND
-            } else if usage.stored_bytes > LEAST_BYTES_SCRUBBED_SLOWLY && self.visits.are_coming() {
-                SLOW_SCRUB_BYTES_PER_SECOND
-            } else {
-                SCRUB_BYTES_PER_SECOND
-            };
-            match bytes {
-                0 => self.rest_between_scrubs().await,
-                _ => sleep(Duration::from_secs_f64(bytes as f64 / rate)).await,
-            }
-        }
-    }
-
-    /// Ends early if any file is unchecked, for the cluster is not healthy until it has been read.
-    async fn rest_between_scrubs(&self) {
-        let began = Instant::now();
-        while began.elapsed() < REST_BETWEEN_SCRUBS {
-            sleep(LOOK_FOR_CHANGES_EVERY).await;
-            let store = self.store.clone();
-            if self.workers.as_chore(move || Ok(store.usage().unchecked_bytes)).await != Ok(0) {
-                return;
-            }
-        }
-    }
-
     /// Does an errand in one of the `turns`, and rests after it if there were visits meanwhile. The copies
     /// of a saved result are made on low threads, a few at a time, and only their writes rest.
     async fn in_turn<T>(
@@ -185,51 +138,5 @@ impl StorageNode {
         }
         let write = |share| self.write_segments(epoch, share);
         try_join_all(shares.into_iter().map(write)).await.map(drop)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use arrow::array::Int64Array;
-    use skyweave_store::memory::Memory;
-    use skyweave_store::{Scratch, StagingId, Store};
-    use tempfile::TempDir;
-
-    use super::*;
-    use crate::Workers;
-
-    /// A node with one small file, once the first pass of its scrub has ended.
-    async fn resting_node() -> (Arc<Store>, Memory, SegmentId, TempDir) {
-        let (disk, folder) = (Memory::default(), TempDir::new().unwrap());
-        let store = Arc::new(Store::on(Arc::new(disk.clone())).unwrap());
-        let rows = nameless(vec![Arc::new(Int64Array::from(vec![1, 2, 3]))]).unwrap();
-        let segment = StagingId::fresh().segment(0);
-        store.stage(Epoch(1), &[(segment, rows)]).unwrap();
-        let nobody = Arc::new(|_: &str| Err(Error::Unavailable("down".into())));
-        let (spill, workers) = (Scratch::new(folder.path(), 0), Workers::inline());
-        let node = StorageNode::new("a", "a", store.clone(), spill, workers, nobody, None);
-        tokio::spawn(node.keep_house());
-        sleep(Duration::from_secs(1)).await;
-        (store, disk, segment, folder)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_nearly_empty_disk_is_read_through_only_once_a_minute() {
-        let (_, disk, _, _folder) = resting_node().await;
-        disk.state().log = Some(Vec::new());
-        sleep(Duration::from_secs(310)).await;
-        let log = disk.state().log.take().unwrap();
-        assert_eq!(log.iter().filter(|&&operation| operation == "open").count(), 5);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_file_that_has_been_written_to_is_checked_without_waiting_for_the_next_pass() {
-        let (store, disk, segment, _folder) = resting_node().await;
-        disk.state().files.iter_mut().for_each(|file| file.writes += 1);
-        assert!(store.take_stock(&[segment]).1.unchecked_bytes > 0);
-        sleep(Duration::from_secs(5)).await;
-        assert_eq!(store.usage().unchecked_bytes, 0);
     }
 }

@@ -13,6 +13,7 @@ mod merging;
 mod occupancy;
 mod queue;
 mod relaying;
+mod scrubbing;
 mod sky_rows;
 mod stocktaking;
 mod strangers;

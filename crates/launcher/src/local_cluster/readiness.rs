@@ -24,8 +24,7 @@ const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 /// A member that returns copies the ledger first, which takes some seconds if that is long.
 const REJOINING_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A node that returns syncs its whole file system and reads its files again. Until it has done so
-/// the cluster is not healthy, and the sync also waits for whatever other programs have written.
+/// A node that returns reads and syncs its files again. Until it has done so the cluster is not healthy.
 const CHECKING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How far a process that has been started again has come.

@@ -188,7 +188,6 @@ fn a_pack_that_the_scrub_could_not_open_is_unchecked_once_it_can_be_read() {
     let disk = Memory::default();
     stage(&open(&disk), 1, [0]).unwrap();
     let store = open(&disk);
-    assert!(store.check(id(1), None).is_err(), "this only syncs what was there at opening");
     disk.state().failing = 0..1 << 20;
     scrub_all(&store);
     disk.state().failing = 0..0;
