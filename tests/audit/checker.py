@@ -254,7 +254,8 @@ def live(record, history):
 def heals(record, _):
     for wait in record.waits:
         if wait.ended == math.inf:
-            yield Violation("heals", f"waited in vain for {wait.goal}, after: {wait.cause}")
+            told = f"waited in vain for {wait.goal}, after: {wait.cause}{wait.last_word}"
+            yield Violation("heals", told)
 
 
 def explicit(record, _):

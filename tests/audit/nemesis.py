@@ -75,7 +75,11 @@ class Nemesis:
         return wait_for(self.record, goal, self.kind, condition, **options)
 
     def await_health(self, goal="health"):
-        self.wait_for(goal, lambda: self.cluster.status().get("healthy"))
+        try:
+            self.wait_for(goal, lambda: self.cluster.status().get("healthy"))
+        except Stuck:
+            self.record.waits[-1].last_word = f"\n  health: {self.console.health() or 'no answer'}"
+            raise
 
     def gateway_logs(self, but=()):
         return Logs(self.cluster.folder, self.victims.but(but, role="gateway"))

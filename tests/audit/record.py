@@ -209,6 +209,8 @@ class Wait:
     cause: str
     began: float
     ended: float = math.inf
+    # What the cluster said of itself when the wait was given up.
+    last_word: str = ""
 
 
 @dataclass
