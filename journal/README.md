@@ -37,7 +37,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
-- [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
@@ -517,6 +516,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [A late attempt at a join undid a later drain](bug-late_join_undoes_a_confirmed_drain.md)
 - [A later CSV lost the words of a column of text](bug-later_csv_loses_words_of_a_text_column.md)
 - [A later sexagesimal batch became hours](bug-later_sexagesimal_batch_becomes_hours.md)

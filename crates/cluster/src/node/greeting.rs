@@ -33,7 +33,8 @@ impl StorageNode {
         let swept = if swept.0 == 0 { hello.fence } else { swept };
         let greet = move || {
             let disk = store.disk();
-            let is_claimed = hello.claims == Some(disk) || store.is_claimed()?;
+            // Only its own gateway can greet an embedded store's node.
+            let is_claimed = hello.claims == Some(disk) || store.is_shared() || store.is_claimed()?;
             if is_claimed {
                 store.claim(hello.cluster, &name)?;
                 // An embedded store is told by its log, which first checks that it is still its own.

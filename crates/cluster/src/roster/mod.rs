@@ -1,5 +1,6 @@
 //! A process's view of its cluster: the ledger, and which nodes answer as whom.
 
+mod claims;
 mod doubts;
 mod rounds;
 #[cfg(test)]
@@ -315,7 +316,7 @@ impl Roster {
     ) -> Vec<Member> {
         let (began, mut addresses) = (Instant::now(), self.addresses(state));
         addresses.extend(newcomer);
-        let greetings = addresses.iter().map(|at| self.greet(at, cluster, state)).collect();
+        let greetings = addresses.iter().map(|&at| self.greet(at, cluster, state, Some(at) == newcomer)).collect();
         let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
         self.count_witnesses();
         if !answering.is_empty() {
@@ -340,7 +341,8 @@ impl Roster {
         pod.filter(|&other| other != address && answers(other)).cloned().collect()
     }
 
-    async fn greet(&self, address: &str, cluster: ClusterId, state: &State) -> Option<Member> {
+    /// Greets the node at `address`, and claims its disk if that is empty. `is_asked_for` says that a person is joining it.
+    async fn greet(&self, address: &str, cluster: ClusterId, state: &State, is_asked_for: bool) -> Option<Member> {
         let began = Instant::now();
         let (position, fence) = (state.position, state.calendar.fence);
         let greeted = async {
@@ -353,6 +355,9 @@ impl Roster {
             };
             let mut greeting = greet(None).await?;
             if !greeting.is_claimed {
+                if !is_asked_for {
+                    self.check_may_claim(address, cluster, state).await?;
+                }
                 // This process may have outlived its cluster, and the disk be meant for the next one.
                 // So it claims only a disk that it saw before it last heard from its own ledger.
                 self.with_ledger(|ledger| async move { ledger.latest().await }).await?;

@@ -71,7 +71,7 @@ impl Roster {
     async fn call_on(self: Arc<Self>, address: String, surprise: Arc<Notify>) {
         let (began, state) = (Instant::now(), self.ledger.known());
         let Some(cluster) = state.cluster else { return };
-        let Some(member) = self.greet(&address, cluster, &state).await else { return };
+        let Some(member) = self.greet(&address, cluster, &state, false).await else { return };
         // One node's word keeps a process in touch, but only the whole roll puts it back in touch.
         if !self.is_out_of_touch() {
             self.note_answer(began);
