@@ -13,7 +13,6 @@ For clusters that already have such twins, the census and the sweeps also compar
 
 **Tests.** `a_node_keeps_the_id_of_its_disk_only_once_that_is_claimed_or_has_rows`, in `store/tests/store/labels.rs`, and `a_node_is_not_taken_for_the_one_whose_address_and_disk_id_it_has`, in `cluster/src/roster/tests.rs`.
 
-**Cost.** None. Nodes that were claimed with one id before this fix keep it. If one of those is moved to the address of another that is dead, it can still take writes that are meant for the dead one.
-But `health` then says that the dead node is absent, and the steward makes those copies again.
+**Cost.** None. Nodes that were claimed with one id before this fix keep it. [A later fix](bug-twin_confirms_a_copy_for_a_dead_node.md) keeps one of those from taking writes that are meant for another.
 
 **Independent check.** The script passes, also with an image that the previous release made. In a cluster that already had twins, the fix made `health` call the living twin silent until the dead one was drained (`health_calls_a_live_twin_silent`). `examine` now compares names too. That script passes, and `health_does_not_call_a_node_silent_for_its_dead_twin` was seen to fail without the change.

@@ -80,7 +80,7 @@ pub use layout::Layout;
 pub use ledger::Ledger;
 pub use log::{Checkpoint, Log, Stretch};
 pub use matches::{Condition, Find, Keep, Match, MatchList, Side};
-pub use members::{Holder, Holders, Member, Members, NodeId, Nodes, Status};
+pub use members::{Holder, Holders, Member, Members, NodeId, Nodes, Status, disk_in_calls};
 pub use motion::{AtEpoch, GIVE_A_YEAR, Motion, Uncertainty};
 pub use objects::{
     Association, OBJECT_ID, ObjectNumbers, companion_name, group_is_divided, objects_changed,

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::{DiskId, Epoch};
 use smallvec::SmallVec;
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Pods;
 
@@ -39,6 +41,19 @@ pub struct Member {
     pub address: String,
     /// The disk that it has now.
     pub disk: DiskId,
+}
+
+impl Member {
+    /// How a call that is meant for this node names its disk.
+    pub fn disk_in_calls(&self) -> DiskId {
+        disk_in_calls(&self.name, self.disk)
+    }
+}
+
+/// How calls name a `disk` while it is in the node called `name`. Earlier builds gave one id to all
+/// the disks that were made from one image, so the id alone does not say which node is meant.
+pub fn disk_in_calls(name: &str, disk: DiskId) -> DiskId {
+    DiskId(Uuid::from_u128(disk.0.as_u128() ^ xxh3_128(name.as_bytes())))
 }
 
 /// What a node is there for.

@@ -32,7 +32,7 @@ use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Position, Segment};
+use skyweave_ledger::{Position, Segment, disk_in_calls};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, Made, Node,
@@ -218,7 +218,7 @@ impl StorageNode {
     }
 
     fn check_disk(&self, disk: DiskId) -> Result<()> {
-        if disk != self.store.disk() {
+        if disk != disk_in_calls(&self.name, self.store.disk()) {
             return Err(self.other_disk());
         }
         self.is_disk_own.store(true, Relaxed);

@@ -186,7 +186,7 @@ impl Steward {
         for ((node, member), kept) in members.iter().zip(kept) {
             if sighted(member, members.status(node), &sightings).is_ok() {
                 let peer = roster.peer(&members, node)?;
-                let sweep = Sweep { disk: member.disk, fence, kept };
+                let sweep = Sweep { disk: member.disk_in_calls(), fence, kept };
                 // And the later sweeps may be sent after another pause.
                 sweeps.push((sweep.kept.bytes(), async move {
                     if !roster.is_out_of_touch() {

@@ -34,7 +34,7 @@ pub(crate) fn errand<'a, Item>(
     let address = |node| (node, state.members.get(node).address.clone());
     let addresses = holders.into_iter().map(address).collect();
     Errand {
-        disk: state.members.get(node).disk,
+        disk: state.members.get(node).disk_in_calls(),
         epoch: state.calendar.now,
         items,
         packings: Vec::new(),

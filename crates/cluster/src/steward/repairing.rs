@@ -166,7 +166,7 @@ impl Shift<'_> {
             let (bytes, wanted) = (*bytes, segments.iter().map(|of| of.id).collect());
             async move {
                 let peer = roster.peer(&state.members, node)?;
-                let disk = state.members.get(node).disk;
+                let disk = state.members.get(node).disk_in_calls();
                 attend(&peer, bytes, peer.far.confirm(disk, state.calendar.now, wanted)).await
             }
         };

@@ -172,7 +172,8 @@ fn node_that_is_cut_off() -> (Arc<StorageNode>, DiskId) {
 
 fn node_that_calls(other: Arc<Unheard>) -> (Arc<StorageNode>, DiskId) {
     let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
-    let (disk, connect): (_, Connect) = (store.disk(), Arc::new(move |_| Ok(other.clone())));
+    let disk = skyweave_ledger::disk_in_calls("a", store.disk());
+    let connect: Connect = Arc::new(move |_| Ok(other.clone()));
     let (spill, workers) = (Scratch::in_memory(), Workers::inline());
     (StorageNode::new("a", "a", store, spill, workers, connect, None), disk)
 }

@@ -364,11 +364,11 @@ fn a_copy_that_is_made_again_outlasts_every_sweep_that_its_commit_does() {
 
         // This sweep was planned before the commit landed, and comes late.
         let connect = connect_to_nodes(racks.secrets.to_nodes());
-        for (_, Member { address, disk, .. }) in before.members.iter() {
+        for (_, member @ Member { address, .. }) in before.members.iter() {
             let kept = before.kept_segments().map(|(segment, _)| segment).collect();
             connect(address)
                 .unwrap()
-                .sweep(Sweep { disk: *disk, fence: epoch, kept })
+                .sweep(Sweep { disk: member.disk_in_calls(), fence: epoch, kept })
                 .await
                 .unwrap();
         }

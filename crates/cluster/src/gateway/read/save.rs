@@ -223,7 +223,7 @@ impl Gateway {
     ) -> Result<Piece> {
         let Saving { state, staging, .. } = saving;
         let (members, epoch, units) = (&state.members, staging.lease.epoch, work.units.clone());
-        let (disk, segment) = (members.get(node).disk, saving.fresh_segment());
+        let (disk, segment) = (members.get(node).disk_in_calls(), saving.fresh_segment());
         staging.involve(node, peer);
         let least_bytes = self.settings.limits.least_stored_bytes;
         let destination = Some(Destination { disk, epoch, segment, least_bytes });
@@ -238,7 +238,7 @@ impl Gateway {
         let copy = |taker: NodeId, taker_peer: NodePeer, _: &[usize]| {
             let copying = Copying {
                 errand: Errand {
-                    disk: members.get(taker).disk,
+                    disk: members.get(taker).disk_in_calls(),
                     epoch,
                     items: vec![segment.clone()],
                     packings: saving.staging.packings([&segment]),

@@ -249,7 +249,7 @@ fn orders(
         let stop = |&node: &NodeId| {
             let (member, holder) = (members.get(node), members.holder(node));
             let (address, is_own) = (member.address.clone(), own.contains(&node));
-            Stop { address, disk: member.disk, holder, is_own }
+            Stop { address, disk: member.disk_in_calls(), holder, is_own }
         };
         let cells: Vec<_> = segments.iter().flat_map(|of| tiling.cells_in(of.cell)).collect();
         let units = |plan: &Option<Plan>| {

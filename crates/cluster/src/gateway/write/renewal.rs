@@ -74,7 +74,7 @@ impl Stager {
                 holders.map(|of| (of.node, members.get(of.node).address.clone())).collect();
             addresses.sort();
             addresses.dedup();
-            let (disk, is_lost) = (members.get(node).disk, is_lost.clone());
+            let (disk, is_lost) = (members.get(node).disk_in_calls(), is_lost.clone());
             let mut packings = staging.packings(&items);
             async move {
                 let held =

@@ -182,7 +182,7 @@ impl Stager {
         let send = |node, peer: NodePeer, segments: &[usize]| {
             let numbered = |&index: &usize| (group[index].0.id.number, group[index].1.clone());
             let stage = Stage {
-                disk: state.members.get(node).disk,
+                disk: state.members.get(node).disk_in_calls(),
                 epoch: staging.lease.epoch,
                 staging: staging.id,
                 segments: segments.iter().map(numbered).collect(),
