@@ -15,7 +15,7 @@ The new fixed schedules were run with their fixes taken out. One passed all the 
 
 [Damage that keeps a page well formed](0155-what-the-move-checks.md) is found only by a digest that two members share. We changed nothing, and did not reproduce a loss.
 An acknowledged entry is on three disks. If the newest is damaged and one more is bad, the third is sound and nearly as new, so the two share a digest. The damaged one is then outvoted, or the move waits for a person.
-By that reasoning a loss takes three bad disks. No seeded run has a move.
+By that reasoning a loss takes three bad disks. No seeded run has a move. [That reasoning was wrong](bug-move_trusts_damage_that_two_members_share.md).
 
 ## Leads that are left
 

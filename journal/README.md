@@ -516,6 +516,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)
 - [A node confirmed copies for its dead twin](bug-twin_confirms_a_copy_for_a_dead_node.md)
 - [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [A late attempt at a join undid a later drain](bug-late_join_undoes_a_confirmed_drain.md)

@@ -195,6 +195,33 @@ def test_it_moves_though_one_disk_is_empty_and_the_newest_database_is_damaged(fo
         check(cluster)
 
 
+@pytest.mark.parametrize("folder", ["5aa71dc"], indirect=True)
+def test_damage_that_a_second_member_has_copied_is_outvoted(folder):
+    """Member 1 runs on a copy, so its own log cannot vouch for its older entries."""
+    shutil.rmtree(data(folder, 4))
+    shutil.copytree(data(folder, 1), data(folder, 4))
+    first, second = (data(folder, member) / "etcd/member/snap/db" for member in (1, 4))
+    damaged = first.read_bytes().replace(b"entries/0000000000000066", b"revoked/0000000000000066")
+    first.write_bytes(damaged)
+    swapped = {b"ledger-1": b"ledger-4", b"ledger-4": b"ledger-1"}
+    second.write_bytes(re.sub(rb"ledger-[14]", lambda name: swapped[name[0]], damaged))
+    with started(folder):
+        logs = folder.glob("logs/ledger-*")
+        founders = {log.stem for log in logs if "starting from this disk" in log.read_text()}
+    assert founders and not founders & {"ledger-1", "ledger-4"}
+
+
+def test_the_old_files_are_all_kept_after_the_move(folder):
+    def files(place):
+        paths = sorted(folder.glob(f"data/{place}/etcd*/**/*"))
+        return [path.read_bytes() for path in paths if path.is_file()]
+
+    before = files("*")
+    with started(folder) as cluster:
+        check(cluster)
+    assert before and files("*/before-the-move") == before
+
+
 def test_a_move_that_is_interrupted_again_and_again_loses_nothing(folder):
     members = processes(folder, "Ledger")
     listed = [f"--member={of['name']}={of['address']},{of['second_address']}" for of in members]

@@ -6,6 +6,7 @@
 //! A converted log always looks newer than old files. So it records how far the old files went, and
 //! is never preferred to any that go further.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use async_trait::async_trait;
@@ -28,7 +29,7 @@ pub trait Heritage: Send + Sync {
     /// that was known to be committed. It changes nothing, and may be called again.
     async fn load(&self) -> io::Result<Stretch>;
 
-    /// Says that this member votes in the new ledger, so that any old files are no longer needed.
+    /// Says that this member votes in the new ledger, so that any old files are not to be offered again.
     async fn retire(&self) -> io::Result<()>;
 }
 
@@ -44,14 +45,26 @@ pub struct HeritageSummary {
     pub digests: Vec<(u64, u64)>,
 }
 
-/// Whether, at some moment, two of `all` agree and these digests agree with none but themselves.
-pub(crate) fn are_outvoted(own: &[(u64, u64)], all: &[&[(u64, u64)]]) -> bool {
-    own.iter().any(|(moment, own)| {
-        let at_moment = all.iter().copied().flatten().filter(|other| other.0 == *moment);
-        let digests = Vec::from_iter(at_moment.map(|(_, digest)| digest));
-        let votes = |digest| digests.iter().filter(|other| **other == digest).count();
-        votes(own) == 1 && digests.iter().any(|digest| votes(digest) > 1)
-    })
+/// The places of those among `all` the members' digests that a larger number contradict.
+///
+/// Two that agree are no proof, for a member that restarted took a copy of another's database, with
+/// any damage that it had. One that is outvoted at some moment has no say about later ones.
+pub(crate) fn outvoted(all: &[&[(u64, u64)]]) -> BTreeSet<usize> {
+    let mut by_moment = BTreeMap::<u64, Vec<(usize, u64)>>::new();
+    for (place, digests) in all.iter().enumerate() {
+        for &(moment, digest) in *digests {
+            by_moment.entry(moment).or_default().push((place, digest));
+        }
+    }
+    let mut outvoted = BTreeSet::new();
+    for mut cast in by_moment.into_values() {
+        cast.retain(|(place, _)| !outvoted.contains(place));
+        let votes = |digest: u64| cast.iter().filter(|(_, other)| *other == digest).count();
+        let most = cast.iter().map(|&(_, digest)| votes(digest)).max().unwrap_or(0);
+        let losers = cast.iter().filter(|&&(_, digest)| votes(digest) < most);
+        outvoted.extend(losers.map(|&(place, _)| place));
+    }
+    outvoted
 }
 
 impl Census<'_> {

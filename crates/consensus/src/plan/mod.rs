@@ -8,7 +8,7 @@
 //! A disk that is read-only cannot begin one, but it may hold that last copy. So the others go on
 //! only if one of them is as new.
 
-use crate::heritage::are_outvoted;
+use crate::heritage::outvoted;
 use crate::protocol::{Excuse, Status};
 use crate::record::{End, Identity, Roster};
 use crate::tenancy::advice_to_the_replaced;
@@ -66,11 +66,11 @@ impl<'a> Census<'a> {
                 status.disk.end = None;
             }
         }
-        let digests = Vec::from_iter(statuses.iter().flatten().map(|of| of.digests.clone()));
-        let digests = Vec::from_iter(digests.iter().map(Vec::as_slice));
-        for status in statuses.iter_mut().flatten().filter(|of| are_outvoted(&of.digests, &digests))
-        {
-            (status.disk.end, status.disk.is_damaged) = (None, true);
+        let digests = statuses.iter().map(|of| of.as_ref().map_or(&[][..], |of| &of.digests));
+        for place in outvoted(&Vec::from_iter(digests)) {
+            if let Some(status) = &mut statuses[place] {
+                (status.disk.end, status.disk.is_damaged) = (None, true);
+            }
         }
         let newest = statuses.iter().flatten().filter(|status| status.disk.end.is_some());
         let newest = newest.max_by_key(|status| status.disk.end);
@@ -242,13 +242,12 @@ impl<'a> Census<'a> {
         }
     }
 
-    /// A member whose old files contradict those at `place`, at a moment when no others confirm them.
+    /// A member whose old files contradict those at `place`, though neither has been outvoted.
     fn disputer_of(&self, place: usize) -> Option<usize> {
-        let others = || self.present().filter(|(at, of)| *at != place && of.disk.end.is_some());
-        let digests = self.statuses[place].iter().flat_map(|status| &status.digests);
-        digests.filter(|own| !others().any(|(_, of)| of.digests.contains(own))).find_map(|own| {
-            others().find(|(_, of)| of.digests.iter().any(|it| it.0 == own.0)).map(|(at, _)| at)
-        })
+        let own = &self.statuses[place].as_ref()?.digests;
+        let differs = |theirs: &(u64, u64)| own.iter().any(|it| it.0 == theirs.0 && it != theirs);
+        let mut sound = self.present().filter(|(_, status)| status.disk.end.is_some());
+        sound.find(|(_, status)| status.digests.iter().any(differs)).map(|(other, _)| other)
     }
 
     /// Whether enough of the roster's identities may still be alive to make a quorum.

@@ -54,6 +54,17 @@ fn who_begins(seen: [Option<Status>; 5], lost: &str) -> String {
 }
 
 #[test]
+fn old_files_that_share_their_damage_with_a_copy_are_not_moved() {
+    let old = |index, digests: &[u64]| {
+        at(2, index).map(|status| Status { digests: (1..).zip(digests.to_vec()).collect(), ..status })
+    };
+    let (sound, rotten) = (|| old(8, &[1]), || old(9, &[2, 4]));
+    assert_eq!(who_begins([old(9, &[1, 3]), sound(), sound(), rotten(), rotten()], ""), "a");
+    assert_eq!(who_begins([old(3, &[]), sound(), sound(), rotten(), rotten()], ""), "");
+    assert_eq!(who_begins([old(3, &[]), sound(), sound(), damaged(), rotten()], ""), "c");
+}
+
+#[test]
 fn only_the_member_with_the_newest_disk_begins_an_epoch() {
     assert_eq!(who_begins([at(3, 5), at(2, 9), at(2, 7), at(2, 7), at(2, 6)], ""), "a");
     assert_eq!(who_begins([damaged(), damaged(), at(2, 9), at(2, 7), at(2, 9)], ""), "e");

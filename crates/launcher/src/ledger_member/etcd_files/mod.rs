@@ -1,7 +1,7 @@
 //! Reading the files of a member from when the ledger ran on etcd 3.4, so that it can move over.
 //!
-//! This is the only code that knows that format. It alters none of those files until it deletes
-//! them all, once this member serves in the new ledger. `database.rs` reads etcd's keys,
+//! This is the only code that knows that format. It never alters or deletes those files, but sets
+//! them aside once this member serves in the new ledger. `database.rs` reads etcd's keys,
 //! `agreement.rs` checks them against etcd's log, `replay.rs` brings them up to the end of that, and
 //! `entries.rs` finds Skyweave's log among them.
 
@@ -34,6 +34,9 @@ const PREVIOUS: &str = "etcd.previous";
 const INCOMING: &str = "etcd.incoming";
 /// Whatever was being deleted.
 const OUTGOING: &str = "etcd.outgoing";
+/// Where they all go after the move. Their database has no checksums, so nothing can prove that the
+/// copy which was moved lacked nothing. Only a person deletes them.
+const SET_ASIDE: &str = "before-the-move";
 
 #[derive(Clone)]
 pub(super) struct EtcdFiles {
@@ -110,17 +113,24 @@ impl EtcdFiles {
         Ok(Some((summary, Layout::of(&database.keys)?.stretch()?)))
     }
 
-    /// Each folder is renamed first, so that a crash leaves none half deleted under its own name.
-    fn delete(&self) -> io::Result<()> {
-        let outgoing = self.folder.join(OUTGOING);
-        for name in
-            [INCOMING, PREVIOUS, DATA].into_iter().filter(|of| self.folder.join(of).exists())
-        {
-            unless_absent(fs::remove_dir_all(&outgoing))?;
-            unless_absent(fs::rename(self.folder.join(name), &outgoing))?;
+    /// [`DATA`] goes last, so that after a crash no older folder is read in its place.
+    fn set_aside(&self) -> io::Result<()> {
+        let aside = self.folder.join(SET_ASIDE);
+        for name in [OUTGOING, INCOMING, PREVIOUS, DATA] {
+            if !self.folder.join(name).try_exists()? {
+                continue;
+            }
+            fs::create_dir_all(&aside)?;
+            // Old files may have been put back since an earlier move.
+            let mut target = aside.join(name);
+            while target.try_exists()? {
+                target.as_mut_os_string().push(".again");
+            }
+            fs::rename(self.folder.join(name), target)?;
+            File::open(&aside)?.sync_all()?;
             File::open(&self.folder)?.sync_all()?;
         }
-        unless_absent(fs::remove_dir_all(outgoing))
+        Ok(())
     }
 }
 
@@ -136,7 +146,7 @@ impl Heritage for EtcdFiles {
     }
 
     async fn retire(&self) -> io::Result<()> {
-        self.blocking(Self::delete).await
+        self.blocking(Self::set_aside).await
     }
 }
 
@@ -146,10 +156,6 @@ fn require(holds: bool, otherwise: &str) -> io::Result<()> {
 
 fn damage(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what)
-}
-
-fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|cause| if cause.kind() == ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }
 
 #[cfg(test)]

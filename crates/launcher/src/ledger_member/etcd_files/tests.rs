@@ -300,7 +300,7 @@ fn the_previous_data_does_not_stand_in_for_a_copy_that_may_have_served() {
 }
 
 #[test]
-fn what_was_coming_in_or_going_out_is_not_read_and_all_is_deleted() {
+fn what_was_coming_in_or_going_out_is_not_read_and_all_is_set_aside() {
     for name in [INCOMING, OUTGOING] {
         let member = Archived::new(AGED, 4);
         fs::rename(member.path(DATA), member.path(name)).unwrap();
@@ -313,8 +313,11 @@ fn what_was_coming_in_or_going_out_is_not_read_and_all_is_deleted() {
             fs::create_dir_all(folder.path().join(name).join(LOG)).unwrap();
         }
         fs::write(folder.path().join("label"), "").unwrap();
-        EtcdFiles::new(folder.path(), "a").delete().unwrap();
-        let left = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().file_name());
-        assert_eq!(Vec::from_iter(left), ["label"]);
+        EtcdFiles::new(folder.path(), "a").set_aside().unwrap();
+        for (bit, name) in names.iter().enumerate() {
+            let is_kept = folder.path().join(SET_ASIDE).join(name).join(LOG).exists();
+            assert_eq!((folder.path().join(name).exists(), is_kept), (false, present >> bit & 1 == 1));
+        }
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1 + usize::from(present > 0));
     }
 }
