@@ -34,7 +34,8 @@ impl StorageNode {
         let greet = move || {
             let disk = store.disk();
             // Only its own gateway can greet an embedded store's node.
-            let is_claimed = hello.claims == Some(disk) || store.is_shared() || store.is_claimed()?;
+            let is_claimed =
+                hello.claims == Some(disk) || store.is_shared() || store.is_claimed()?;
             if is_claimed {
                 store.claim(hello.cluster, &name)?;
                 // An embedded store is told by its log, which first checks that it is still its own.

@@ -316,7 +316,10 @@ impl Roster {
     ) -> Vec<Member> {
         let (began, mut addresses) = (Instant::now(), self.addresses(state));
         addresses.extend(newcomer);
-        let greetings = addresses.iter().map(|&at| self.greet(at, cluster, state, Some(at) == newcomer)).collect();
+        let greetings = addresses
+            .iter()
+            .map(|&at| self.greet(at, cluster, state, Some(at) == newcomer))
+            .collect();
         let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
         self.count_witnesses();
         if !answering.is_empty() {
@@ -342,7 +345,13 @@ impl Roster {
     }
 
     /// Greets the node at `address`, and claims its disk if that is empty. `is_asked_for` says that a person is joining it.
-    async fn greet(&self, address: &str, cluster: ClusterId, state: &State, is_asked_for: bool) -> Option<Member> {
+    async fn greet(
+        &self,
+        address: &str,
+        cluster: ClusterId,
+        state: &State,
+        is_asked_for: bool,
+    ) -> Option<Member> {
         let began = Instant::now();
         let (position, fence) = (state.position, state.calendar.fence);
         let greeted = async {

@@ -56,7 +56,8 @@ fn who_begins(seen: [Option<Status>; 5], lost: &str) -> String {
 #[test]
 fn old_files_that_share_their_damage_with_a_copy_are_not_moved() {
     let old = |index, digests: &[u64]| {
-        at(2, index).map(|status| Status { digests: (1..).zip(digests.to_vec()).collect(), ..status })
+        at(2, index)
+            .map(|status| Status { digests: (1..).zip(digests.to_vec()).collect(), ..status })
     };
     let (sound, rotten) = (|| old(8, &[1]), || old(9, &[2, 4]));
     assert_eq!(who_begins([old(9, &[1, 3]), sound(), sound(), rotten(), rotten()], ""), "a");

@@ -148,7 +148,8 @@ impl Gateway {
         let peers = peers.collect::<Result<Vec<_>>>()?;
         nodes.iter().zip(&peers).for_each(|(&node, peer)| staging.involve(node, peer));
 
-        let stop = |&node: &NodeId| (members.get(node).disk_in_calls(), members.get(node).address.clone());
+        let stop =
+            |&node: &NodeId| (members.get(node).disk_in_calls(), members.get(node).address.clone());
         let (epoch, stops) = (staging.lease.epoch, Vec::from_iter(nodes.iter().map(stop)));
         let stage = Stage {
             disk: stops[0].0,

@@ -316,7 +316,10 @@ fn what_was_coming_in_or_going_out_is_not_read_and_all_is_set_aside() {
         EtcdFiles::new(folder.path(), "a").set_aside().unwrap();
         for (bit, name) in names.iter().enumerate() {
             let is_kept = folder.path().join(SET_ASIDE).join(name).join(LOG).exists();
-            assert_eq!((folder.path().join(name).exists(), is_kept), (false, present >> bit & 1 == 1));
+            assert_eq!(
+                (folder.path().join(name).exists(), is_kept),
+                (false, present >> bit & 1 == 1)
+            );
         }
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 1 + usize::from(present > 0));
     }
