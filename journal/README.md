@@ -18,7 +18,6 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
-- [A consumer that resumes after a restore misses batches](bug-follower_skips_batches_after_a_restore.md)
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
 - [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
@@ -458,6 +457,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
+- [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
@@ -826,6 +826,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Only the ledger's record settles a call](0520-settling-a-call.md)
 - [Format 12, and old entries' verdicts](0521-format-12.md)
 - [Only the latest state may refuse a batch](0522-only-the-latest-state-refuses.md)
+- [A restored store leaps over the numbers that were lost](0570-a-restore-leaps.md)
 - [Old rows are weighed before they are converted](0530-old-rows-are-weighed-before-they-are-converted.md)
 - [A condition's names are bound first, and its terms guard each other](0531-names-are-bound-before-terms-are-placed.md)
 - [A prior leaves out the sky that was not observed](0532-the-density-of-a-small-field.md)

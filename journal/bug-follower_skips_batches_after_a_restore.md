@@ -1,16 +1,13 @@
-# A consumer that resumes after a restore misses batches
+# A consumer that resumed after a restore missed batches
 
-**Open.** Found by a review of the manual's warnings.
+**Found by** a review of the manual's warnings.
 
-**How it shows.** A consumer saves the version that it has reached. The store is restored from an earlier back-up, and takes new batches under the lost versions' numbers. The consumer resumes, and never gets those batches.
+**How it showed.** A consumer saved the version that it had reached. The store was restored from an earlier back-up, and took new batches under the lost versions' numbers. The consumer resumed, and never got those batches. A published `at=` likewise gave other rows.
 
-**Cause.** A saved version is a bare number, and a restored store promises that its next batch gets the next one.
+**Cause.** A saved version is a bare number, and a restored store counted on from its back-up's.
 
-**What was considered.** Nothing was built. While both of those hold, no gateway can tell a stale `since` from a sound one, for the two calls are the same bytes. So one of them must go:
+**Fix.** A restored store's new versions leap past all the numbers that can have been used, and those in the gap are refused ([0570](0570-a-restore-leaps.md)). Two places had assumed that versions are small or close together. The mark of a rewritten segment had 48 bits for a version, so from late 2028 it would have been cut short. And the estimate of a snapshot's rows shared a segment's rows evenly among its versions.
 
-| option | what it breaks |
-|---|---|
-| a restored store leaps past the lost numbers, and refuses those in the gap | The promise of the next version, and the tests and checkers that rest on it. A back-up does not know how many were lost, and two restores of it need different leaps, so versions would become very large numbers drawn from a clock or at random |
-| a consumer saves a cursor that has the version's digest, as a running follower does | Nothing, but it is a new interface, and a program that saves a number gains nothing |
+**Test.** [`test_lost_versions.py`](../tests/backup/test_lost_versions.py), all of which fails without the fix.
 
-**Test.** [`follower_skips_batches_after_a_restore.py`](../tests/known_issues/follower_skips_batches_after_a_restore.py), which is expected to fail.
+**Cost.** The first version after a restore is no longer the back-up's plus one, and it has 15 digits. Each commit looks into a map that is nearly always empty.

@@ -68,11 +68,11 @@ def answers(sky, version):
 
 
 def assert_goes_on_from(sky, version):
-    """Keys stay used, and a new batch takes the next version."""
+    """Keys stay used, and a new batch takes a later version."""
     for key in ["visit-1", "visit-2"]:
         assert send(sky, key, VISITS[key]).version < version
     with pytest.raises(skyweave.Conflict):
         send(sky, "visit-1", VISITS["visit-3"])
     assert sky.search("seen").count() == 1000
-    assert send(sky, "next", crowds(11, 200, 9000)).version == version + 1
+    assert send(sky, "next", crowds(11, 200, 9000)).version > version
     assert sky.search("seen").count() == 1200

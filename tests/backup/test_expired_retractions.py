@@ -48,8 +48,13 @@ def test_a_cluster_rewrites_the_segments_that_have_them(tmp_path, segments_with)
         assert sky.search("night").count() == 15 * ROWS
 
 
-def test_a_store_does_so_once_and_leaves_the_rest_of_the_sky(tmp_path, segments_with):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_store_does_so_once_and_leaves_the_rest_of_the_sky(tmp_path, segments_with, is_restored):
     store = tmp_path / "store"
+    if is_restored:
+        skyweave.open(tmp_path / "original").close()
+        run(tmp_path / "original", "backup", tmp_path / "vault")
+        run(store, "restore", tmp_path / "vault")
     with skyweave.open(store) as sky:
         send(sky, 80)
         # With this garbage to free, the next opening also makes every merge that is due.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Contents, Mark, OldContents, Origin, Version};
+use skyweave_ledger::{Contents, Leaps, Mark, OldContents, Origin, Version};
 use skyweave_store::ClusterId;
 
 use crate::ownership::Source;
@@ -25,6 +25,9 @@ pub(crate) struct Manifest<Of = Contents> {
     /// Tells its store from a copy of that store's folder. Earlier releases neither write nor read it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) mark: Option<Mark>,
+    /// Nor do they know these, which only a store that was itself restored has.
+    #[serde(default, skip_serializing_if = "Leaps::is_empty")]
+    pub(crate) leaps: Leaps,
 }
 
 impl Manifest {
@@ -63,9 +66,9 @@ impl Manifest {
             )),
             FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
             1 if is_whole => {
-                let Manifest::<OldContents> { contents, files, mark } =
+                let Manifest::<OldContents> { contents, files, mark, leaps } =
                     serde_json::from_slice(body).map_err(senseless)?;
-                Ok(Self { contents: contents.into(), files, mark })
+                Ok(Self { contents: contents.into(), files, mark, leaps })
             }
             _ => Err(damaged()),
         }

@@ -3,7 +3,7 @@
 use futures::future::ready;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Contents, Version};
+use skyweave_ledger::{Contents, Leaps, Version};
 use skyweave_protocol::SegmentRows;
 
 use crate::manifest::{self, Listed, Manifest};
@@ -48,6 +48,11 @@ impl Backup {
     /// What it has.
     pub fn contents(&self) -> &Contents {
         &self.manifest.contents
+    }
+
+    /// The numbers that earlier restores have left out of its versions.
+    pub fn leaps(&self) -> &Leaps {
+        &self.manifest.leaps
     }
 
     /// Its segments, in the order of the contents. The first that is damaged is named in an error.

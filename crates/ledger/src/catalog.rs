@@ -114,6 +114,10 @@ impl Snapshot {
     pub fn estimate_rows(&self, segment: &Segment) -> u64 {
         let count = |versions: Versions| versions.newest.0 - versions.oldest.0 + 1;
         let shown = self.versions.shared_with(segment.versions).map_or(0, count);
+        // So many versions span a restore's leap, and tell nothing of which side the rows are on.
+        if shown > 0 && count(segment.versions) > u64::from(u32::MAX) {
+            return segment.rows().into();
+        }
         u64::from(segment.rows()).saturating_mul(shown).div_ceil(count(segment.versions))
     }
 }

@@ -10,7 +10,7 @@ use skyweave_store::ClusterId;
 
 use crate::old_rules::Rules;
 use crate::{
-    Batch, Catalog, Contents, Fingerprint, Layout, Named, Origin, OwnerId, Ownership, Part,
+    Batch, Catalog, Contents, Fingerprint, Layout, Leaps, Named, Origin, OwnerId, Ownership, Part,
     Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
 };
 
@@ -28,6 +28,9 @@ pub struct Catalogs {
     /// The quotas of private spaces in bytes, by user, and the last version that set one.
     pub(crate) quotas: OrdMap<String, u64>,
     pub(crate) quotas_changed: Version,
+    /// The numbers that restores have left out. A checkpoint has them [at its end](crate::sizes::Checkpointed).
+    #[serde(skip)]
+    pub leaps: Leaps,
     /// Set only in a copy that answers one user's query.
     #[serde(skip)]
     pub(crate) viewer: Option<Arc<Principal>>,
@@ -276,9 +279,17 @@ impl Catalogs {
 
     pub(crate) fn restored(
         Contents { origin, catalogs, last_dropped, quotas, .. }: Contents,
+        leaps: Leaps,
     ) -> Self {
         let by_creation = by_creation(catalogs);
-        Self { version: origin.version, by_creation, last_dropped, quotas, ..Self::default() }
+        Self {
+            version: origin.version,
+            by_creation,
+            last_dropped,
+            quotas,
+            leaps,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn with_id(&self, id: OwnerId) -> Option<&Catalog> {
@@ -459,7 +470,7 @@ impl Catalogs {
     }
 
     pub(crate) fn next_version(&mut self) -> Version {
-        self.version.0 += 1;
+        self.version = self.leaps.after(self.version);
         self.version
     }
 }

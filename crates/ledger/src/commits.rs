@@ -162,7 +162,7 @@ impl Catalogs {
         self.check_replaceable((&name, &key), &commit.replaces, commit.as_of)?;
 
         // A whole batch is treated as a load of one part. Nothing changes until nothing can fail.
-        let version = Version(self.version.0 + 1);
+        let version = self.leaps.after(self.version);
         let Part { index, count } = part.unwrap_or(Part { index: 0, count: 1 });
         let Fit { load: of_load, catalog: of_catalog, extremes, .. } =
             commit.fit.unwrap_or_default();

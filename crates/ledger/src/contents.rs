@@ -202,6 +202,7 @@ mod tests {
         Entry::Restore(
             Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas },
             Epoch(0),
+            Default::default(),
         )
     }
 

@@ -15,7 +15,8 @@ use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
     Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
-    MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term, Turn, Version,
+    Leaps, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term, Turn,
+    Version,
 };
 
 /// Something that is proposed.
@@ -39,7 +40,8 @@ pub enum Entry {
     /// A decision of the steward, if the term with this number has not ended.
     Decide(u64, Decision),
     /// Makes a back-up visible, if there is no version yet. Its segments were staged in this epoch.
-    Restore(Contents, Epoch),
+    /// The last of the leaps is its own. Those of format 11 and earlier made none.
+    Restore(Contents, Epoch, Leaps),
     /// The senders of the batches with these versions waited so long for their receipts.
     Waits(Vec<(Version, Duration)>),
     /// These nodes may have lost what they confirmed before now.

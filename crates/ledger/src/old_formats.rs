@@ -59,7 +59,7 @@ impl Upgrade for Checkpointed {
         if format == 11 {
             read(body)
         } else {
-            read::<State>(body).map(|state| (state.into(), Vec::new()))
+            read::<State>(body).map(|state| (state.into(), Vec::new(), Default::default()))
         }
     }
 }
@@ -103,7 +103,9 @@ impl From<Entry> for today::Entry {
             Entry::Hold(epoch) => Self::Hold(epoch),
             Entry::Claim(name, term) => Self::Claim(name, term),
             Entry::Decide(term, decision) => Self::Decide(term, decision.into()),
-            Entry::Restore(contents, epoch) => Self::Restore(contents.into(), epoch),
+            Entry::Restore(contents, epoch) => {
+                Self::Restore(contents.into(), epoch, Default::default())
+            }
             Entry::Waits(waits) => Self::Waits(waits),
             Entry::Doubt(doubts) => Self::Doubt(doubts),
             Entry::Since(position, entry) => Self::from(*entry).since(position),

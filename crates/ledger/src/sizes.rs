@@ -6,7 +6,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::quota::share;
-use crate::{OwnerId, SegmentIndex, State, Version};
+use crate::{Leaps, OwnerId, SegmentIndex, State, Version};
 
 /// Smaller batches are pooled, so that what a user makes every gateway keep is bounded by their quota.
 const LEAST_LISTED_BYTES: u64 = 16 << 10;
@@ -66,16 +66,18 @@ impl Sizes {
     }
 }
 
-/// A state as a checkpoint has it. The sizes come last, so that a catalog is written as in format 11.
-pub(crate) type Checkpointed = (State, Vec<(OwnerId, Sizes)>);
+/// A state as a checkpoint has it. The sizes and the leaps come last, so that the catalogs are
+/// written as in format 11.
+pub(crate) type Checkpointed = (State, Vec<(OwnerId, Sizes)>, Leaps);
 
 impl State {
     pub(crate) fn checkpointed(&self) -> Checkpointed {
         let sizes = self.catalogs.kept().filter_map(|of| Some((of.id(), of.sizes.clone()?)));
-        (self.clone(), sizes.collect())
+        (self.clone(), sizes.collect(), self.catalogs.leaps.clone())
     }
 
-    pub(crate) fn from_checkpointed((mut state, sizes): Checkpointed) -> Self {
+    pub(crate) fn from_checkpointed((mut state, sizes, leaps): Checkpointed) -> Self {
+        state.catalogs.leaps = leaps;
         for (id, sizes) in sizes {
             if let Some(catalog) = state.catalogs.by_creation.get_mut(&id) {
                 catalog.sizes = Some(sizes);

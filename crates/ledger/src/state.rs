@@ -17,8 +17,8 @@ use crate::starts::Starts;
 use crate::teams::Teams;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
-    Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status,
-    Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
+    Leaps, Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment,
+    Status, Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -83,6 +83,7 @@ impl State {
 
     /// Succeeds if `version` has been made and has not expired.
     pub fn check_version(&self, version: Version) -> Result<()> {
+        self.catalogs.leaps.check_not_lost(version)?;
         let (oldest, latest) = (self.calendar.horizon, self.version());
         Err(Error::NotFound(if version > latest {
             format!("there is no version {version} yet; the latest is {latest}")
@@ -223,8 +224,8 @@ impl State {
             Entry::Drain(node, racks) => {
                 Arc::make_mut(&mut self.members).drain(&node, racks, self.calendar.now)?
             }
-            Entry::Restore(contents, epoch) => {
-                return self.restore(contents, epoch, since.unwrap_or(position));
+            Entry::Restore(contents, epoch, leaps) => {
+                return self.restore(contents, leaps, epoch, since.unwrap_or(position));
             }
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Waits(waits) => {
@@ -323,7 +324,13 @@ impl State {
         Ok(version)
     }
 
-    fn restore(&mut self, contents: Contents, epoch: Epoch, since: Position) -> Result<Version> {
+    fn restore(
+        &mut self,
+        contents: Contents,
+        leaps: Leaps,
+        epoch: Epoch,
+        since: Position,
+    ) -> Result<Version> {
         let origin = contents.origin;
         if self.awaits_restore(origin)? {
             self.calendar.admit(epoch)?;
@@ -332,7 +339,7 @@ impl State {
             cut.for_each(|segment| self.tiling.refine_to(segment.cell));
             self.calendar.horizon = contents.horizon;
             self.restored_from = Some(origin);
-            self.catalogs = Catalogs::restored(contents);
+            self.catalogs = Catalogs::restored(contents, leaps);
         }
         Ok(origin.version)
     }

@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// How many entries have changed the catalogs, and the snapshot that they make.
+/// How many entries have changed the catalogs, and the snapshot that they make. After a restore,
+/// the count [leaps](crate::Leaps).
 ///
 /// The steward's entries change no answer, and so make no version.
 #[derive(

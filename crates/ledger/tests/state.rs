@@ -546,7 +546,13 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
         let restarted: State = postcard::from_bytes(&postcard::to_stdvec(state).unwrap()).unwrap();
         let shipped = postcard::to_stdvec(&state.contents().unwrap()).unwrap();
         let mut restored = Cluster::new();
-        restored.apply(Entry::Restore(postcard::from_bytes(&shipped).unwrap(), Epoch(0))).unwrap();
+        restored
+            .apply(Entry::Restore(
+                postcard::from_bytes(&shipped).unwrap(),
+                Epoch(0),
+                Default::default(),
+            ))
+            .unwrap();
         for (version, &digest) in (0..).zip(&digests).skip(state.calendar.horizon.0 as usize) {
             for state in [state, &restarted, &restored.0] {
                 assert_eq!(state.check_digest(Version(version), digest), Ok(()), "step {step}");

@@ -1,7 +1,7 @@
 //! When an attempt was made, in terms that a restore cannot confuse.
 //!
 //! Every attempt at a batch, a save or a change names a version that its sender has heard of, and is
-//! void if its catalog was dropped after that. But versions begin again lower down when an older
+//! void if its catalog was dropped after that. But the latest version goes back when an older
 //! back-up or an older copy of a store takes over an address. So an attempt also names the era in
 //! which it heard of its version.
 

@@ -65,18 +65,20 @@ impl StagingId {
         Self(fresh_id())
     }
 
-    /// The same, with a `mark` of up to 48 bits that can be read back. It is a UUID of version 8,
-    /// which leaves its layout to its maker, and has 74 random bits.
+    /// The same, with a `mark` of up to 56 bits that can be read back. It is a UUID of version 8,
+    /// which leaves its layout to its maker, and has 66 random bits.
     pub fn marked(mark: u64) -> Self {
         let mut bytes = fresh_id().into_bytes();
         bytes[..6].copy_from_slice(&mark.to_be_bytes()[2..]);
+        bytes[7] = (mark >> 48) as u8;
         Self(uuid::Builder::from_custom_bytes(bytes).into_uuid())
     }
 
     /// Its mark, or 0 if it has none.
     pub fn mark(self) -> u64 {
         let is_marked = self.0.get_version() == Some(uuid::Version::Custom);
-        if is_marked { self.0.as_u64_pair().0 >> 16 } else { 0 }
+        let (bits, _) = self.0.as_u64_pair();
+        if is_marked { bits >> 16 | (bits & 0xff) << 48 } else { 0 }
     }
 
     /// The segment with this `number`.
@@ -116,5 +118,17 @@ impl SegmentId {
 impl fmt::Display for SegmentId {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}-{}", self.staging, self.number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_holds_any_version_of_a_restored_store() {
+        for mark in [0, 1, 1 << 48, (1 << 53) - 1] {
+            assert_eq!(StagingId::marked(mark).mark(), mark);
+        }
     }
 }

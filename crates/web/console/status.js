@@ -45,6 +45,6 @@ export function showStatus(overview) {
     rows: brief(catalogs.reduce((sum, { rows }) => sum + rows, 0)),
     catalogs: exact(catalogs.length),
     cells: exact(overview.cells),
-    versions: exact(overview.version),
+    version: exact(overview.version),
   });
 }

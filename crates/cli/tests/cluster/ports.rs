@@ -219,7 +219,12 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
     let (catalogs, last_dropped, quotas) = Default::default();
     let contents = Contents { origin, horizon: as_of, catalogs, last_dropped, quotas };
-    let shipment = Shipment { contents, mark: None, segments: Box::pin(futures::stream::empty()) };
+    let shipment = Shipment {
+        contents,
+        leaps: Default::default(),
+        mark: None,
+        segments: Box::pin(futures::stream::empty()),
+    };
     let forged = Forgery::new();
     let refusals = Runtime::new().unwrap().block_on(async {
         let gateway = Arc::new(RemoteGateway::new(address, tls.as_ref(), token).unwrap());

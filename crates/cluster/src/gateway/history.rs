@@ -125,6 +125,9 @@ fn whole_versions<T>(
 /// The catalog that a page is of, unless it is yet to be created, and the version that it follows.
 fn locate<'a>(state: &'a State, name: &str, start: Start) -> Result<(Option<Named<'a>>, Version)> {
     let named_from = |version| state.catalogs.named_from(name, version);
+    if let Start::Listing(since) | Start::Since(since) = start {
+        state.catalogs.leaps.check_not_lost(since)?;
+    }
     match start {
         Start::Beginning => Ok((named_from(state.version()), Version(0))),
         Start::Listing(since) => {

@@ -126,7 +126,12 @@ async fn a_save_whose_reader_stalls_during_the_commit_is_ended_in_doubt_and_keep
 async fn a_restore_that_stalls_is_ended() {
     let contents = Site::with_stars().await.state().await.contents().unwrap();
     let site = with_a_steward(Site::new());
-    let shipment = Shipment { contents, mark: None, segments: stream::pending().boxed() };
+    let shipment = Shipment {
+        contents,
+        leaps: Default::default(),
+        mark: None,
+        segments: stream::pending().boxed(),
+    };
     let restoring = tokio::spawn(site.gateway().restore(shipment));
     assert!(fence_passes(&site, 3 * IDLE).await);
     assert_ended_for_stalling(restoring).await;

@@ -71,7 +71,7 @@ impl EmbeddedLog {
 
 fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
     if let Some(checkpoint) = checkpoint {
-        let (state, _): Checkpointed = decode(&checkpoint.state, "the ledger's checkpoint")?;
+        let (state, ..): Checkpointed = decode(&checkpoint.state, "the ledger's checkpoint")?;
         if state.position != checkpoint.position {
             return Err(Error::Unavailable(
                 "the ledger's checkpoint has the wrong position; restore it from a copy".into(),

@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Contents, Mark};
+use skyweave_ledger::{Change, Contents, Leaps, Mark};
 use skyweave_protocol::{
     Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Run, Shipment,
 };
@@ -113,20 +113,21 @@ fn receive_series<Note: DeserializeOwned + Send + 'static>(
 
 /// The note of a shipment's first parcel.
 #[derive(Serialize, Deserialize)]
-struct Shipped(Contents, Option<Mark>);
+struct Shipped(Contents, Leaps, Option<Mark>);
 
 /// Sends the contents, and then the series of segments.
-fn send_shipment(Shipment { contents, mark, segments }: Shipment) -> Outbox {
-    single(&Shipped(contents, mark), &[])
+fn send_shipment(Shipment { contents, leaps, mark, segments }: Shipment) -> Outbox {
+    single(&Shipped(contents, leaps, mark), &[])
         .chain(send_series(segments.map_ok(|(id, rows)| (id, vec![rows]))))
         .boxed()
 }
 
 async fn receive_shipment(inbox: Arc<Mutex<Inbox>>) -> Result<Shipment> {
-    let Shipped(contents, mark) = inbox.lock().await.note().await?;
+    let Shipped(contents, leaps, mark) = inbox.lock().await.note().await?;
     let each = |(id, batches): (_, Vec<_>)| stream::iter(batches).map(move |rows| Ok((id, rows)));
     Ok(Shipment {
         contents,
+        leaps,
         mark,
         segments: receive_series(inbox).map_ok(each).try_flatten().boxed(),
     })

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -10,7 +11,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Contents, Entry, Layout, Segment, State, Version};
 use skyweave_protocol::{SegmentRows, Shipment};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
-use skyweave_store::{SegmentId, batch_bytes};
+use skyweave_store::{SegmentId, batch_bytes, fresh_id};
 
 use super::backup::READS_AT_ONCE;
 use crate::gateway::Gateway;
@@ -31,7 +32,7 @@ struct Columns {
 impl Gateway {
     pub(in crate::gateway) async fn take_shipment(
         self: &Arc<Self>,
-        Shipment { contents, segments, .. }: Shipment,
+        Shipment { contents, leaps, segments, .. }: Shipment,
     ) -> Result<Version> {
         let state = self.latest().await?;
         if !state.awaits_restore(contents.origin)? {
@@ -66,7 +67,9 @@ impl Gateway {
 
         staged.sort_unstable_by_key(|segment| segment.id);
         let contents = contents.map_segments(|number, _| staged[number].clone());
-        let entry = Entry::Restore(contents, staging.lease.epoch);
+        let (_, chance) = fresh_id().as_u64_pair();
+        let leaps = leaps.with_restore(contents.origin.version, unix_time(), chance);
+        let entry = Entry::Restore(contents, staging.lease.epoch, leaps);
         let (version, _) = self.publish(&staging, entry).await?;
         tracing::info!(version = version.0, "restored");
         Ok(version)
@@ -105,6 +108,11 @@ impl Gateway {
         let cells = self.workers.lane(false).compute(plan).await?;
         self.roster.record(&Entry::Place(cells)).await
     }
+}
+
+#[expect(clippy::disallowed_methods, reason = "it only numbers new versions, and may be wrong")]
+fn unix_time() -> Duration {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
 /// The cells that the segments lie in once `policy` has split them, and about how full each is.

@@ -210,7 +210,7 @@ fn commits_in(entry: &Entry) -> Vec<&Commit> {
 fn staged_by(entry: &Entry) -> Vec<Segment> {
     match entry {
         Entry::Commit(commit) => commit.segments.clone(),
-        Entry::Restore(contents, _) => contents.segments().map(|(_, of)| of.clone()).collect(),
+        Entry::Restore(contents, ..) => contents.segments().map(|(_, of)| of.clone()).collect(),
         Entry::Group(group) => vec![group.log.clone()],
         Entry::Associate(both) => {
             [&both.group.log].into_iter().chain(&both.founded).cloned().collect()
@@ -225,8 +225,8 @@ fn staged_by(entry: &Entry) -> Vec<Segment> {
 fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
     match entry {
         Entry::Commit(commit) => Entry::Commit(Commit { segments, ..commit }),
-        Entry::Restore(contents, epoch) => {
-            Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch)
+        Entry::Restore(contents, epoch, leaps) => {
+            Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch, leaps)
         }
         Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
         Entry::Associate(mut both) => {

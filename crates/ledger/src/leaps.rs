@@ -1,0 +1,98 @@
+//! The numbers that restores have leapt over, so that no version's number is ever used twice.
+//!
+//! A store goes on after its back-up, and people keep those versions' numbers: in a paper, or as the
+//! place of a consumer. A restored store cannot know how many there were. So its new versions go on
+//! from the time of the restore in microseconds, which rises far faster than any store's versions do.
+
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+
+use crate::Version;
+
+/// Counted from the start of 2020, a version has 15 digits until 2051, and even a spreadsheet keeps it.
+const START_OF_2020: Duration = Duration::from_secs(1_577_836_800);
+
+/// A clock that is outside these microseconds, from 2024 to 2162, is wrong. They end at half of what
+/// JavaScript can count.
+const CREDIBLE_TIMES: std::ops::Range<u64> = 1 << 47..1 << 52;
+
+/// Without a credible clock, a leap is of one to sixteen times this. A camera needs 29 years for it.
+const LEAST_BLIND_LEAP: u64 = 1 << 40;
+
+/// For each restore in a store's past, the back-up's version and the number that it went on from.
+///
+/// The second is another name for the first, so that the version before any change is one less.
+/// Back-ups hold this, so to change it is to change their format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaps(OrdMap<Version, Version>);
+
+impl Leaps {
+    /// These, and that of a restore of version `restored` at `unix_time`.
+    ///
+    /// A wrong clock must neither stop a restore nor bring a number back, so `chance` then decides.
+    #[must_use]
+    pub fn with_restore(self, restored: Version, unix_time: Duration, chance: u64) -> Self {
+        let reached = self.landing(restored).0;
+        let now = u64::try_from(unix_time.saturating_sub(START_OF_2020).as_micros()).ok();
+        let blind = || reached.saturating_add(LEAST_BLIND_LEAP + chance % (15 * LEAST_BLIND_LEAP));
+        let landing = now.filter(|now| CREDIBLE_TIMES.contains(now) && *now > reached);
+        Self(self.0.update(restored, Version(landing.unwrap_or_else(blind))))
+    }
+
+    /// Whether the store has never been restored.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The version that the next change after `latest` makes.
+    pub(crate) fn after(&self, latest: Version) -> Version {
+        Version(self.landing(latest).0 + 1)
+    }
+
+    /// Refuses a `version` that has been leapt over.
+    pub fn check_not_lost(&self, version: Version) -> Result<()> {
+        match self.0.range(..version).next_back() {
+            Some((restored, &landing)) if version < landing => Err(Error::NotFound(format!(
+                "version {version} is not in this store, which was restored from a back-up of version {restored}; \
+                 what came after that back-up is not here, so go back to version {restored}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    fn landing(&self, version: Version) -> Version {
+        self.0.get(&version).map_or(version, |&landing| landing.max(version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YEAR: Duration = Duration::from_hours(8766);
+
+    fn first_after_restore(leaps: &Leaps, version: Version, year: u32, chance: u64) -> Version {
+        leaps.clone().with_restore(version, YEAR * (year - 1970), chance).after(version)
+    }
+
+    #[test]
+    fn a_later_restore_leaps_further_and_javascript_can_still_count_its_versions() {
+        let firsts = [2026, 2027, 2150]
+            .map(|year| first_after_restore(&Leaps::default(), Version(7), year, 0).0);
+        assert!(firsts.is_sorted() && firsts[0] > 1 << 40 && firsts[2] < 1 << 52);
+    }
+
+    #[test]
+    fn restores_under_a_wrong_clock_leap_far_and_apart() {
+        let earlier = Leaps::default().with_restore(Version(7), YEAR * 60, 0);
+        let first = earlier.after(Version(7));
+        for (version, year) in [(Version(7), 2029), (first, 1970), (first, 2029), (first, 9999)] {
+            let [one, other] =
+                [0, u64::MAX].map(|chance| first_after_restore(&earlier, version, year, chance).0);
+            assert!(one > first.0 + (1 << 39) && other > one + (1 << 39) && other < 1 << 52);
+        }
+    }
+}
