@@ -329,7 +329,8 @@ class Sky:
                 latest = sky.receipt(catalog, key, timeout=timeout)
                 if latest is None or (latest.version, latest.rows) != stored:
                     raise NotFound(
-                        f"batch '{key}' went when '{catalog}' was dropped; send it again"
+                        f"batch '{key}' went when '{catalog}' was dropped, or else this receipt is "
+                        "of another store; send it again"
                     )
             return rows.to_arrow()
 
