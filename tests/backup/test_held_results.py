@@ -30,7 +30,8 @@ def test_a_result_outlives_a_restore_only_if_the_back_up_has_its_version(
         kept = query(notebook)
         notebook.ingest("stars", STAR | {"id": [2]})
         lost = query(notebook)
-        assert restored.ingest("stars", STAR | {"id": [3]}).version == lost.version
+        other = restored.ingest("stars", STAR | {"id": [3]})
+        assert (other.version == lost.version) == by_copying
         relay.redirect(address)
 
         assert kept.to_arrow()["id"].to_pylist() == [1]
@@ -50,24 +51,29 @@ def test_a_result_is_refused_by_a_copy_that_has_the_same_bits_in_another_type(tm
             held.to_arrow()
 
 
-def test_a_receipt_does_not_read_its_pairs_from_a_store_that_has_other_rows(tmp_path):
+@pytest.mark.parametrize("by_copying", [False, True], ids=["back-up", "copy"])
+def test_a_receipt_does_not_read_its_pairs_from_a_store_that_has_other_rows(tmp_path, by_copying):
     def pile(count):
         return {"id": list(range(count)), "ra": [10.0] * count, "dec": [20.0] * count}
 
-    with restored_behind_a_relay(tmp_path) as (relay, notebook, restored, address):
+    with restored_behind_a_relay(tmp_path, by_copying=by_copying) as scene:
+        relay, notebook, restored, address = scene
         receipts = []
         for sky, count in (notebook, 4000), (restored, 1):
             sky.ingest("pile", pile(count))
             receipts.append(sky.ingest("night", pile(3500), key="visit", radius={"pile": 1}))
         assert receipts[0].unread
-        assert receipts[0].version == receipts[1].version
+        assert (receipts[0].version == receipts[1].version) == by_copying
         relay.redirect(address)
-        with pytest.raises(skyweave.Error, match="receipt is of another store"):
+        why = "receipt is of another store" if by_copying else "another store|was restored"
+        with pytest.raises(skyweave.Error, match=why):
             receipts[0].matches["pile"]
 
 
-def test_a_receipt_does_not_read_its_objects_from_a_store_that_has_other_rows(tmp_path):
-    with restored_behind_a_relay(tmp_path) as (relay, notebook, restored, address):
+@pytest.mark.parametrize("by_copying", [False, True], ids=["back-up", "copy"])
+def test_a_receipt_does_not_read_its_objects_from_a_store_that_has_other_rows(tmp_path, by_copying):
+    with restored_behind_a_relay(tmp_path, by_copying=by_copying) as scene:
+        relay, notebook, restored, address = scene
         for sky, number in (notebook, 2), (restored, 3):
             sky.ingest("night", STAR | {"id": [number]}, key="visit", associate=1)
         receipt = notebook.receipt("night", "visit")

@@ -27,11 +27,11 @@ def test_a_sender_goes_on_with_a_store_that_has_passed_the_old_version(tmp_path,
     with restored_behind_a_relay(tmp_path, by_copying=by_copying) as (relay, sender, sky, after):
         sender.ingest("stars", STAR)
         sky.drop("stars")
-        sky.ingest("other", STAR)
+        last = sky.ingest("other", STAR).version
         relay.redirect(after)
         assert [catalog.name for catalog in sender.catalogs()] == ["other"]
 
-        assert [sender.ingest("stars", STAR).version for _ in range(2)] == [4, 5]
-        assert sender.search("stars").save("copy") == 6
-        assert sender.drop("other") == 7
+        assert [sender.ingest("stars", STAR).version - last for _ in range(2)] == [1, 2]
+        assert sender.search("stars").save("copy") == last + 3
+        assert sender.drop("other") == last + 4
         assert {of.name: of.rows for of in sky.catalogs()} == {"copy": 2, "stars": 2}
