@@ -128,7 +128,7 @@ def test_a_back_up_goes_on_beside_a_drop_though_its_batches_are_in_key_files(
         run(cluster, "backup", vault)
         file = files_of(vault)[0]
         fill(sky)
-        wait_for(lambda: cluster.counter("skyweave_records_filed_total"))
+        wait_for(lambda: cluster.counter("skyweave_records_filed_total", gateways=True))
         with halted_at(file, cluster, "backup", vault, then=file.read_bytes()) as slow:
             dropped = sky.drop("scratch")
             if is_made_again:
