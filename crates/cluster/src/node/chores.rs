@@ -22,7 +22,8 @@ const REST_PER_COPY: u32 = 1;
 const REST_PER_RECUT: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_secs(5);
 
-const WRITES_AT_ONCE: usize = 8;
+/// An errand writes this many files side by side.
+pub(crate) const WRITES_AT_ONCE: usize = 8;
 
 impl StorageNode {
     pub(super) async fn copy_segments(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {

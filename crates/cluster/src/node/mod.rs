@@ -46,6 +46,7 @@ use skyweave_store::{
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
+pub(crate) use self::chores::WRITES_AT_ONCE;
 use self::compiling::Compiler;
 pub(crate) use self::compiling::compile_for_visit;
 use self::fetch::Fetcher;

@@ -14,7 +14,7 @@ use crate::peers::NodePeer;
 use crate::roster::Sightings;
 
 /// A node that answers pings may still have a disk that is stuck.
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const PATIENCE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
 
 /// Trouble with a node counts once it has lasted this long, which takes two failed errands.

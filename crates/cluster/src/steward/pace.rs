@@ -5,10 +5,15 @@
 //!
 //! Each node has its own pace. One that stays far slower than others is left out where they can stand in.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skyweave_ledger::Segment;
+use skyweave_store::StagingId;
 use tokio::time::Instant;
+
+use super::errands::PATIENCE;
+use crate::node::WRITES_AT_ONCE;
 
 /// An errand should take about this long, rest included.
 const AIM: Duration = Duration::from_secs(2);
@@ -28,6 +33,10 @@ const LEEWAY: f64 = 1.25;
 
 /// A slow node is tried again after this long, which holds up one round.
 const SLOW_FOR: Duration = Duration::from_secs(60);
+
+/// Up to this size, an errand's time goes on waiting for syncs.
+const BYTES_OF_A_SMALL_ERRAND: u64 = 2 << 20;
+const ITEMS_OF_A_SMALL_ERRAND: usize = 128;
 
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
@@ -89,6 +98,7 @@ pub(crate) struct Speed {
     has_lagged: bool,
     /// When it last lagged just after it had lagged before, so that a smaller errand was no help.
     found_slow: Option<Instant>,
+    timed_out: Option<Instant>,
 }
 
 impl Speed {
@@ -98,6 +108,25 @@ impl Speed {
         self.pace.note(timing.items, timing.took);
         self.found_slow = (lags && self.has_lagged).then(Instant::now);
         (self.last, self.has_lagged) = (Some(timing), lags);
+        self.timed_out = (timing.took >= PATIENCE).then(Instant::now).or(self.timed_out);
+    }
+
+    /// How many of these `segments`, each with its staging and its bytes, the next errand may copy.
+    ///
+    /// A staging's segments share a file, and several files are synced side by side. On a disk whose
+    /// syncs are slow, an errand with fewer would take just as long. So the pace goes below that only
+    /// after an errand has timed out, for then it may be a link or a source that is slow.
+    pub(super) fn most_to_copy(&self, segments: impl Iterator<Item = (StagingId, u64)>) -> usize {
+        if self.timed_out.is_some_and(|at| at.elapsed() < SLOW_FOR) {
+            return self.pace.items;
+        }
+        let (mut files, mut total_bytes) = (BTreeSet::new(), 0);
+        let together = segments.take(ITEMS_OF_A_SMALL_ERRAND).take_while(|&(staging, bytes)| {
+            files.insert(staging);
+            total_bytes += bytes;
+            files.len() <= WRITES_AT_ONCE && total_bytes <= BYTES_OF_A_SMALL_ERRAND
+        });
+        together.count().max(self.pace.items)
     }
 
     /// Whether others had better do its work, if they can.
@@ -122,6 +151,18 @@ mod tests {
             }
             assert!(!speed.is_slow(now + 2 * SLOW_FOR));
         }
+    }
+
+    #[test]
+    fn slow_syncs_do_not_shrink_an_errand_below_the_files_that_are_synced_together() {
+        let stagings = [(); 20].map(|()| StagingId::fresh());
+        let ten_in_each = |bytes| stagings.into_iter().flat_map(move |staging| [(staging, bytes); 10]);
+        let mut speed = Speed::default();
+        speed.note(Timing { items: FEWEST_ITEMS, bytes: 1, took: 2 * AIM }, &[]);
+        assert_eq!(speed.most_to_copy(ten_in_each(1000)), 10 * WRITES_AT_ONCE);
+        assert_eq!(speed.most_to_copy(ten_in_each(1 << 20)), FEWEST_ITEMS);
+        speed.note(Timing { items: 80, bytes: 1, took: PATIENCE }, &[]);
+        assert_eq!(speed.most_to_copy(ten_in_each(1000)), 10);
     }
 
     #[test]

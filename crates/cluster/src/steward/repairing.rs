@@ -90,8 +90,9 @@ impl Shift<'_> {
     ) -> (Vec<SegmentId>, bool) {
         let (began, mut copied) = (Instant::now(), Vec::new());
         while !queue.is_empty() && began.elapsed() < COPYING_PER_ROUND {
-            let (pace, mut bytes) = (self.census.lock().await.of(node).copying.pace, 0);
-            let fitting = queue.iter().take(pace.items).take_while(|mend| {
+            let (speed, mut bytes) = (self.census.lock().await.of(node).copying, 0);
+            let segments = queue.iter().map(|mend| (mend.segment.id.staging, mend.segment.bytes));
+            let fitting = queue.iter().take(speed.most_to_copy(segments)).take_while(|mend| {
                 bytes += mend.segment.bytes + mend.overhead_bytes;
                 bytes <= BYTES_PER_ERRAND
             });
