@@ -600,6 +600,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The unit of other rows rescaled motions](bug-unit_of_other_rows_rescales_motions.md)
 - [Units slid to other columns](bug-units_slide_to_other_columns.md)
 - [A disk that gave nothing back was filled again and again, and passed for healthy](bug-unreadable_disk_passes_for_healthy.md)
+- [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
+- [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
+- [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
 - [A rename whose call could not be closed raised `Conflict`, and then landed](bug-unsettled_conflict_still_lands.md)
 - [`r / 3600` cut an unsigned radius to four places](bug-unsigned_radius_over_3600_loses_pairs.md)
 - [A visit was refused for a column that had just been added](bug-visit_refused_for_a_column_that_exists.md)

@@ -32,8 +32,12 @@ pub(crate) fn blames_disk(cause: &io::Error) -> bool {
     is_damage(cause) || is_device_error(cause)
 }
 
+/// File systems and drivers have many words for a failure. So every error of the system counts, but for
+/// those that speak of a lack of room, of a file's name, or of this process.
 pub(crate) fn is_device_error(cause: &io::Error) -> bool {
-    matches!(cause.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
+    use libc::{EAGAIN, EDQUOT, EEXIST, EFBIG, EINTR, EMFILE, ENFILE, ENOENT, ENOMEM, ENOSPC};
+    let others = [ENOSPC, EDQUOT, EFBIG, ENOENT, EEXIST, EMFILE, ENFILE, ENOMEM, EINTR, EAGAIN];
+    cause.raw_os_error().is_some_and(|code| !others.contains(&code))
 }
 
 impl Packs {

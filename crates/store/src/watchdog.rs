@@ -9,7 +9,7 @@
 //!
 //! Only a server has a watchdog. Anywhere else, all of this does nothing.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -19,6 +19,8 @@ use std::{fs, thread};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
+
+use crate::distrust::is_device_error;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -183,9 +185,7 @@ impl Watchdog {
     }
 
     fn note_failure(&self, cause: &io::Error) {
-        if matches!(cause.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
-            || cause.raw_os_error() == Some(libc::EIO)
-        {
+        if is_device_error(cause) {
             *self.failure.lock() = Some((cause.to_string(), FAILURE_LASTS));
         }
     }
@@ -373,10 +373,14 @@ mod tests {
     #[test]
     fn a_refused_write_is_a_fault_for_a_while_unless_the_disk_is_only_full() {
         let (watchdog, _) = scene();
-        watchdog.note_failure(&ErrorKind::StorageFull.into());
-        assert_eq!(after_seconds(&watchdog, 1), Sound);
-        watchdog.note_failure(&ErrorKind::ReadOnlyFilesystem.into());
-        assert!(matches!(after_seconds(&watchdog, 4), Faulty(_)));
-        assert_eq!(after_seconds(&watchdog, 2), Sound);
+        for code in [libc::ENOSPC, libc::EDQUOT, libc::EMFILE, libc::ENOENT] {
+            watchdog.note_failure(&io::Error::from_raw_os_error(code));
+            assert_eq!(after_seconds(&watchdog, 1), Sound);
+        }
+        for code in [libc::EROFS, libc::EIO, libc::ENXIO, libc::ESTALE] {
+            watchdog.note_failure(&io::Error::from_raw_os_error(code));
+            assert!(matches!(after_seconds(&watchdog, 4), Faulty(_)));
+            assert_eq!(after_seconds(&watchdog, 2), Sound);
+        }
     }
 }

@@ -156,7 +156,8 @@ mod tests {
     #[test]
     fn slow_syncs_do_not_shrink_an_errand_below_the_files_that_are_synced_together() {
         let stagings = [(); 20].map(|()| StagingId::fresh());
-        let ten_in_each = |bytes| stagings.into_iter().flat_map(move |staging| [(staging, bytes); 10]);
+        let ten_in_each =
+            |bytes| stagings.into_iter().flat_map(move |staging| [(staging, bytes); 10]);
         let mut speed = Speed::default();
         speed.note(Timing { items: FEWEST_ITEMS, bytes: 1, took: 2 * AIM }, &[]);
         assert_eq!(speed.most_to_copy(ten_in_each(1000)), 10 * WRITES_AT_ONCE);
