@@ -21,8 +21,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
 - [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
-- [Seconds under an unknown name are left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
-- [A stated unit is ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
 - [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
 - [A first row of words becomes the header if one of them is a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
 - [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
@@ -553,6 +551,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
+- [Seconds under an unknown name were left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
 - [A gateway that had been paused answered at an expired version](bug-paused_gateway_answers_at_an_expired_version.md)
 - [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
 - [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)

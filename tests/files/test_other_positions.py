@@ -225,3 +225,26 @@ def test_an_alert_is_at_its_detection_whatever_a_broker_has_added():
 def test_short_names_of_other_frames_are_refused(ra, dec):
     with pytest.raises(InvalidInput, match="labelled as being in the frame"):
         count({ra: [1.0], dec: [1.0]}, ra=ra, dec=dec)
+
+
+@pytest.mark.parametrize(
+    ("names", "seconds"),
+    [("RAh,RAm,x,DE-,DEd,DEm,y", "'x' follows 'RAm'"), ("RAh,RAm,RAs,DE-,DEd,DEm,s2", "'s2'")],
+)
+def test_seconds_under_an_unknown_name_are_not_left_out(tmp_path, names, seconds):
+    with pytest.raises(InvalidInput, match=f"{seconds}.* may hold the seconds"):
+        position_in(tmp_path / "a.csv", f"id,{names}\n1,12,30,30,-,10,30,30\n")
+
+
+@pytest.mark.parametrize("last", ["Vmag", "S1400", "size", "e_DEm"])
+def test_a_position_needs_no_seconds(tmp_path, last):
+    text = f"id,RAh,RAm,e_RAm,DE-,DEd,DEm,{last}\n1,12,30,2,-,10,30,12\n"
+    assert position_in(tmp_path / "a.csv", text) == 1
+
+
+@pytest.mark.parametrize(("units", "unit"), [("", "deg"), ("", "rad"), (",deg,,,,deg,,\n", None)])
+def test_a_unit_that_contradicts_the_parts_is_not_ignored(tmp_path, units, unit):
+    text = f"{PARTS}\n{units}1,12,30,0,-,10,30,0\n"
+    with pytest.raises(InvalidInput, match=r"'RAh' is named as the hours.* set unit to 'hour'"):
+        position_in(tmp_path / "a.csv", text, unit=unit)
+    assert position_in(tmp_path / "a.csv", text, unit="hour") == 1

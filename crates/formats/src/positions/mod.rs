@@ -6,6 +6,7 @@
 mod invalid;
 mod nested;
 mod own_names;
+mod parts;
 mod sexagesimal;
 
 use arrow::datatypes::{DataType, FieldRef};
@@ -72,7 +73,7 @@ impl Table {
         // A catalog that began with parts knows its position by the names of their sums.
         let may_be = |named: &Option<String>, sum| named.as_ref().is_none_or(|name| name == sum);
         let may_add_up = usual.is_empty() && may_be(&names.ra, "ra") && may_be(&names.dec, "dec");
-        if may_add_up && let Some(rules) = sexagesimal::from_parts(&schema) {
+        if may_add_up && let Some(rules) = parts::sums(&schema, unit)? {
             table = table.deriving(rules.map(|rule| (None, rule)).into())?;
         } else if names.ra.is_none()
             && names.dec.is_none()

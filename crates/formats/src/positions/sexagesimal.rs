@@ -1,12 +1,12 @@
-//! Positions in hours or degrees, minutes and seconds: as text, or in a column for each part.
+//! Positions that are written as text, in hours or degrees, minutes and seconds.
 
 use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Float64Type, Schema};
+use arrow::datatypes::{DataType, Field};
 use skyweave_batch::{PositionUnit, SEXAGESIMAL_IN, convertible, is_placeholder, unit_of};
 use skyweave_error::{Error, Result, invalid};
 
@@ -19,7 +19,7 @@ const MARKS: [&str; 3] = [":hHdD°º", ":mM'′’", "sS\"″”'"];
 
 /// One half of a position.
 #[derive(Clone, Copy, PartialEq)]
-enum Axis {
+pub(super) enum Axis {
     RaInHours,
     RaInDegrees,
     Declination,
@@ -27,7 +27,11 @@ enum Axis {
 
 impl Axis {
     /// The angle in degrees, unless a part is out of its range. Printed seconds may round up to 60.
-    fn add_up(self, is_negative: bool, [whole, minutes, seconds]: [f64; 3]) -> Option<f64> {
+    pub(super) fn add_up(
+        self,
+        is_negative: bool,
+        [whole, minutes, seconds]: [f64; 3],
+    ) -> Option<f64> {
         let scale = if self == Self::RaInHours { 15.0 } else { 1.0 };
         let degrees = ((whole * 60.0 + minutes) * 60.0 + seconds) * scale / 3600.0;
         let fits = whole >= 0.0
@@ -175,65 +179,8 @@ fn parsing(column: usize, field: Field, axis: Axis, may_lack: bool) -> Rule {
     Rule { field: Some(field), needs: vec![column], make: Arc::new(make) }
 }
 
-/// The columns `ra` and `dec` of a table that has the parts `RAh`, `RAm`, `RAs`, `DE-`, `DEd`, `DEm`
-/// and `DEs`, as printed catalogs do. The seconds may be left out.
-pub(super) fn from_parts(schema: &Schema) -> Option<[Rule; 2]> {
-    let find = |name: &str| schema.fields().find(name).map(|(column, _)| column);
-    let parts = |[whole, minutes, seconds]: [&str; 3]| {
-        let all = Vec::from_iter([find(whole)?, find(minutes)?].into_iter().chain(find(seconds)));
-        // Leading zeros make text of a CSV's numbers.
-        let may_be_numbers = |kind: &DataType| kind.is_numeric() || kind.is_string();
-        all.iter().all(|&column| may_be_numbers(schema.field(column).data_type())).then_some(all)
-    };
-    if schema.fields().iter().any(|field| is_further_part(field.name())) {
-        return None;
-    }
-    let rule = |name: &'static str, axis, parts: Vec<usize>, sign: Option<usize>| {
-        let field = Some(in_degrees(schema.field(parts[0]), "hour").with_name(name));
-        let count = parts.len();
-        let make = move |given: &[ArrayRef], _| add_parts(axis, &given[..count], given.get(count));
-        Rule { field, needs: parts.into_iter().chain(sign).collect(), make: Arc::new(make) }
-    };
-    Some([
-        rule("ra", Axis::RaInHours, parts(["RAh", "RAm", "RAs"])?, None),
-        rule("dec", Axis::Declination, parts(["DEd", "DEm", "DEs"])?, Some(find("DE-")?)),
-    ])
-}
-
-/// Whether a column is named as seconds, tenths or the like that [`from_parts`] would leave out.
-fn is_further_part(name: &str) -> bool {
-    const PARTS: &str = "s ss sec secs second seconds as asec arcs arcsec ds cs ms mas dm cm";
-    let plain = name.to_lowercase().replace(['_', ' '], "");
-    let mut endings = ["ra", "de", "dec"].iter().filter_map(|axis| plain.strip_prefix(axis));
-    // The last two are surveys.
-    !["RAs", "DEs", "DES", "RASS"].contains(&name)
-        && endings.any(|ending| PARTS.split(' ').any(|part| part == ending))
-}
-
-/// A row whose parts make no angle gets a null.
-fn add_parts(axis: Axis, parts: &[ArrayRef], signs: Option<&ArrayRef>) -> Result<ArrayRef> {
-    let parts = parts.iter().map(as_numbers);
-    let parts = parts.collect::<Result<Vec<_>>>()?;
-    let signs = signs.map(|signs| as_type(signs, &DataType::Utf8)).transpose()?;
-    let angle = |row: usize| {
-        let part = |at: usize| {
-            let values = parts.get(at)?.as_primitive::<Float64Type>();
-            values.is_valid(row).then(|| values.value(row))
-        };
-        let sign = signs.as_ref().filter(|signs| signs.is_valid(row));
-        let is_negative = match sign.map_or("", |signs| signs.as_string::<i32>().value(row).trim())
-        {
-            "" | "+" => false,
-            "-" | "−" => true,
-            _ => return None,
-        };
-        axis.add_up(is_negative, [part(0)?, part(1)?, part(2).unwrap_or(0.0)])
-    };
-    Ok(Arc::new(Float64Array::from_iter((0..parts[0].len()).map(angle))))
-}
-
 /// The column keeps its description and its frame, which may yet show that it is not ICRS.
-fn in_degrees(field: &Field, said_unit: &str) -> Field {
+pub(super) fn in_degrees(field: &Field, said_unit: &str) -> Field {
     let mut field = field.clone().with_data_type(DataType::Float64);
     field.metadata_mut().insert("unit".into(), "deg".into());
     field.metadata_mut().insert(SEXAGESIMAL_IN.into(), said_unit.into());
@@ -242,7 +189,7 @@ fn in_degrees(field: &Field, said_unit: &str) -> Field {
 }
 
 /// Text is read as in a CSV, and a word in it becomes NaN.
-fn as_numbers(values: &ArrayRef) -> Result<ArrayRef> {
+pub(super) fn as_numbers(values: &ArrayRef) -> Result<ArrayRef> {
     if values.data_type().is_numeric() {
         return as_type(values, &DataType::Float64);
     }
@@ -251,6 +198,6 @@ fn as_numbers(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(Float64Array::from_iter(texts.as_string::<i32>().iter().map(read))))
 }
 
-fn as_type(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
+pub(super) fn as_type(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
     cast(&convertible(values)?, kind).map_err(Error::internal)
 }
