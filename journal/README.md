@@ -25,11 +25,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A first row of words becomes the header if one of them is a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
 - [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
 - [A period is a bare count over HTTP](bug-period_over_http_is_a_count.md)
-- [With one file on both sides, the right side's unit is ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
 - [A parameter in `ORDER BY` is taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
-- [The scale of a unit is cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
@@ -551,6 +549,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [The scale of a unit was cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
+- [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
 - [Seconds under an unknown name were left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
 - [A gateway that had been paused answered at an expired version](bug-paused_gateway_answers_at_an_expired_version.md)

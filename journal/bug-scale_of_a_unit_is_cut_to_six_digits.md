@@ -1,11 +1,14 @@
-# The scale of a unit is cut to six digits
-
-**This is open.** It has not been fixed yet.
+# The scale of a unit was cut to six digits
 
 **Found by** an independent tester of the clients.
 
-**How it shows.** A column whose unit is 1.23456789 Jy comes back with the same values, in a unit of 1.23457 Jy.
+**How it showed.** A column whose unit was 1.23456789 Jy came back with the same values, in a unit of 1.23457 Jy.
 
-**Cause.** `_labels` in `python/skyweave/_columns.py` notes a unit as astropy prints it, which is with six digits.
+**Cause.** The Python package noted a unit as astropy prints it, which is with six digits.
 
-**Test.** [`scale_of_a_unit_is_cut_to_six_digits.py`](../tests/known_issues/scale_of_a_unit_is_cut_to_six_digits.py), which is expected to fail.
+**Fix.** `unit_as_text` in `python/skyweave/_columns.py` puts the whole scale in. That alone would have made such a table clash with its own ECSV file, and with
+the catalog that an earlier release began from it. So a scale that is another's first six digits counts as a spelling of it. The first try compared only a leading scale, and missed `mag(3630.780547 Jy)`.
+
+**Test.** `test_a_unit_keeps_every_digit_of_its_scale`, in [`test_stated_values.py`](../tests/files/test_stated_values.py).
+
+**Cost.** Two units that really differ only by that rounding, which is five parts in a million at most, are taken for one.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import re
 from collections.abc import Callable, Iterator, KeysView, Mapping, Set
 from contextlib import suppress
@@ -86,7 +87,7 @@ def _is_text(kind: pa.DataType) -> bool:
 
 def _labels(column: Any, unit: Any) -> dict[str, str] | None:
     """What a column's file would keep of it: its unit, description, UCD and frame."""
-    labels = {"unit": None if unit is None else str(unit)}
+    labels = {"unit": None if unit is None else unit_as_text(unit)}
     if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
         labels |= {"description": column.info.description}
         kept = ("ucd", "utype", "xtype", "other_frame", "stated_frame", "other_half_in")
@@ -94,6 +95,14 @@ def _labels(column: Any, unit: Any) -> dict[str, str] | None:
     if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
         labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}
     return {key: text for key, text in labels.items() if isinstance(text, str)} or None
+
+
+def unit_as_text(unit: Any) -> str:
+    """A unit as astropy prints it, but with all the digits of its scale, where that gives six."""
+    scale = getattr(getattr(unit, "physical_unit", unit), "scale", 1)
+    exact = float(scale) if isinstance(scale, Real) else 1.0
+    is_whole = math.isclose(float(printed := f"{exact:g}"), exact, rel_tol=1e-15)
+    return str(unit) if is_whole else str(unit).replace(printed, repr(exact), 1)
 
 
 def _degrees_in(name: str, unit: Any) -> float:

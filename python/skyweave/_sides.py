@@ -56,7 +56,7 @@ def check_distinct(uploads: list[Upload], tables: list[_native.Table]) -> None:
         if left is not None and left == right:
             raise InvalidInput(
                 "both sides have the same table and positions, so this is a self-match; "
-                "leave out right_id, right_ra and right_dec"
+                "leave out right_id, right_ra and right_dec, and the right side's other arguments"
             )
 
 

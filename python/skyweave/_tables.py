@@ -297,7 +297,11 @@ def _from_polars(frame: Any) -> pa.Table:
     table = frame.with_columns(pl.lit(None).alias(name) for name in objects).to_arrow()
     for name in objects:
         values, unit = _columns.array_and_unit(name, frame[name])
-        field = pa.field(name, values.type, metadata=None if unit is None else {"unit": str(unit)})
+        field = pa.field(
+            name,
+            values.type,
+            metadata=None if unit is None else {"unit": _columns.unit_as_text(unit)},
+        )
         table = table.set_column(table.schema.get_field_index(name), field, values)
     return table
 
@@ -311,7 +315,11 @@ def _from_pandas(frame: Any) -> pa.Table:
         if _nested.may_have_changed(field.type):
             rows = frame.iloc[:, position].array
             values, unit = _nested.restore(field.name, rows, table[position])
-            labelled = field if unit is None else field.with_metadata({"unit": str(unit)})
+            labelled = (
+                field
+                if unit is None
+                else field.with_metadata({"unit": _columns.unit_as_text(unit)})
+            )
             table = table.set_column(position, labelled, values)
         elif field.type == pa.binary() and frame.dtypes.iloc[position].kind == "S":
             # This refuses the column if pyarrow has cut a value short.

@@ -1,5 +1,7 @@
 """Nulls, masks, units, frames and times that a table or its caller states are never dropped."""
 
+import subprocess
+
 import astropy.units as u
 import numpy as np
 import pandas as pd
@@ -12,6 +14,7 @@ from astropy.time import Time
 
 import skyweave
 from skyweave import InvalidInput
+from tests.local_cluster import BINARY
 
 TWO = {"id": [1, 2], "ra": [10.0, 20.0], "dec": [5.0, 6.0]}
 
@@ -107,3 +110,22 @@ def test_astropy_reads_a_long_id_beside_a_missing_one(select, tmp_path, name):
     read = Table.read(tmp_path / name)
     assert {name: read[name].tolist() for name in read.colnames} == rows.to_pydict()
     assert select(tmp_path / name).to_arrow() == rows
+
+
+@pytest.mark.parametrize("unit", [u.Unit(1.23456789 * u.Jy), u.mag(u.Unit(3630.780547 * u.Jy))])
+def test_a_unit_keeps_every_digit_of_its_scale(sky, name, tmp_path, unit):
+    sky.ingest(name, table := Table(TWO | {"flux": [1.0, 2.0] * unit}))
+    table.write(tmp_path / "six_digits.ecsv")
+    sky.ingest(name, tmp_path / "six_digits.ecsv", key="later")
+    assert sky.search(name).to_astropy()["flux"].unit == unit
+
+
+def test_one_file_on_both_sides_cannot_have_two_units(tmp_path):
+    def match(*units):
+        line = [BINARY, "match", "a.csv", "a.csv", "--radius=1", *units]
+        return subprocess.run(line, cwd=tmp_path, capture_output=True, text=True)
+
+    (tmp_path / "a.csv").write_text("id,ra,dec\n1,0.1,0.0\n2,0.1,0.0\n")
+    for units in ("--left-unit=deg", "--right-unit=rad"), ("--left-unit=deg", "--unit=rad"):
+        assert "which have one unit" in match(*units).stderr
+    assert len(match("--left-unit=rad", "--right-unit=rad").stdout.splitlines()) == 2

@@ -27,9 +27,21 @@ pub fn clashing_units<'a>(ours: &'a Field, theirs: &'a Field) -> Option<[&'a str
     both.find(|&[ours, theirs]| {
         let is_same = ours == theirs
             || (is_degrees(ours) && is_degrees(theirs))
-            || factors(ours).is_some_and(|ours| Some(ours) == factors(theirs));
+            || factors(ours).is_some_and(|ours| Some(ours) == factors(theirs))
+            || is_printed_as(ours, theirs)
+            || is_printed_as(theirs, ours);
         !is_same
     })
+}
+
+/// astropy's files give a scale with only six digits, and a table in memory with all of them.
+fn is_printed_as(exact: &str, printed: &str) -> bool {
+    let [exact, printed] = [exact, printed].map(|unit| Vec::from_iter(unit.split([' ', '('])));
+    let rounded = |word: &str| format!("{:.5e}", word.parse::<f64>().ok()?).parse::<f64>().ok();
+    exact.len() == printed.len()
+        && exact.into_iter().zip(printed).all(|(word, short)| {
+            word == short || rounded(word).is_some_and(|scale| short.parse() == Ok(scale))
+        })
 }
 
 /// A unit of `given`, or of a field inside it, that the column `known` which it is to join lacks.
@@ -227,6 +239,8 @@ mod tests {
             &["erg / s cm2"],
             &["nanomaggy / arcsec2", "nanomaggy.arcsec**-2"],
             &["Jy"],
+            &["1.23456789 Jy", "1.23457 Jy"],
+            &["1.2346 Jy"],
             &["mJy"],
             &["MJy"],
             &["m(1/2)"],

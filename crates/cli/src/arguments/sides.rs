@@ -126,6 +126,13 @@ impl SideOptions {
         Opening { hdu: hdu.clone(), nulls: nulls.clone(), as_text: as_text.clone() }
     }
 
+    fn own_stated(&self, side: Side) -> Stated {
+        match side {
+            Side::Left => Stated { unit: self.left_unit, frame: self.left_frame },
+            Side::Right => Stated { unit: self.right_unit, frame: self.right_frame },
+        }
+    }
+
     /// `opened` keeps the left side's table as it was before any conversion, for a self-match.
     fn source(
         &self,
@@ -139,10 +146,7 @@ impl SideOptions {
             Side::Left => (&self.left, [&self.left_id, &self.left_ra, &self.left_dec]),
             Side::Right => (&self.right, [&self.right_id, &self.right_ra, &self.right_dec]),
         };
-        let stated = match side {
-            Side::Left => Stated { unit: self.left_unit, frame: self.left_frame },
-            Side::Right => Stated { unit: self.right_unit, frame: self.right_frame },
-        };
+        let stated = self.own_stated(side);
         let mut names = self.both.names(own)?;
         let (has_astrometry, added) = match side {
             Side::Left => {
@@ -190,6 +194,8 @@ impl SideOptions {
             twin.and(opened.take()).map_or_else(|| open_table(path, opening, watch.call()), Ok)?;
         *opened = Some(table.clone());
         let moves_alike = twin.is_none_or(|twin| twin.input.names.motion == names.motion);
+        let [left_unit, unit] =
+            [Side::Left, side].map(|side| self.both.stated(self.own_stated(side)).unit);
         let roles = (names, self.both.stated(stated));
         let (input, _) = self.both.input((path, table), roles, true, watch.call())?;
         let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
@@ -198,6 +204,9 @@ impl SideOptions {
         match twin.map(InputFile::columns).filter(|&(_, twin)| twin == position) {
             Some(_) if !moves_alike => Err(invalid!(
                 "a self-match has one epoch, motion and error; give them without --left or --right"
+            )),
+            Some(_) if unit.is_some() && unit != left_unit => Err(invalid!(
+                "both sides are the same columns of one table, which have one unit; give it with --unit alone"
             )),
             Some((twin_id, _)) if twin_id == id => Ok(Source::Upload(0)),
             Some(_) => Err(invalid!("a self-match has one column of ids; name it with --id")),
