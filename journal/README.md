@@ -549,6 +549,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
 - [The scale of a unit was cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)

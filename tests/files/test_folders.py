@@ -293,3 +293,12 @@ def test_the_empty_objects_that_mark_folders_are_no_tables(load, bucket, tmp_pat
     bucket.put_object(Key="all/hive.parquet/", Body=b"")
     for place in [prefix, "s3://vault/all"]:
         assert load(place).to_arrow().to_pydict() == PARTITIONED.to_pydict()
+
+
+def test_a_key_with_two_slashes_matters_only_if_it_is_meant(select, bucket):
+    keys = [f"odd/{name}.csv" for name in "abcdefg"]
+    for key in [*keys, "odd/c//1.csv", "odd/c//2.csv", "odd/e//", "odd/z//notes.md"]:
+        bucket.put_object(Key=key, Body=f"k\n{key}\n".encode())
+    assert sorted(select("s3://vault/odd/*.csv").to_arrow()["k"].to_pylist()) == keys
+    with pytest.raises(InvalidInput, match=r"odd/c//1\.csv.* may hold rows"):
+        select("s3://vault/odd").count()

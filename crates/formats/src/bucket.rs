@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path as Key;
 use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use skyweave_error::{Error, Result, invalid};
@@ -16,6 +17,7 @@ use crate::web::WebFile;
 
 const REQUEST_BYTES: u64 = 4 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
+const KEYS_PER_PAGE: usize = 1000;
 
 #[derive(Debug)]
 pub(crate) struct Bucket {
@@ -32,6 +34,19 @@ pub(crate) enum Object {
     },
     /// A file on a web server is fetched in pieces in the same way.
     OnWeb(Arc<WebFile>),
+}
+
+pub(crate) struct Listing {
+    /// The objects, by their keys.
+    pub(crate) objects: Vec<(String, Object)>,
+    /// The keys of those that the library cannot fetch, such as `a//b.csv`.
+    pub(crate) odd_keys: Vec<String>,
+}
+
+impl Listing {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.objects.is_empty() && self.odd_keys.is_empty()
+    }
 }
 
 impl Bucket {
@@ -51,12 +66,13 @@ impl Bucket {
         }
     }
 
-    /// The objects under `folder`, however deep, by their keys. Some writers mark each folder with an
-    /// empty object, and those are left out.
-    pub(crate) fn list(self: &Arc<Self>, folder: &str) -> Result<Vec<(String, Object)>> {
+    /// What is under `folder`, however deep. Some writers mark each folder with an empty object,
+    /// and those are left out.
+    pub(crate) fn list(self: &Arc<Self>, folder: &str) -> Result<Listing> {
         let folder = parse(folder)?;
-        let listed: Vec<_> = wait(self.store.list(Some(&folder)).try_collect())?
-            .map_err(|cause| self.refusal(&cause))?;
+        let (listed, mut odd_keys) =
+            wait(self.list_in_pages(&folder))?.map_err(|cause| self.refusal(&cause))?;
+        odd_keys.retain(|key| !key.ends_with('/'));
         let keys = listed.iter().map(|found| found.location.as_ref());
         let above =
             keys.flat_map(|key: &str| key.match_indices('/').map(move |(end, _)| &key[..end]));
@@ -65,7 +81,43 @@ impl Bucket {
             listed.iter().filter(|of| of.size > 0 || !folders.contains(of.location.as_ref()));
         let object =
             |found: &ObjectMeta| Object::InBucket { bucket: self.clone(), found: found.clone() };
-        Ok(objects.map(|found| (found.location.to_string(), object(found))).collect())
+        let objects = objects.map(|found| (found.location.to_string(), object(found))).collect();
+        Ok(Listing { objects, odd_keys })
+    }
+
+    /// The library fails a whole page for one odd key. So the pages are made shorter until that key
+    /// comes alone, and the listing goes on after it.
+    async fn list_in_pages(
+        &self,
+        folder: &Key,
+    ) -> object_store::Result<(Vec<ObjectMeta>, Vec<String>)> {
+        use object_store::path::Error::{BadSegment, EmptySegment};
+        let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
+        let (mut listed, mut odd_keys) = (Vec::new(), Vec::new());
+        let (mut next, mut keys) = (PaginatedListOptions::default(), KEYS_PER_PAGE);
+        loop {
+            next.max_keys = Some(keys);
+            match self.store.list_paginated(prefix.as_deref(), next.clone()).await {
+                Ok(page) => {
+                    listed.extend(page.result.objects);
+                    let Some(token) = page.page_token.filter(|token| !token.is_empty()) else {
+                        return Ok((listed, odd_keys));
+                    };
+                    (next.page_token, next.offset) = (Some(token), None);
+                    keys = KEYS_PER_PAGE.min(2 * keys);
+                }
+                Err(object_store::Error::InvalidPath {
+                    source: EmptySegment { path } | BadSegment { path, .. },
+                }) if odd_keys.last().is_none_or(|last| *last < path) => match keys {
+                    1 => {
+                        (next.page_token, next.offset) = (None, Some(path.clone()));
+                        odd_keys.push(path);
+                    }
+                    _ => keys /= 2,
+                },
+                Err(cause) => return Err(cause),
+            }
+        }
     }
 
     fn refusal(&self, cause: &object_store::Error) -> Error {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use skyweave_error::{Error, Result, invalid};
 
-use crate::bucket::{Bucket, Object};
+use crate::bucket::{Bucket, Listing, Object};
 use crate::format::{EXTENSIONS, Format, extension, is_gzipped};
 use crate::hats::{CATALOG_PROPERTIES, describes_copies};
 use crate::input::{InputFile, is_on_web, look_at, unreadable};
@@ -245,7 +245,8 @@ fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
     let folder = wildcard.map_or(key, |place| &key[..key[..place].rfind('/').unwrap_or(0)]);
     let steps =
         wildcard.map(|_| Steps::parse(&key[folder.len()..])).transpose()?.unwrap_or_default();
-    let (root, objects) = (PathBuf::from(format!("s3://{name}/{folder}")), bucket.list(folder)?);
+    let root = PathBuf::from(format!("s3://{name}/{folder}"));
+    let Listing { objects, odd_keys } = bucket.list(folder)?;
     let listed = |(key, object): &(String, Object)| file(key, object.clone());
     let mut copies = HashSet::new();
     for file in objects.iter().map(listed) {
@@ -254,20 +255,28 @@ fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
             copies.extend(file.path.parent().map(Path::to_owned));
         }
     }
-    let is_wanted = |file: &InputFile| {
+    let is_wanted = |whole: &Path, size_bytes| {
         let (mut path, mut progress) = (root.clone(), steps.start());
-        for name in file.path.iter().skip(root.iter().count()) {
+        for name in whole.iter().skip(root.iter().count()) {
             path.push(name);
             if copies.contains(&path) && steps.only_name(&progress).is_none() {
                 return false;
             }
             progress = steps.enter(&progress, &name.to_string_lossy());
         }
-        steps.is_match(&progress) && may_hold_rows(&file.path, file.size_bytes())
+        steps.is_match(&progress) && may_hold_rows(whole, size_bytes)
     };
+    let mut odd = odd_keys.iter().map(|key| format!("s3://{name}/{key}"));
+    if let Some(address) = odd.find(|address| is_wanted(Path::new(address), u64::MAX)) {
+        return Err(invalid!(
+            "{address:?} may hold rows, but a key with `//`, `/./` or a control character cannot be \
+             read; give it another key, or use a pattern that leaves it out"
+        ));
+    }
     let partitioned = |file: InputFile| {
         let partition = partition_of(&file.path, &root);
         file.in_partition(partition)
     };
-    Ok(objects.iter().map(listed).filter(is_wanted).map(partitioned).collect())
+    let files = objects.iter().map(listed).filter(|file| is_wanted(&file.path, file.size_bytes()));
+    Ok(files.map(partitioned).collect())
 }
