@@ -15,4 +15,5 @@ are known by leading to objects. A file is usually read by another process, in w
 **What to do.** Pass the Polars table itself, or convert the column before you write it.
 
 **Independent check.** A stream, one whose first 5,000 values were null, and a lazy Polars table were all refused, and 2,000 random values of eight bytes passed in each of three types.
-Addresses that the caller has put inside a struct, or has encoded as a dictionary, are not looked for, and are stored even from memory.
+Addresses that the caller has put inside a struct, or has encoded as a dictionary, were not looked for, and were stored even from memory.
+`python/skyweave/_addresses.py` now looks at any depth, in lists too. The test of addresses in `tests/files/test_ways_in.py` has the three cases.

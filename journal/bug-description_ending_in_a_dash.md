@@ -12,4 +12,6 @@
 
 **Cost.** In such a header, a quoted text that has the same characters gains that space too.
 
-**Independent check.** Seven awkward descriptions were read from Parquet with their radians converted. The ECSV files were refused, because they also had a column named `q -, r`, whose name gains the space too. No value was misread. That refusal remains.
+**Independent check.** Seven awkward descriptions were read from Parquet with their radians converted. The ECSV files were refused, because they also had a column named `q -, r`, whose name gains the space too. No value was misread.
+
+**A second fix.** The dash is now hidden from the loader as another character, and put back in each text that it gives. So no name or description changes, and the test has both.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Independent check.** Eleven column types, most of them with empty items, were sent with empty slices between their batches, as tables and as streams. All rows arrived, except that a list of fixed length 0 was refused as a type that cannot be stored. That refusal remains.
+**Independent check.** Eleven column types, most of them with empty items, were sent with empty slices between their batches, as tables and as streams. All rows arrived, except that a list of fixed length 0 was refused as a type that cannot be stored. That refusal remains, as a stated limit.
+We tried storing such a column as lists of any length. The segment that Arrow's cast led to could not be decoded, and a column that can hold no value is not worth a conversion of our own.

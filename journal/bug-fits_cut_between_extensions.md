@@ -14,7 +14,7 @@ stored, without a word.
 was seen to fail first.
 
 **Cost.** A whole file with a stale `NEXTEND` is refused too, as when one table was saved with the primary header of many. It cannot be
-told from a cut one. The message says to correct the keyword or to pass `Table.read(path)`.
+told from a cut one. The message says to correct the keyword, or to choose the table by its number with `hdu`, for then no other table matters.
 
 **Why the rest cannot be fixed.** A script showed that the cut file has the very bytes of a sound file of one table, so no reader can
 accept the one and refuse the other. `CHECKSUM` and `DATASUM` do not help, because each covers only its own extension.

@@ -14,8 +14,8 @@ at that distance from the start for the end of one file and the start of the nex
 **Test.** `test_parquet_files_that_are_joined_end_to_end_are_refused` in `tests/files/test_ways_in.py`, which was seen to fail first.
 The test after it shows that a gap alone is not refused.
 
-**Cost.** A file with a gap costs one more read of at most 1 MiB each time its footer is read. The seam is missed if the last file itself has
-over 1 MiB before its footer that the footer does not describe.
+**Cost.** A file with a gap costs one more read, as long as that gap, each time its footer is read. At first only 1 MiB was searched, which missed the seam if the last file itself had
+more than that before its footer. The test of a gap now shows that case too.
 
 **Independent check.** Files of 0 to 200,000 rows from pyarrow, Polars, DuckDB and Skyweave were joined in 576 pairs. Every pair was refused, and every file was read by itself.
 With a line break between the two, the file was still read without a word. The next file may now start anywhere after the end of the one before, and

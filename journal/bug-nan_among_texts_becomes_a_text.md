@@ -12,4 +12,4 @@
 
 **Cost.** Sending such a file again, under a key that an earlier build stored it with, is a `Conflict`.
 
-**Independent check.** Six columns of objects were sent from memory and as ECSV. A NaN became null, and the text `NaN` stayed. A NaN of numpy's `float32` among texts is still refused in memory. That refusal remains.
+**Independent check.** Six columns of objects were sent from memory and as ECSV. A NaN became null, and the text `NaN` stayed. A NaN of numpy's `float32` among texts was still refused in memory, because pyarrow knows only Python's own. It is now null too, and the test has it.

@@ -16,6 +16,6 @@ such as `gone.fits` under `**/*.csv`. One of the same format is refused, because
 
 **Cost.** A pattern with `**` is now refused for any other broken link below it, even one that led to a plot. The message names the link.
 
-**What remains.** A mount point with nothing mounted on it is an empty folder, and nothing tells it from any other.
+**What remains.** A mount point with nothing mounted on it is an empty folder, and nothing tells it from any other. To refuse every empty folder would refuse a cloudy night's. It is [a limit](../docs/files.md#what-no-reader-can-notice).
 
 **Independent check.** Broken links of six names were each tried under a folder and three patterns, and a link to itself under `**`. None that could have stood for rows was skipped, but for the names that [the reference](../docs/files.md) lists.

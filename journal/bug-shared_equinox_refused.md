@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Independent check.** Three formats and six headers full of aliases held. A file with about 40 coordinates is still refused. The check also found [that anchors alone can fill memory](bug-nested_yaml_anchors_fill_memory.md).
+
+**A second fix.** The number of aliases now grows with the header's length, so what they copy stays in proportion to it. `test_a_hundred_coordinates_may_share_their_equinox` shows it.

@@ -13,3 +13,6 @@
 **Cost.** An uploaded CSV that has a tab inside a column's name must put that name in quotes.
 
 **Independent check.** Twenty results were uploaded again, each as TSV and as CSV, with tabs, line breaks, quotes, commas and nulls in them. All the CSVs and 16 of the TSVs came back the same. A TSV of only one column is still split at commas: it is refused if a value has one, and becomes two columns if its name has one too. A TSV with a comma beside a tab in its header is refused.
+
+**Why that can have no fix.** A TSV of one column called `a,b`, whose values have a comma each, is byte for byte a CSV of two. Clients call every upload `.csv`, and VizieR calls its files `.tsv`
+whatever divides them, so no name tells the two apart. It is [a limit](../docs/files.md#what-no-reader-can-notice). Skyweave's own results put such a name in quotes, and so stay one column.

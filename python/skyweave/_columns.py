@@ -206,6 +206,9 @@ def _from_numpy(column: Any) -> pa.Array:
         _check_text_is_whole(flat, is_null)
     # Among texts, a NaN can only stand for a missing one.
     has_text = flat.dtype.kind == "O" and any(isinstance(value, str) for value in flat)
+    if has_text:
+        is_nan = np.array([isinstance(value, np.floating) and np.isnan(value) for value in flat])
+        flat = np.where(is_nan, np.array(None), flat)
     array = pa.array(flat, mask=is_null, from_pandas=has_text)
     if values.dtype.kind == "S":
         array = array.cast(pa.string())

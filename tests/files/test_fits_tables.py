@@ -8,6 +8,7 @@ import pytest
 from astropy.io import fits
 from astropy.table import MaskedColumn, Table
 
+import skyweave
 from skyweave import InvalidInput
 
 
@@ -141,3 +142,4 @@ def test_a_file_with_fewer_extensions_than_it_declares_is_refused(select, tmp_pa
     path.write_bytes(path.read_bytes()[: 3 * 2880])
     with pytest.raises(InvalidInput, match="NEXTEND says 2"):
         select(path).to_arrow()
+    assert len(skyweave.match(path, {"ra": [0.0], "dec": [0.0]}, 1, hdu=1, keep="left")) == 3

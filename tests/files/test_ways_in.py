@@ -183,6 +183,9 @@ def test_the_addresses_that_polars_makes_of_objects_are_refused_but_other_bytes_
         frame.to_arrow().to_reader(max_chunksize=1),
         pl.from_arrow(frame.to_arrow().cast(as_bytes)),
         ds.dataset(frame.to_arrow()),
+        PLACES | {"x": objects.to_arrow().dictionary_encode()},
+        PLACES | {"x": pa.StructArray.from_arrays([PLACES["ra"], objects.to_arrow()], ["a", "b"])},
+        PLACES | {"x": pa.ListArray.from_arrays(range(5), objects.to_arrow())},
     ]:
         with pytest.raises(InvalidInput, match="column 'x' holds the addresses"):
             load(table)
@@ -300,13 +303,17 @@ def test_parquet_files_that_are_joined_with_line_breaks_are_refused(select, tmp_
         select(path).to_arrow()
 
 
-def test_a_parquet_file_may_have_a_gap_before_its_footer(select, tmp_path):
+@pytest.mark.parametrize("gap", [1000, 3 << 20])
+def test_a_parquet_file_may_have_a_gap_before_its_footer(select, tmp_path, gap):
     table = pa.table({"x": ["PAR1PAR1"]})
     pq.write_table(table, path := tmp_path / "a.parquet", compression="none")
     whole = path.read_bytes()
     footer = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
-    path.write_bytes(whole[:footer] + bytes(1000) + whole[footer:])
+    path.write_bytes(whole[:footer] + bytes(gap) + whole[footer:])
     assert select(path).to_arrow().to_pydict() == table.to_pydict()
+    path.write_bytes(whole + path.read_bytes())
+    with pytest.raises(InvalidInput, match="several Parquet files in one"):
+        select(path).to_arrow()
 
 
 def test_text_that_astropy_holds_as_objects_is_the_same_in_its_ecsv_file(select, tmp_path):
@@ -319,12 +326,22 @@ def test_text_that_astropy_holds_as_objects_is_the_same_in_its_ecsv_file(select,
 
 @pytest.mark.parametrize("name", ["a.ecsv", "a.parquet"])
 def test_a_description_may_end_in_a_dash(select, tmp_path, name):
-    Table({"x": [1]}, descriptions={"x": "sign + or -"}).write(tmp_path / name)
-    assert select(tmp_path / name).to_astropy()["x"].description == "sign + or -"
+    described = {"x": "sign + or -", "q -, r": "+ or -, or none"}
+    Table({"x": [1], "q -, r": [2]}, descriptions=described).write(tmp_path / name)
+    found = select(tmp_path / name).to_astropy()
+    assert {column.name: column.description for column in found.itercols()} == described
 
 
-def test_a_nan_among_such_objects_is_null(select, tmp_path):
-    (table := Table({"x": np.array(["a", np.nan, "NaN"], object)})).write(tmp_path / "a.ecsv")
+@pytest.mark.parametrize("name", ["a.ecsv", "a.parquet", "a.fits"])
+def test_a_hundred_coordinates_may_share_their_equinox(select, tmp_path, name):
+    places = {f"c{n}": SkyCoord([n], [1], unit="deg", frame="fk5") for n in range(100)}
+    Table(places).write(tmp_path / name)
+    assert select(tmp_path / name).to_arrow()["c99_ra"].to_pylist() == pytest.approx([99])
+
+
+@pytest.mark.parametrize("nan", [np.nan, np.float32("nan")])
+def test_a_nan_among_such_objects_is_null(select, tmp_path, nan):
+    (table := Table({"x": np.array(["a", nan, "NaN"], object)})).write(tmp_path / "a.ecsv")
     for given in [tmp_path / "a.ecsv", table]:
         assert select(given).to_arrow()["x"].to_pylist() == ["a", None, "NaN"]
 

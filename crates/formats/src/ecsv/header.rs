@@ -33,9 +33,14 @@ const IN_META: [&str; 4] = ["ucd", "utype", "xtype", OTHER_FRAME];
 /// The loader calls itself for each level, so a header of any depth could overflow the stack.
 const DEEPEST: usize = 64;
 
-/// How many aliases are followed, and how many characters each may stand for.
-const MOST_ALIASES: usize = 64;
+/// So many aliases are followed in any header, and one more for each [`LONGEST_ALIASED`] of its length.
+const FREE_ALIASES: usize = 64;
+
+/// How many characters an alias may stand for.
 const LONGEST_ALIASED: usize = 256;
+
+/// Unicode reserves this for a program's own use.
+const HIDDEN_DASH: char = '\u{fdd0}';
 
 pub(crate) struct Header {
     pub(crate) fields: Vec<Field>,
@@ -55,7 +60,7 @@ impl Header {
     pub(crate) fn parse(yaml: &str) -> Option<Self> {
         let read = |yaml: &str| load(&without_costly_aliases(yaml)?);
         let yaml = with_marks_moved_up(yaml);
-        let header = read(&yaml).or_else(|| read(&with_last_dashes_set_apart(&yaml)))?;
+        let header = read(&yaml).or_else(|| read(&with_last_dashes_hidden(&yaml)))?;
         let columns = header["datatype"].as_vec()?;
         let fields = columns.iter().map(field).collect::<Option<_>>()?;
         let is_json = |column: &Yaml| column["subtype"].as_str() == Some("json");
@@ -133,10 +138,11 @@ fn load(yaml: &str) -> Option<Yaml> {
     struct Verbatim(YamlLoader);
     impl MarkedEventReceiver for Verbatim {
         fn on_event(&mut self, mut event: Event, mark: Marker) {
-            if let Event::Scalar(text, style, ..) = &mut event
-                && Yaml::from_str(text).as_i64().is_some()
-            {
-                *style = TScalarStyle::SingleQuoted;
+            if let Event::Scalar(text, style, ..) = &mut event {
+                *text = text.replace(HIDDEN_DASH, "-");
+                if Yaml::from_str(text).as_i64().is_some() {
+                    *style = TScalarStyle::SingleQuoted;
+                }
             }
             self.0.on_event(event, mark);
         }
@@ -161,10 +167,12 @@ fn with_marks_moved_up(yaml: &str) -> String {
     mended
 }
 
-/// The loader refuses a text whose last word is a dash, as in `{description: + or -}`, unless a space
-/// follows it. Such a space is no part of a text without quotes.
-fn with_last_dashes_set_apart(yaml: &str) -> String {
-    yaml.replace(" -}", " - }").replace(" -,", " - ,").replace(" -]", " - ]")
+/// The loader refuses a text whose last word is a dash, as in `{description: + or -}`. So it is given
+/// another character there, which [`load`] turns back.
+fn with_last_dashes_hidden(yaml: &str) -> String {
+    let hide =
+        |yaml: String, end| yaml.replace(&format!(" -{end}"), &format!(" {HIDDEN_DASH}{end}"));
+    "},]".chars().fold(yaml.to_owned(), hide)
 }
 
 /// `yaml` without most aliases and anchors, unless it is nested too deep. The loader copies what
@@ -184,7 +192,7 @@ fn without_costly_aliases(yaml: &str) -> Option<String> {
             }
             T::Alias(name) => {
                 anchor = None;
-                if short.contains(&name) && kept < MOST_ALIASES {
+                if short.contains(&name) && kept < FREE_ALIASES + yaml.len() / LONGEST_ALIASED {
                     kept += 1;
                 } else {
                     *characters.get_mut(mark.index()).filter(|star| **star == '*')? = '_';

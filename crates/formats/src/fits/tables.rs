@@ -157,13 +157,17 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
     Ok(tables)
 }
 
-/// Only the optional keyword NEXTEND shows that a file was cut between two extensions.
+/// Only the optional keyword NEXTEND shows that a file was cut between two extensions. That does not
+/// matter to a caller who has chosen one of them by its number.
 fn check_none_is_missing(file: &InputFile, primary: &Header, found: usize) -> Result<()> {
+    let chosen = file.opening.hdu.as_ref().and_then(|hdu| hdu.parse::<usize>().ok());
     match primary.number::<usize>("NEXTEND", None) {
-        Some(declared) if declared > found => Err(invalid!(
-            "{file} has {found} extensions but its NEXTEND says {declared}, so it may be truncated; \
-             copy it again or, if it is whole, correct that keyword or pass Table.read(path) in Python"
-        )),
+        Some(declared) if declared > found && chosen.is_none_or(|number| number > found) => {
+            Err(invalid!(
+                "{file} has {found} extensions but its NEXTEND says {declared}, so it may be truncated; \
+             copy it again or, if it is whole, correct that keyword or set hdu to its table's number"
+            ))
+        }
         _ => Ok(()),
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Only the last footer would be read, and it counts its places from the start of its own file. So
 //! there is a gap between the end of all that it describes and the footer itself, which is about as
-//! long as the earlier files. Some writers leave gaps too, so the seam is looked for at that length.
+//! long as the earlier files. Some writers leave gaps too, so the seam is looked for from that
+//! length back to the start.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -12,8 +13,8 @@ use skyweave_error::{Result, invalid};
 
 use crate::input::InputFile;
 
-/// How much a writer may have put before its footer without describing it.
-const MOST_UNDESCRIBED_BYTES: u64 = 1 << 20;
+/// How much is searched at once.
+const WINDOW_BYTES: u64 = 1 << 20;
 
 const SHORTEST_FOOTER_BYTES: u32 = 16;
 
@@ -38,9 +39,6 @@ pub(super) fn check_is_one_file(
     if gap < SHORTEST_FOOTER_BYTES.into() {
         return Ok(());
     }
-    let near = gap.saturating_sub(MOST_UNDESCRIBED_BYTES)..gap + 4;
-    let mut bytes = vec![0; (near.end - near.start) as usize];
-    file.open_parts(Some(near.clone()))?.read_exact_at(&mut bytes, near.start).map_err(failed)?;
     let is_ending = |ending: &[u8]| match *ending {
         [0, a, b, c, d, ref mark @ ..] if mark == MARK => {
             let length = u32::from_le_bytes([a, b, c, d]);
@@ -48,12 +46,22 @@ pub(super) fn check_is_one_file(
         }
         _ => false,
     };
-    // A line break or some padding may lie between the end of one file and the start of the next.
-    let next_start = bytes.windows(MARK.len()).rposition(|mark| mark == MARK).unwrap_or(0);
-    if bytes[..next_start].windows(ENDING_BYTES).any(is_ending) {
-        return Err(invalid!(
-            "{file} is several Parquet files in one; put them in a folder instead"
-        ));
+    let mut is_before_a_start = false;
+    for end in (0..=gap + 4).rev().step_by(WINDOW_BYTES as usize - ENDING_BYTES) {
+        let start = end.saturating_sub(WINDOW_BYTES);
+        let mut bytes = vec![0; (end - start) as usize];
+        file.open_parts(Some(start..end))?.read_exact_at(&mut bytes, start).map_err(failed)?;
+        // A line break or some padding may lie between the end of one file and the start of the next.
+        if !is_before_a_start {
+            let next_start = bytes.windows(MARK.len()).rposition(|mark| mark == MARK);
+            is_before_a_start = next_start.is_some();
+            bytes.truncate(next_start.unwrap_or(0));
+        }
+        if bytes.windows(ENDING_BYTES).any(is_ending) {
+            return Err(invalid!(
+                "{file} is several Parquet files in one; put them in a folder instead"
+            ));
+        }
     }
     Ok(())
 }
