@@ -22,8 +22,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
 - [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
 - [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
-- [A first row of words becomes the header if one of them is a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
-- [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
 - [A period is a bare count over HTTP](bug-period_over_http_is_a_count.md)
 - [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
@@ -39,9 +37,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [`as_text` does not settle a column that a later file fills with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
-- [Parquet files with INT96 times can clash as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
-- [A later folder of files with different epochs is refused](bug-later_folder_loses_its_files_epochs.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
@@ -50,7 +45,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
-- [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 
 ### Fixed, and checked independently
@@ -549,6 +543,18 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](bug-old_catalog_refuses_astropys_notes.md)
+- [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
+- [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
+- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
+- [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
+- [An id lost its plus sign](bug-signed_id_loses_its_plus.md)
+- [A column of names accounted for VizieR's frame](bug-name_accounts_for_a_frame.md)
+- [An empty catalog of SExtractor's stopped its folder](bug-empty_sextractor_catalog_stops_its_folder.md)
+- [One comma between semicolons refused a whole catalog](bug-one_comma_refuses_a_whole_catalog.md)
+- [A line of totals was read as a row](bug-line_of_totals_is_a_row.md)
+- [A table with no header lost its first row](bug-table_with_no_header_loses_its_first_row.md)
+- [A first row of words became the header if one of them was a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
 - [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
 - [The scale of a unit was cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)

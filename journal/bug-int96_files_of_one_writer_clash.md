@@ -1,11 +1,14 @@
-# Parquet files with INT96 times can clash as batches of one catalog
-
-**This is open.** It has not been fixed yet.
+# Parquet files with INT96 times clashed as batches of one catalog
 
 **Found by** an independent tester of [the fix that caused it](bug-times_are_changed_on_their_way.md).
 
-**How it shows.** A file whose times are whole microseconds is refused by a catalog that began with nanoseconds from the same writer. Commit `5727d02d` took both, but dropped the nanoseconds. The same clash within a folder has been fixed.
+**How it showed.** A file whose times were whole microseconds was refused by a catalog that began with nanoseconds from the same writer, and the other way round. Commit `5727d02d` took both, but dropped the nanoseconds.
 
-**Cause.** `formats/src/parquet/open.rs` chooses the unit from the values of the table that it reads, and does not know the catalog's.
+**Cause.** The unit is chosen from a table's values, and no catalog took times in another unit than its own.
 
-**Test.** [`int96_files_of_one_writer_clash.py`](../tests/known_issues/int96_files_of_one_writer_clash.py), which is expected to fail.
+**Fix.** Microseconds widen to nanoseconds as integers do to doubles: only if no value is too large (`batch/src/widen.rs`). A catalog in nanoseconds takes such a batch as it is, and one in microseconds needs `evolve`.
+Always reading nanoseconds was the other choice, but it would have clashed with every catalog that the release began.
+
+**Tests.** `test_files_of_impala_join_one_catalog_with_or_without_nanoseconds` and `test_a_far_time_never_becomes_one_in_nanoseconds`, in [`test_stated_values.py`](../tests/files/test_stated_values.py).
+
+**Cost.** Each batch's microseconds are looked over once. An earlier release did not do that, so its columns never widen, and refuse a file that really has nanoseconds.

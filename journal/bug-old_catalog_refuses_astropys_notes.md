@@ -1,11 +1,14 @@
-# A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table
-
-**This is open.** It is a refusal, and nothing is lost.
+# A catalog that commit 5aa71dc began from a pyarrow table refused the next such table
 
 **Found by** an independent tester of the clients, and proved by a developer on a store that the old build had made.
 
-**How it shows.** That build stored such a table's `mag.mask` or `time.jd1` as a column. This one [reads astropy's notes](bug-arrow_table_ignores_its_metadata.md), so the same table now has other columns, and the catalog refuses it.
+**How it showed.** That build stored such a table's `mag.mask` or `time.jd1` as a column, as this one still does if pandas has read the file. The next table from pyarrow was refused.
 
-**What was tried.** The remedy was tried with masks, times, coordinates, bytes, arrays and a range index, and worked for all six. No fix was built. Falling back to the old meaning by itself would store masked values as real ones again, without a word.
+**Cause.** Later builds [read astropy's notes](bug-arrow_table_ignores_its_metadata.md), so the same table has other columns.
 
-**Its test** is [`old_catalog_refuses_astropys_notes.py`](../tests/known_issues/old_catalog_refuses_astropys_notes.py), which is expected to fail.
+**Fix.** After a refusal, the client looks whether the catalog has all the table's stored columns, and then sends those. Simply dropping the notes would have stored masked values and FK4 positions again.
+So the masks, units and frames still hold, and a table with a coordinate in another frame stays refused.
+
+**Test.** `test_a_catalog_that_has_astropys_stored_columns_takes_a_table_with_its_notes`, in [`test_stated_values.py`](../tests/files/test_stated_values.py).
+
+**Cost.** Such a table is sent twice. With `null`, `unit` or `skip_invalid`, or with a token that may not read, it still needs `replace_schema_metadata()`.

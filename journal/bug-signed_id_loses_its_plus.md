@@ -1,11 +1,14 @@
-# An id loses its plus sign
-
-**This is open.** It has not been fixed yet.
+# An id lost its plus sign
 
 **Found by** the developer who mended [other changed ids](bug-csv_ids_become_floats.md).
 
-**How it shows.** A CSV's ids `+12` and `-13` are stored as the integers 12 and -13. Beside `13`, `+12` is rightly kept as text.
+**How it showed.** A CSV's ids `+12` and `-13` were stored as the integers 12 and -13.
 
-**Cause.** We have not traced it. The reader seems to take a plus for padding unless the column also has a positive number without one.
+**Cause.** A plus made text only beside a positive number without one, where two values could become the same. Ids had no rule of their own.
 
-**Test.** [`signed_id_loses_its_plus.py`](../tests/known_issues/signed_id_loses_its_plus.py), which is expected to fail.
+**Fix.** Ids that have a plus are text, whether they are named or found by a usual name. The test then showed a second fault: one `+5` in any column made all of a file's types count as declared,
+so a later file's plain ids clashed with that text. Only the column that has the plus now counts so.
+
+**Test.** `test_an_id_keeps_its_plus`, in [`test_every_byte.py`](../tests/files/test_every_byte.py).
+
+**Cost.** Such ids no longer fit a catalog whose ids were declared as integers, just as `007` does not.

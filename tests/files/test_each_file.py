@@ -195,12 +195,15 @@ def test_an_export_means_what_its_catalog_does(store, tmp_path, name):
     assert not store.search("again").schema.field("x").metadata
 
 
-def test_a_later_folder_without_motions_does_not_lose_its_epochs(store, tmp_path):
-    store.ingest("stars", star(3, 2010.0))
+@pytest.mark.parametrize("options", [{}, {"unit": "deg", "null": -999, "skip_invalid": True}])
+def test_a_later_folder_without_motions_keeps_its_epochs(sky, name, tmp_path, options):
+    sky.ingest(name, star(3, 2010.0))
     for number, epoch in (1, 2016.0), (2, 2017.0):
         star(number, epoch)["id", "ra", "dec"].write(tmp_path / f"{number}.fits")
-    with pytest.raises(InvalidInput, match="declare different epochs"):
-        store.ingest("stars", tmp_path, evolve=True)
+    first, again = (sky.ingest(name, tmp_path, evolve=True, key="k", **options) for _ in range(2))
+    assert first == again
+    stored = sky.search(name).to_arrow().sort_by("id")
+    assert stored["epoch_jyear"].to_pylist() == [2016, 2017, 2010]
 
 
 def test_a_date_in_a_description_is_no_equinox(load):

@@ -144,3 +144,61 @@ def test_commented_units_with_a_blank_among_them_do_not_slide(read):
 )
 def test_ordinary_numbers_and_remarks_are_not_doubted(read, name, text, values):
     assert read(name, text).columns[-1].to_pylist() == values
+
+
+@pytest.mark.parametrize(("column", "options"), [("id", {}), ("HIP", {}), ("zone", {"id": "zone"})])
+def test_an_id_keeps_its_plus(sky, name, tmp_path, column, options):
+    for ids in ("+12", "-13"), ("12", "14"):
+        rows = "".join(f"{each},1,1,+5\n" for each in ids)
+        (path := tmp_path / "a.csv").write_text(f"{column},ra,dec,flag\n{rows}")
+        sky.ingest(name, path, **options)
+    stored = sky.search(name).to_arrow().to_pydict()
+    assert sorted(stored[column]) == ["+12", "-13", "12", "14"]
+    assert stored["flag"] == [5] * 4
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# star kind\nvega,name\nsirius,B\n",
+        "# column,type\nid,int\nra,float\n",
+        "# column width\nsource_id,8\nra,8\n",
+    ],
+)
+def test_one_usual_name_does_not_make_a_row_of_words_the_header(read, text):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* may be a row"):
+        read("a.csv", text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# my light curve\nmjd mag err\n60000.5 18.5 0.1\n",
+        "# my light curve\nt y dy\n60000.5 18.5 0.1\n",
+        "# Bright stars, from Ann\nstar,Vmag\nvega,0.0\n",
+        "# my nights\nMJD\n60000\n",
+        "# fluxes of Spitzer\nmjd,3.6,4.5\n60000,1,2\n",
+        "# my targets\nname,V\nvega,0.0\n",
+        "# my targets\nname,kind\nM31,galaxy\n",
+        "# my best targets\nname,kind\nvega,star\n",
+    ],
+)
+def test_a_title_may_stand_above_names_that_no_row_would_have(read, text):
+    found = read("a.txt", text)
+    assert (found.column_names, len(found)) == (text.splitlines()[1].replace(",", " ").split(), 1)
+
+
+@pytest.mark.parametrize(
+    "text", ["1 3.4 hello\n2 6.4 world\n", "vega,18:36:56,38.8\ndeneb,20:41:25,45.3\n"]
+)
+def test_a_table_with_no_header_does_not_lose_its_first_row(read, text):
+    with pytest.raises(InvalidInput, match=r"line 1 of .* may have no header"):
+        read("a.txt", text)
+
+
+@pytest.mark.parametrize("names", [",0,1", "name,3.6,4.5", "star,z,2026", 'star,"3.6","4.5"'])
+def test_columns_may_still_be_named_by_numbers(read, select, tmp_path, names):
+    found = read("a.csv", f"{names}\nvega,1,2\n")
+    select(found).write(tmp_path / "b.csv")
+    assert len(found) == 1
+    assert select(tmp_path / "b.csv").to_arrow() == found

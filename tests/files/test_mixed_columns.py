@@ -3,6 +3,7 @@
 import pytest
 
 import skyweave
+from tests.test_evolve import send_as_csv
 
 ROWS = "id,ra,dec,g,r\n1,1,1,9.5,10.5\n2,2,2,100.5,20.5\n3,3,3,sat,sat\n4,4,4,sat,sat\n"
 
@@ -59,3 +60,40 @@ def test_it_can_be_read_and_each_remedy_works(store, path):
     assert store.search("t", where="g = 'sat'").to_arrow()["r"].to_pylist() == ["sat", "sat"]
     assert least("g", null="sat") == least("TRY_CAST(g AS DOUBLE)") == 9.5
     assert least("g", as_text="g") == least("CAST(g AS TEXT)") == "100.5"
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        [("007", "7", "10")],
+        [("+12", "9")],
+        [("009", "950"), ("1200",)],
+        [("009", "950"), ("010", "1200")],
+        [("950", "1200"), ("009",)],
+    ],
+)
+def test_numbers_of_several_widths_are_not_put_in_order_as_text(sky, name, tmp_path, files):
+    for fields in files:
+        send_as_csv(sky, name, tmp_path / "a.csv", *fields)
+    with pytest.raises(
+        skyweave.InvalidInput, match="'n' has numbers that are kept as they were written"
+    ):
+        sky.sql(f"SELECT max(n) FROM {name}").to_arrow()
+    most = sky.sql(f"SELECT max(CAST(n AS DOUBLE)) AS n FROM {name}").to_arrow()
+    assert most["n"].to_pylist() == [max(int(field) for fields in files for field in fields)]
+
+
+def test_codes_are_compared_only_with_codes_of_their_width(select, tmp_path):
+    (path := tmp_path / "a.csv").write_text("a,b,c\n09,010,011\n")
+    assert select(path, "b < c AS less").to_arrow()["less"].to_pylist() == [True]
+    with pytest.raises(skyweave.InvalidInput, match=r"'a' and 'b' .* different widths"):
+        select(path, "a < b").to_arrow()
+
+
+@pytest.mark.parametrize("settled", [0, 2])
+def test_as_text_settles_a_column_for_good(sky, name, tmp_path, settled):
+    for number, grade in enumerate(["2b", "3", "4", "10"]):
+        (path := tmp_path / "a.csv").write_text(f"id,ra,dec,grade\n{number},1.5,1.5,{grade}\n")
+        sky.ingest(name, path, as_text="grade" if number == settled else None)
+    assert sky.search(name, where="grade >= '2'").count() == 3
+    assert not sky.search(name).schema.field("grade").metadata

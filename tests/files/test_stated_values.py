@@ -129,3 +129,46 @@ def test_one_file_on_both_sides_cannot_have_two_units(tmp_path):
     for units in ("--left-unit=deg", "--right-unit=rad"), ("--left-unit=deg", "--unit=rad"):
         assert "which have one unit" in match(*units).stderr
     assert len(match("--left-unit=rad", "--right-unit=rad").stdout.splitlines()) == 2
+
+
+@pytest.mark.parametrize("ticks", [(1001, 2000), (2000, 1001)])
+def test_files_of_impala_join_one_catalog_with_or_without_nanoseconds(sky, name, tmp_path, ticks):
+    for number, time in enumerate(ticks):
+        rows = pa.table(TWO | {"id": [number] * 2, "t": pa.array([time] * 2, "timestamp[ns]")})
+        path = tmp_path / "a.parquet"
+        pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
+        sky.ingest(name, path, key=str(number), evolve=time == 1001)
+
+    def times(**options):
+        return sky.search(name, **options).to_arrow().sort_by("id")["t"].cast("timestamp[ns]")
+
+    assert times().cast("int64").to_pylist()[::2] == list(ticks)
+    assert times(at=sky.receipt(name, "0").version) == times()[:2]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_far_time_never_becomes_one_in_nanoseconds(sky, name, order):
+    first, second = [pa.array([2**57, 1], f"timestamp[{unit}]") for unit in ("us", "ns")][::order]
+    sky.ingest(name, TWO | {"t": first})
+    with pytest.raises(InvalidInput, match="column 't' is Timestamp"):
+        sky.ingest(name, TWO | {"t": second}, evolve=True)
+
+
+def test_a_catalog_that_has_astropys_stored_columns_takes_a_table_with_its_notes(
+    sky, name, tmp_path
+):
+    def noted(**more):
+        mag = MaskedColumn([17.0, 99.0], mask=[0, 1])
+        Table(TWO | {"mag": mag, "t": Time([6e4, 6e4], format="mjd")}, **more).write(
+            tmp_path / "a.parquet", overwrite=True
+        )
+        return pq.read_table(tmp_path / "a.parquet")
+
+    # This is what release 5aa71dc made of such a table.
+    sky.ingest(name, noted().replace_schema_metadata())
+    assert sky.ingest(name, noted(), key="later") == sky.ingest(name, noted(), key="later")
+    stored = sky.search(name).to_arrow().sort_by("id")
+    assert stored["mag"].to_pylist() == [17, 17, None, None]
+    assert stored["t.jd1"].null_count == 0
+    with pytest.raises(InvalidInput, match="FK4"):
+        sky.ingest(name, noted(meta={"RADESYS": "FK4"}), key="old")

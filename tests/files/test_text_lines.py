@@ -178,6 +178,50 @@ def test_decimal_commas_are_refused(read):
         read("a.csv", "name;v\nvega;0,5\n")
 
 
+def test_a_comma_between_semicolons_spoils_only_its_column(sky, name, tmp_path):
+    (path := tmp_path / "a.csv").write_text("id;ra;dec;ngc_id\n1;10.5;1;5183,5184\n")
+    assert len(skyweave.match(path, {"ra": [10.5], "dec": [1.0]}, 1)) == 1
+    with pytest.raises(InvalidInput, match=r"decimal comma.* as_text"):
+        sky.ingest(name, path)
+    sky.ingest(name, path, as_text="ngc_id")
+    assert sky.search(name).to_arrow()["ngc_id"].to_pylist() == ["5183,5184"]
+
+
+@pytest.mark.parametrize("rows", ["1;10;1\n2;10,5;1", "1;1:0:0;1\n2;1:0:0,5;1"])
+def test_a_position_with_a_decimal_comma_is_not_skipped(tmp_path, rows):
+    (path := tmp_path / "a.csv").write_text(f"id;ra;dec\n{rows}\n")
+    with pytest.raises(InvalidInput, match="decimal comma"):
+        len(skyweave.match(path, {"ra": [10.5], "dec": [1.0]}, 1, skip_invalid=True))
+
+
+@pytest.mark.parametrize(
+    "last", ["Total,30.5,3,", "Grand total:,,,7\n,,,", ",Sum,3,7", "Mean,15.3,1.5,3.5"]
+)
+def test_a_line_of_totals_is_not_read_as_a_row(read, last):
+    with pytest.raises(InvalidInput, match=r"last row of .* totals"):
+        read("a.csv", f"name,x,y,n\na,10.5,1,3\nb,20,2,4\n{last}\n")
+
+
+def test_a_last_row_may_be_called_total(read):
+    assert len(read("a.csv", "eclipse,year,n\npartial,2025,0\nannular,2026,1\ntotal,2027,1\n")) == 3
+
+
+def test_an_empty_catalog_of_sextractor_need_not_show_how_long_its_last_array_is(select, tmp_path):
+    for name, rows in {"a": "", "b": "1 2 3 4\n", "c": ""}.items():
+        (tmp_path / f"{name}.cat").write_text(f"# 1 RA\n# 2 DEC\n# 3 MAG_APER\n{rows}")
+    assert select(tmp_path).to_arrow()["MAG_APER_1"].to_pylist() == [4]
+
+
+def test_only_a_position_accounts_for_a_frame_that_vizier_declares(load, tmp_path):
+    (tmp_path / "a.tsv").write_text(
+        "#Coosys\tB1950:\teq_FK4 B1950\n"
+        "#Column\tName\t(A9)\tName, from the B1950 position\t[ucd=meta.id;meta.main]\n"
+        "Name\tRA\tDec\n----\t---\t---\nA\t1.5\t2.5\n"
+    )
+    with pytest.raises(InvalidInput, match="B1950"):
+        load(tmp_path / "a.tsv")
+
+
 @pytest.mark.parametrize(
     "text",
     [

@@ -26,9 +26,6 @@ const LEAST_ROWS_TO_JUDGE: u64 = 100;
 /// A field that is this tall and only 24 degrees wide is more likely to be the sky in hours.
 const LEAST_HEIGHT_DEG: f64 = 40.0;
 
-/// The key of a field's metadata that marks text in which a file had numbers too. It gives one word.
-pub const NUMBERS_AND_WORDS: &str = "numbers_and_words";
-
 /// The key of a field's metadata that marks half of a position that has no unit. It names the unit
 /// from which the other half was converted.
 pub const OTHER_HALF_IN: &str = "other_half_in";
@@ -204,9 +201,14 @@ fn check_epochs_are_kept(given: &Schema, ra: &Field, layout: &Layout) -> Result<
         && layout.schema.index_of(name).is_ok()
         && given.index_of(name).is_err()
     {
-        return Err(invalid!("the files declare different epochs; send each epoch's as a batch"));
+        return Err(epochs_differ());
     }
     Ok(())
+}
+
+/// That refusal. A client answers it by sending the rows again with such a column.
+pub fn epochs_differ() -> Error {
+    invalid!("the files declare different epochs; send each epoch's as a batch")
 }
 
 /// A catalog's names were judged with its first batch, so only what may differ is judged again.

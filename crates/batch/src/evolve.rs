@@ -7,17 +7,20 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
 
 use crate::Noted;
 use crate::intake::MOST_COLUMNS;
+use crate::mixtures::{new_mixture, newly_uneven, unmarked};
 use crate::units::{
     clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
 };
 use crate::widen::{Leeway, has_large_integer, wider};
-use crate::{NUMBERS_AND_WORDS, columns_by_name, fixed_bytes, is_label, is_placeholder};
+use crate::{
+    NUMBERS_AND_WORDS, PADDED_TO, columns_by_name, fixed_bytes, is_numeric_text, is_placeholder,
+};
 
 /// A query gives each older row a null in a new column, and a null of a fixed size takes all of it.
 const MOST_ADDED_BYTES_PER_ROW: usize = 4 << 10;
@@ -43,7 +46,10 @@ impl<'a> Columns<'a> {
         let noted = self.seen.get(column).copied().unwrap_or(Seen::ANYTHING);
         let seen = match field.data_type() {
             DataType::Null => Seen::NOTHING,
-            kind if kind.is_nested() && noted.has(Seen::VALUE) && !noted.has(Seen::INNER_NOTED) => {
+            kind if is_newly_noted(kind)
+                && noted.has(Seen::VALUE)
+                && !noted.has(Seen::INNER_NOTED) =>
+            {
                 noted.with(Seen::LARGE_INTEGER).with(Seen::INNER_NOTED)
             }
             _ => noted,
@@ -59,11 +65,11 @@ pub(crate) struct Column<'a> {
 }
 
 impl Column<'_> {
-    fn is_empty(self) -> bool {
+    pub(crate) fn is_empty(self) -> bool {
         !self.seen.has(Seen::VALUE)
     }
 
-    fn is_guessed(self) -> bool {
+    pub(crate) fn is_guessed(self) -> bool {
         !self.seen.has(Seen::DECLARED)
     }
 
@@ -76,6 +82,11 @@ impl Column<'_> {
     fn may_be_text(self) -> bool {
         matches!(self.field.data_type(), DataType::Int64 | DataType::UInt64) && self.is_guessed()
     }
+}
+
+/// Whether earlier releases did not look for large integers in a column of this type.
+fn is_newly_noted(kind: &DataType) -> bool {
+    kind.is_nested() || matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _))
 }
 
 /// What kinds of value `values` has.
@@ -94,7 +105,7 @@ pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
             Seen::NO_NUMBER,
             texts.is_some_and(|texts| texts.iter().flatten().any(|it| it.parse::<f64>().is_err())),
         ),
-        (Seen::INNER_NOTED, values.data_type().is_nested()),
+        (Seen::INNER_NOTED, is_newly_noted(values.data_type())),
     ];
     let found = kinds.into_iter().filter_map(|(kind, is_there)| is_there.then_some(kind));
     found.fold(Seen::VALUE.with(Seen::DECLARED), Seen::with)
@@ -146,18 +157,6 @@ pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -
     invalid!("column '{name}' is {given}, but the catalog's is {known}; {remedy}")
 }
 
-/// If `theirs` leaves our column of text with both numbers and words, one of those words, or an empty
-/// one if none is known. Batches are judged as one text file with all their rows would be.
-fn new_mixture<'a>(ours: Column<'_>, theirs: &'a Field, kind: &DataType) -> Option<&'a str> {
-    let is_marked = ours.field.metadata().contains_key(NUMBERS_AND_WORDS);
-    if !kind.is_string() || !ours.is_guessed() || is_marked || is_label(ours.field.name()) {
-        return None;
-    }
-    let has_numbers =
-        !ours.is_empty() && [&**ours.field, theirs].iter().any(|it| it.data_type().is_integer());
-    theirs.metadata().get(NUMBERS_AND_WORDS).map(String::as_str).or(has_numbers.then_some(""))
-}
-
 /// Our column in the type `kind`, with the unit of `theirs` if it had none.
 pub(crate) fn joined_field(
     ours: Column<'_>,
@@ -178,6 +177,9 @@ pub(crate) fn joined_field(
     }
     let mut metadata = ours.field.metadata().clone();
     metadata.extend(mixture.map(|word| (NUMBERS_AND_WORDS.into(), word.into())));
+    if !ours.field.data_type().is_string() {
+        metadata.extend(theirs.metadata().get(PADDED_TO).map(|it| (PADDED_TO.into(), it.clone())));
+    }
     if ours.is_empty() {
         metadata.retain(|key, _| !key.starts_with("ARROW:extension:"));
         metadata.extend(stored_metadata(theirs));
@@ -257,9 +259,15 @@ fn join(
     is_asked: bool,
 ) -> Result<(Arc<Layout>, Vec<Seen>)> {
     let (layout, given) = (ours.layout, theirs.layout);
+    let marked = |column: usize, field: &FieldRef, seen: &[Seen]| {
+        newly_uneven(Column { field, seen: seen[column] }).filter(|_| column != layout.id)
+    };
     if layout == given {
         let seen = |column| ours.get(column).seen.with(theirs.get(column).seen);
-        return Ok((layout.clone(), (0..layout.key()).map(seen).collect()));
+        let seen = Vec::from_iter((0..layout.key()).map(seen));
+        if (0..layout.key()).all(|at| marked(at, &layout.schema.fields()[at], &seen).is_none()) {
+            return Ok((layout.clone(), seen));
+        }
     }
     check_names(&given.schema, layout, is_asked)?;
     if layout.margin != given.margin
@@ -300,6 +308,13 @@ fn join(
                 }
             },
         );
+        // A batch has our marks too, unless its sender has said that the column is text.
+        let is_text = |it: Column<'_>| !it.is_guessed() && !is_numeric_text(it.field);
+        if is_numeric_text(&fields[column]) && theirs.is_some_and(is_text) {
+            fields[column] = unmarked(&fields[column]);
+        } else if let Some(field) = marked(column, &fields[column], &seen) {
+            fields[column] = field;
+        }
     }
     let mut added = Vec::from_iter(found.into_values());
     added.sort_unstable();

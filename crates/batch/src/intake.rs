@@ -16,6 +16,7 @@ use crate::doubts::Doubts;
 use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
+use crate::mixtures::{SETTLED_TYPE, are_uneven};
 use crate::motion_units::with_stated_units;
 use crate::parts::check_rows_as;
 use crate::types::stored_type;
@@ -269,13 +270,30 @@ impl Intake {
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
         let keys = UInt64Array::from(skyweave_sky::keys_of(ra.values(), dec.values()));
-        let seen = Noted::of(&self.layout, &columns, keys.values(), OUTLIERS_PER_CHUNK)?.into();
+        let mut noted = Noted::of(&self.layout, &columns, keys.values(), OUTLIERS_PER_CHUNK)?;
+        if self.is_guessed {
+            self.note_guesses(&columns, &mut noted.columns);
+        }
         let order = sort::order(keys.values());
         columns.push(Arc::new(keys));
         columns.push(Arc::new(UInt64Array::from_iter_values((first_place..).take(order.len()))));
         let rows =
             RecordBatch::try_new(self.layout.segment_schema(), columns).map_err(Error::internal)?;
-        Ok((Run::new(rows, order, seen)?, fingerprint))
+        Ok((Run::new(rows, order, noted.into())?, fingerprint))
+    }
+
+    /// Corrects what was `seen` in those `columns` whose types the sender has only guessed.
+    fn note_guesses(&self, columns: &[ArrayRef], seen: &mut [Seen]) {
+        for (column, seen) in seen.iter_mut().enumerate() {
+            let stored = self.layout.schema.field(column);
+            let given = self.sources[column].and_then(|source| self.given.fields().get(source));
+            let given = given.map_or(stored, AsRef::as_ref);
+            if !given.metadata().contains_key(SETTLED_TYPE) {
+                let is_uneven = are_uneven(&columns[column], [given, stored]);
+                let widths = if is_uneven { Seen::UNEVEN } else { Seen::NOTHING };
+                *seen = seen.without(Seen::DECLARED).with(widths);
+            }
+        }
     }
 
     /// Checks every row of `chunk`, and only takes their fingerprint.
@@ -415,7 +433,12 @@ impl Intake {
         let refusal = match self.refusals.get(column) {
             Some(Some(refusal)) if seen.has(Seen::VALUE) => refusal.clone(),
             _ if has_large_integer(&whole, Some(known)) => invalid!(
-                "column '{name}' is {own_type}, but the catalog's is {known}, which cannot hold integers beyond 2^53 exactly; convert it, or use a new catalog"
+                "column '{name}' is {own_type}, but the catalog's is {known}, which cannot hold {}; convert it, or use a new catalog",
+                if known.is_temporal() {
+                    "times outside the years 1678 to 2261"
+                } else {
+                    "integers beyond 2^53 exactly"
+                }
             ),
             _ => return as_type(&whole, known),
         };

@@ -11,6 +11,7 @@ use crate::evolve::{
     Column, Columns, check_names, joined_field, joined_type, other_type, with_fields,
 };
 use crate::ids::{is_row_number, row_number_name};
+use crate::mixtures::{SETTLED_TYPE, unmarked};
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
 use crate::units::{is_degrees, stored_metadata, unit_of};
@@ -126,6 +127,9 @@ pub(crate) fn fitted_layout(
             Some(kind) => fields[column] = joined_field(ours, field, kind, !is_id)?,
             None if is_id => return Err(other_type(ours, theirs, may_evolve)),
             None => refusals[column] = Some(other_type(ours, theirs, may_evolve)),
+        }
+        if field.data_type().is_string() && field.metadata().contains_key(SETTLED_TYPE) {
+            fields[column] = unmarked(&fields[column]);
         }
     }
     if is_fixed && found.is_empty() {

@@ -23,6 +23,7 @@ mod labels;
 mod layout;
 mod log;
 mod measures;
+mod mixtures;
 mod motion_units;
 mod names;
 mod noted;
@@ -49,8 +50,8 @@ pub use declared::{
     Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
 };
 pub use doubts::{
-    FILLS_SKY_IN, NUMBERS_AND_WORDS, OTHER_HALF_IN, check_degrees, check_position,
-    check_range_is_not_in_doubt, unit_by_range,
+    FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
+    epochs_differ, unit_by_range,
 };
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_in_any_order, stored_fingerprint};
@@ -64,6 +65,7 @@ pub use labels::unit_in_description;
 pub use layout::Joining;
 pub use log::{committed_rows, log_of};
 pub use measures::{Measures, scale_of};
+pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
 pub use objects::{Candidate, Settlement, check_candidates, settle};

@@ -62,13 +62,6 @@ impl Noted {
         all
     }
 
-    /// The same, as if no column had `seen` such values.
-    #[must_use]
-    pub fn without(&self, seen: Seen) -> Self {
-        let columns = self.columns.iter().map(|column| column.without(seen)).collect();
-        Self { columns, extremes: self.extremes.clone(), ..*self }
-    }
-
     /// What `commit` must add to the extremes of its catalog, if anything.
     pub(crate) fn news(
         &self,

@@ -59,6 +59,7 @@ pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     // Each batch may have another.
     metadata.remove(crate::EPOCH_OF_FILE);
     metadata.remove(crate::FILLS_SKY_IN);
+    metadata.remove(crate::SETTLED_TYPE);
     if marked_role(field).is_some() {
         metadata.remove(MARK_KEY);
     }

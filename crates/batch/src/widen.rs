@@ -7,8 +7,9 @@ use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, Stru
 use arrow::array::{RecordBatch, new_null_array};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
+use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields};
-use arrow::datatypes::{Int64Type, UInt64Type};
+use arrow::datatypes::{Int64Type, TimestampMicrosecondType, UInt64Type};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, Places, Segment};
@@ -24,7 +25,7 @@ pub const PLAIN_VALUE_BYTES: usize = 32;
 pub(crate) struct Leeway {
     /// If not, ours changes only where it has the type of nulls, as the items of empty lists have.
     pub(crate) is_asked: bool,
-    /// Whether a double holds all our integers, and whether it holds all theirs.
+    /// Whether we, and whether they, have no [large integer](has_large_integer).
     pub(crate) are_small: [bool; 2],
 }
 
@@ -44,7 +45,9 @@ pub(crate) fn wider(ours: &DataType, theirs: &DataType, leeway: Leeway) -> Optio
         }
         (T::Struct(ours), T::Struct(theirs)) => wider_members(ours, theirs, leeway).map(T::Struct),
         (T::Float64, T::Int64 | T::UInt64) if leeway.are_small[1] => Some(T::Float64),
+        _ if is_finer(ours, theirs) => leeway.are_small[1].then(|| ours.clone()),
         _ if !leeway.is_asked => None,
+        _ if is_finer(theirs, ours) => leeway.are_small[0].then(|| theirs.clone()),
         (T::Int64 | T::UInt64, _) if theirs.is_floating() => {
             leeway.are_small[0].then_some(T::Float64)
         }
@@ -60,6 +63,13 @@ pub(crate) fn wider(ours: &DataType, theirs: &DataType, leeway: Leeway) -> Optio
         }
         _ => wider_number(ours, theirs),
     }
+}
+
+/// Whether these are the same times, in nanoseconds and in microseconds. The INT96 times of Parquet
+/// are read as either, by their values.
+fn is_finer(fine: &DataType, coarse: &DataType) -> bool {
+    use DataType::Timestamp;
+    matches!((fine, coarse), (Timestamp(Nanosecond, zone), Timestamp(Microsecond, other)) if zone == other)
 }
 
 fn wider_members(ours: &Fields, theirs: &Fields, leeway: Leeway) -> Option<Fields> {
@@ -104,8 +114,8 @@ fn wider_number(ours: &DataType, theirs: &DataType) -> Option<DataType> {
     candidates[highest].iter().find(|kind| kind.primitive_width() >= Some(needed)).cloned()
 }
 
-/// Whether `values` have an integer beyond 2^53, at any depth. If a type is `wanted` for them, only
-/// those count that it would make floats.
+/// Whether `values` have an integer beyond 2^53, or microseconds beyond what nanoseconds can count,
+/// at any depth. If a type is `wanted` for them, only those count that it would make floats or nanoseconds.
 pub(crate) fn has_large_integer(values: &dyn Array, wanted: Option<&DataType>) -> bool {
     use DataType as T;
     let is_large = |size: u64| size > 1 << f64::MANTISSA_DIGITS;
@@ -125,6 +135,10 @@ pub(crate) fn has_large_integer(values: &dyn Array, wanted: Option<&DataType>) -
         T::FixedSizeList(..) => has_large_integer(values.as_fixed_size_list().values(), inner("")),
         T::Struct(fields) => (fields.iter().zip(values.as_struct().columns()))
             .any(|(field, member)| has_large_integer(member, inner(field.name()))),
+        kind @ T::Timestamp(Microsecond, _) if wanted.is_none_or(|it| is_finer(it, kind)) => {
+            let mut times = values.as_primitive::<TimestampMicrosecondType>().iter().flatten();
+            times.any(|time| time.checked_mul(1000).is_none())
+        }
         _ if wanted.is_some_and(|kind| !kind.is_floating()) => false,
         T::Int64 => values
             .as_primitive::<Int64Type>()
@@ -189,6 +203,7 @@ fn converted(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef, ArrowError>
         (stored, _) if is_plain(stored) && is_plain(kind) && values.null_count() < values.len() => {
             cast(values, kind)?
         }
+        (stored, _) if is_finer(stored, kind) || is_finer(kind, stored) => cast(values, kind)?,
         // The column had only nulls while it was of this type.
         _ => new_null_array(kind, values.len()),
     })

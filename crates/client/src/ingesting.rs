@@ -2,7 +2,10 @@
 
 use std::time::Instant;
 
+use arrow::datatypes::FieldRef;
+use skyweave_batch::epochs_differ;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_formats::Table;
 use skyweave_ledger::{columns_changed, key_taken_meanwhile};
 use skyweave_protocol::{Ingest, Receipt};
 use tokio::task::spawn_blocking;
@@ -132,18 +135,42 @@ impl<'a> Ingesting<'a> {
         if sent.as_ref().is_err_and(is_raced) && doubt.is_clear() && input.table.is_repeatable() {
             sent = send().await;
         }
+        if let Err(refusal @ Error::InvalidInput(_)) = &sent
+            && doubt.is_clear()
+            && let Some(table) = self.as_its_catalog_needs(&input, refusal).await
+        {
+            sent = self.send(ingest, doubt, &Input { table, ..input.clone() }).await;
+        }
         if !sent.as_ref().is_err_and(is_refusal) {
             return sent;
         }
         let as_guessed = as_text.filter(|_| may_be_resent).map(|_| input.table.clone());
         let repeat = Ingest { must_repeat: true, ..ingest.clone() };
-        for table in as_guessed.into_iter().chain(as_earlier(&input)) {
-            match self.send(&repeat, &doubt.for_a_repeat(), &Input::from(table)).await {
+        let refitted =
+            [input.table.with_epochs_of_files(&input.names), input.table.with_stored_columns()];
+        let refitted = refitted.into_iter().flatten().filter(|_| may_be_resent);
+        let earlier = as_guessed.into_iter().chain(as_earlier(&input)).map(Input::from);
+        let others = earlier.chain(refitted.map(|table| Input { table, ..input.clone() }));
+        for other in Vec::from_iter(others) {
+            match self.send(&repeat, &doubt.for_a_repeat(), &other).await {
                 Err(error) if is_refusal(&error) => {}
                 repeated => return repeated,
             }
         }
         sent
+    }
+
+    /// The same rows in other columns, if the catalog has shown by its `refusal` that it needs those.
+    async fn as_its_catalog_needs(&self, input: &Input, refusal: &Error) -> Option<Table> {
+        if *refusal == epochs_differ() {
+            return input.table.with_epochs_of_files(&input.names);
+        }
+        let table = input.table.with_stored_columns().filter(Table::is_repeatable)?;
+        let catalogs = self.session.catalogs_for_a_batch(time_left(self.deadline)).await.ok()?;
+        let known = &catalogs.iter().find(|each| each.name == self.ingest.catalog)?.layout.schema;
+        let is_known = |field: &FieldRef| known.index_of(field.name()).is_ok();
+        let fits = table.schema().fields().iter().all(is_known);
+        fits.then_some(table)
     }
 
     /// `input` with text where CSV has padded numbers, such as `009`, and the catalog has text.
@@ -171,7 +198,7 @@ impl<'a> Ingesting<'a> {
         let (inputs, Self { session, progress, .. }) = (std::slice::from_ref(input), self);
         let rows = || {
             progress.restart(inputs);
-            input.rows(progress)
+            input.rows_to_store(progress)
         };
         let has_choice = session.gateways.all().len() > 1 && ingest.part.is_none();
         let patch = has_choice.then(|| Patch::of(input)).flatten();

@@ -3,9 +3,9 @@
 use std::iter::once;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Field, Schema};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::{ColumnNames, Stated, for_sending, small_parts};
+use skyweave_batch::{ColumnNames, SETTLED_TYPE, Stated, for_sending, small_parts};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
 use skyweave_ledger::{MatchList, Part};
@@ -40,7 +40,7 @@ impl Input {
     /// The same, where what is `stated` of the positions overrules what the table says.
     pub fn stated(table: Table, names: ColumnNames, stated: Stated) -> Result<Self> {
         let Self { table, mut names } = Self::without_filing(table, names)?;
-        let table = table.with_ids_in(names.id.as_deref())?.with_motions_of_each_file(&names)?;
+        let table = table.with_ids_as_written(&names)?.with_motions_of_each_file(&names)?;
         let schema = table.schema();
         // A catalog that has its position in other columns will then refuse the batch.
         if stated.is_any() {
@@ -90,6 +90,20 @@ impl Input {
     pub(crate) fn heading(&self) -> Heading {
         let schema = Arc::new(Schema::new(self.table.schema().fields().clone()));
         Heading { schema, names: self.names.clone() }
+    }
+
+    /// The rows of a batch, under a heading that says which of a text table's types are not guesses.
+    pub(crate) fn rows_to_store(&self, progress: &SharedProgress) -> Rows {
+        let mut rows = self.rows(progress);
+        if self.table.has_guessed_types() {
+            let fields = rows.heading.schema.fields().iter().map(|field| Field::clone(field));
+            let mut fields = Vec::from_iter(fields);
+            for field in fields.iter_mut().filter(|it| self.table.has_settled_type(it.name())) {
+                field.metadata_mut().insert(SETTLED_TYPE.into(), String::new());
+            }
+            rows.heading.schema = Arc::new(Schema::new(fields));
+        }
+        rows
     }
 
     /// The rows as a stream, which reads nothing until it is polled.

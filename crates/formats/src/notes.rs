@@ -142,6 +142,21 @@ impl Source for AsNoted {
         Some(Self::of(self.source.clone(), self.decoded.clone(), columns))
     }
 
+    fn with_stored_columns(&self) -> Option<Arc<dyn Source>> {
+        // The stored columns would show neither a coordinate's other frame, nor pandas' index.
+        let mut numbers = self.columns.iter().filter(|it| it.field.data_type().is_numeric());
+        numbers.try_for_each(|column| column.list_needs(&mut Vec::new())).ok()?;
+        let stored = self.source.schema();
+        let (mut columns, declared) = (Column::all_stored(&stored), noted_columns(&stored));
+        for Column { field, .. } in &mut columns {
+            let mut known = self.columns.iter().map(|column| &column.field).chain(&declared);
+            let namesake = known.find(|known| known.name() == field.name());
+            field.metadata_mut().extend(namesake.into_iter().flat_map(|it| it.metadata().clone()));
+        }
+        let columns = columns.into_iter().map(Column::with_blanks_as_nulls).collect();
+        Some(Self::of(self.source.clone(), stored, columns))
+    }
+
     fn without_notes(&self) -> Option<Arc<dyn Source>> {
         let columns = |schema: SchemaRef| {
             let fields = schema.fields().iter();

@@ -27,8 +27,10 @@ pub(crate) enum Doubt {
     Placeholders,
     /// A few of them are no numbers, so it is refused unless it is asked for as text.
     Strays,
-    /// Many are words, so it is text, which is not put in order unless it is asked for as text.
+    /// Many are words, or they are padded unevenly, so it is text, which is not put in order unless it is asked for as text.
     Mixed,
+    /// All are numbers that are padded to one width, so it is text, and sorts rightly by itself.
+    Codes,
 }
 
 pub(crate) trait Source: Send + Sync {
@@ -90,6 +92,11 @@ pub(crate) trait Source: Send + Sync {
     /// The table in memory or the stream that this is made of, if the notes in its metadata have
     /// given it other columns.
     fn without_notes(&self) -> Option<Arc<dyn Source>> {
+        None
+    }
+
+    /// The columns of [`Self::without_notes`], with as much of their meaning as they can have.
+    fn with_stored_columns(&self) -> Option<Arc<dyn Source>> {
         None
     }
 }

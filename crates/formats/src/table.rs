@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchReader};
-use arrow::datatypes::{FieldRef, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use skyweave_batch::{ColumnNames, Stated};
 use skyweave_error::{Error, Result, invalid};
@@ -41,6 +41,8 @@ struct Origin {
     place: Option<PathBuf>,
     files: Vec<InputFile>,
     has_guessed_types: bool,
+    /// The columns that the caller has said are text.
+    as_text: Vec<String>,
 }
 
 impl Table {
@@ -77,12 +79,9 @@ impl Table {
             }
         };
         let hats = hats.map_or_else(|| HatsCatalog::around(&files), |hats| Ok(Some(hats)))?;
-        // A store may turn guessed integers into text, which would not bring back their `+`.
-        let drops_plus = |field: &FieldRef| source.doubt_about(field.name()) == Some(Doubt::Plus);
-        let has_guessed_types =
-            source.with_text_in(&[]).is_some() && !source.schema().fields().iter().any(drops_plus);
-        let origin =
-            Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files, has_guessed_types });
+        let (place, as_text) = (path.as_ref().canonicalize().ok(), opening.as_text.clone());
+        let has_guessed_types = source.with_text_in(&[]).is_some();
+        let origin = Arc::new(Origin { place, files, has_guessed_types, as_text });
         let all = source.schema();
         let shown = (0..all.fields().len()).filter(|&at| !epochs::is_hidden(all.field(at)));
         let selection = Selection::of(&all, shown.collect())?;
@@ -203,6 +202,15 @@ impl Table {
         Some(Self { is_lent: self.is_lent, ..Self::whole(given) })
     }
 
+    /// A table in memory with the very columns that astropy stored, such as `mag.mask` or `time.jd1`,
+    /// if its notes make others of them. Its masks, units and frames still hold.
+    pub fn with_stored_columns(&self) -> Option<Self> {
+        self.without_notes()?;
+        let source = self.source.with_stored_columns()?;
+        let table = Self { is_lent: self.is_lent, ..Self::whole(source) };
+        table.with_nulls(&[]).ok()
+    }
+
     fn with_blanks(&self) -> Option<Self> {
         Some(Self { source: self.source.with_blanks()?, ..self.clone() })
     }
@@ -297,7 +305,7 @@ impl Table {
 
     /// The same table, in which the motions and errors that `names` leads to mean in each file what
     /// they would mean if it came alone. Each row gets its own file's epoch, if it needs one.
-    pub fn with_motions_of_each_file(mut self, names: &ColumnNames) -> Result<Self> {
+    pub fn with_motions_of_each_file(self, names: &ColumnNames) -> Result<Self> {
         let schema = self.schema();
         if self.source.files().len() < 2 {
             return Ok(self);
@@ -305,15 +313,24 @@ impl Table {
         for column in names.motion.converted_columns(&schema) {
             check_unit_is_shared(self.source.files(), self.selection.columns[column])?;
         }
-        let ra = names.positions(&schema).first().map(|&column| schema.field(column));
-        let Some(hidden) = ra.and_then(epochs::hidden_column_of) else { return Ok(self) };
-        if !names.motion.lacks_epoch(&schema, None) {
-            return Ok(self);
-        }
+        let is_needed = names.motion.lacks_epoch(&schema, None);
+        Ok(self.with_epochs_of_files(names).filter(|_| is_needed).unwrap_or(self))
+    }
+
+    /// The same table with a column of epochs, if its files declare different ones for their positions.
+    pub fn with_epochs_of_files(&self, names: &ColumnNames) -> Option<Self> {
+        let (mut table, schema) = (self.clone(), self.schema());
+        let mut hidden = schema.fields().iter().filter_map(|it| epochs::hidden_column_of(it));
+        let any = hidden.next()?;
+        // A later batch need not name its position, if all its columns have the same epochs.
+        let column = match names.positions(&schema).first() {
+            Some(&ra) => epochs::hidden_column_of(schema.field(ra))?,
+            None => hidden.all(|other| other == any).then_some(any)?,
+        };
         let (place, field) = (schema.fields().len(), Some(skyweave_batch::column_of_epochs()));
-        self.selection.columns.push(hidden);
+        table.selection.columns.push(column);
         let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
-        self.deriving(vec![(Some(place), Rule { field, needs: vec![place], make })])
+        table.deriving(vec![(Some(place), Rule { field, needs: vec![place], make })]).ok()
     }
 
     /// The same table, but if it is CSV, these columns are read as text whatever they look like.
@@ -325,16 +342,23 @@ impl Table {
         Ok(Self { source, selection, ..self.clone() })
     }
 
-    /// The same table, but if it is CSV, the ids in this column keep their zeros and their points.
-    pub fn with_ids_in(self, name: Option<&str>) -> Result<Self> {
+    /// The same table, but if it is CSV, the ids that `names` leads to keep their signs, and if they
+    /// are named, their zeros and their points too.
+    pub fn with_ids_as_written(self, names: &ColumnNames) -> Result<Self> {
         let schema = self.schema();
-        let needs_text = |name: &&str| {
-            self.source
-                .doubt_about(name)
-                .is_some_and(|of| !matches!(of, Doubt::Plus | Doubt::Placeholders))
+        let loses_digits = |name: &&String| {
+            self.source.doubt_about(name).is_some_and(|doubt| doubt != Doubt::Placeholders)
                 || schema.field_with_name(name).is_ok_and(|field| field.data_type().is_floating())
         };
-        match name.filter(needs_text) {
+        let loses_plus = |name: &&String| self.source.doubt_about(name) == Some(Doubt::Plus);
+        let changed = match &names.id {
+            Some(named) => Some(named).filter(loses_digits),
+            None if self.is_in_files() => {
+                names.guessed_id(&schema).map(|id| schema.field(id).name()).filter(loses_plus)
+            }
+            None => None,
+        };
+        match changed {
             Some(name) => self.with_text_in(&[name]),
             None => Ok(self),
         }
@@ -344,13 +368,24 @@ impl Table {
     pub fn padded_columns(&self) -> Vec<&str> {
         let names = self.selection.schema.fields().iter().map(|field| field.name().as_str());
         names
-            .filter(|name| self.source.doubt_about(name).is_some_and(|it| it != Doubt::Mixed))
+            .filter(|name| {
+                self.source
+                    .doubt_about(name)
+                    .is_some_and(|it| !matches!(it, Doubt::Mixed | Doubt::Codes))
+            })
             .collect()
     }
 
     /// Whether its files declare no types, so that those were guessed from the values.
     pub fn has_guessed_types(&self) -> bool {
         self.origin.has_guessed_types
+    }
+
+    /// Whether a column of such a table must keep its type all the same. The caller may have said that it
+    /// is text. And a store may turn guessed integers into text, which would not bring back their `+`.
+    pub fn has_settled_type(&self, name: &str) -> bool {
+        self.origin.as_text.iter().any(|text| text == name)
+            || self.source.doubt_about(name) == Some(Doubt::Plus)
     }
 
     /// Refuses an `output` that would replace one of this table's files, under any name or link, or

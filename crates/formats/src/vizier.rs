@@ -61,7 +61,11 @@ impl Declarations {
             return;
         }
         // A frame is accounted for if some column says that it is in it, as GLON and RA1950 do.
-        let implied: HashSet<_> = fields.iter().filter_map(implied_frame).collect();
+        let may_be_position = |field: &&Field| {
+            field.metadata().get("ucd").is_none_or(|ucd| ucd.to_lowercase().starts_with("pos"))
+        };
+        let implied: HashSet<_> =
+            fields.iter().filter(may_be_position).filter_map(implied_frame).collect();
         let unclaimed = |frame: &&OtherFrame| !implied.iter().any(|name| frame.may_be(name));
         let Some(frame) = self.frames.iter().find(unclaimed) else { return };
         for field in fields {

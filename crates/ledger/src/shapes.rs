@@ -74,16 +74,18 @@ impl Seen {
     pub const VALUE: Self = Self(1);
     /// A value whose type its sender declared, as a CSV file does not.
     pub const DECLARED: Self = Self(2);
-    /// An integer beyond 2^53, which a float may not hold exactly.
+    /// An integer beyond 2^53, which a float may not hold exactly, or a time that nanoseconds cannot count.
     pub const LARGE_INTEGER: Self = Self(4);
     /// Text other than the likes of `NA` and `---`, which may only stand for missing numbers.
     pub const WORD: Self = Self(8);
-    /// The integers inside a struct or a list were looked at too, which earlier builds did not do.
+    /// The integers inside a struct, a list or a time were looked at too, which earlier builds did not do.
     pub const INNER_NOTED: Self = Self(16);
     /// Text that is no number, as `0930` is one.
     pub const NO_NUMBER: Self = Self(32);
     /// Nulls that were floats, before its first values made it a column of integers.
     pub const NULL_FLOAT: Self = Self(64);
+    /// Numbers of several widths from a text file, which as text would not sort by their values.
+    pub const UNEVEN: Self = Self(128);
     /// What is assumed where nothing was noted.
     pub const ANYTHING: Self = Self(u8::MAX);
 

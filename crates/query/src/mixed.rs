@@ -4,7 +4,7 @@
 
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator};
-use skyweave_batch::NUMBERS_AND_WORDS;
+use skyweave_batch::{NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS};
 use skyweave_error::{Result, invalid};
 
 use crate::unpacked;
@@ -34,10 +34,26 @@ pub fn check_orders_no_mixture(operation: &Expr, schema: &DFSchema) -> Result<()
         _ => {}
     }
     keys.iter().try_for_each(|key| check_is_no_mixture(&key.expr, schema))?;
+    check_have_one_width(&compared, schema)?;
     let verdict = compared.iter().try_for_each(|value| check_is_no_mixture(value, schema));
     // Beside a number, text is read as a number, and a word among it is an error.
     let is_number = |value: &&Expr| value.get_type(schema).is_ok_and(|kind| kind.is_numeric());
     verdict.or_else(|refusal| if compared.iter().any(is_number) { Ok(()) } else { Err(refusal) })
+}
+
+/// Refuses to compare codes such as `09` with codes such as `010`.
+fn check_have_one_width(compared: &[&Expr], schema: &DFSchema) -> Result<()> {
+    let columns = compared.iter().filter(|value| matches!(value, Expr::Column(_)));
+    let fields = Vec::from_iter(columns.filter_map(|value| Some(value.to_field(schema).ok()?.1)));
+    let texts = fields.iter().filter(|field| unpacked(field.data_type()).is_string());
+    let mut codes = texts.filter_map(|it| Some((it.name(), it.metadata().get(PADDED_TO)?)));
+    let Some((first, width)) = codes.next() else { return Ok(()) };
+    codes.find(|(_, other)| *other != width).map_or(Ok(()), |(second, _)| {
+        Err(invalid!(
+            "columns '{first:.80}' and '{second:.80}' have numbers that are padded to different widths, \
+             so they are text, in which 09 comes after 010; in SQL, CAST them to BIGINT or to TEXT"
+        ))
+    })
 }
 
 /// Refuses `value` if it is such a column, or one with some of its values replaced.
@@ -55,7 +71,14 @@ pub fn check_is_no_mixture(value: &Expr, schema: &DFSchema) -> Result<()> {
         Expr::Column(_) | Expr::OuterReferenceColumn(..) => {
             let Ok((_, field)) = value.to_field(schema) else { return Ok(()) };
             match field.metadata().get(NUMBERS_AND_WORDS) {
-                Some(word) if unpacked(field.data_type()).is_string() => Err(invalid!(
+                _ if !unpacked(field.data_type()).is_string() => Ok(()),
+                Some(word) if word == UNEVEN_NUMBERS => Err(invalid!(
+                    "column '{:.80}' has numbers that are kept as they were written, such as 007 or +12, so it is text, in which 9 comes after 10; \
+                     read its file with as_text set to the column if that is meant. \
+                     In SQL you can also CAST it to DOUBLE or to TEXT",
+                    field.name()
+                )),
+                Some(word) => Err(invalid!(
                     "column '{:.80}' has both numbers and words{}, so it is text, in which 9.5 comes after 100; \
                      read its file with null set to each word that means a missing value, or with as_text set to the column. \
                      In SQL you can also TRY_CAST it to DOUBLE, or CAST it to TEXT",

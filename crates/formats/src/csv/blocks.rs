@@ -39,6 +39,8 @@ pub(crate) struct Sheet {
     pub(crate) file: InputFile,
     pub(crate) layout: Layout,
     pub(super) is_vizier: bool,
+    /// Whether nothing follows the header.
+    pub(super) is_empty: bool,
     reads_null_words: bool,
     limits: Limits,
 }
@@ -60,7 +62,8 @@ impl Sheet {
         let layout = Layout::of((&head, is_all), &file, expected, limits.columns)?;
         // astropy leaves a missing value empty, and does not quote a text that happens to be `null`.
         let reads_null_words = layout.declared.as_ref().is_none_or(|ecsv| !ecsv.is_from_astropy);
-        Ok(Self { file, is_vizier: layout.is_vizier(), layout, reads_null_words, limits })
+        let is_empty = is_all && layout.header_bytes == head.len();
+        Ok(Self { file, is_vizier: layout.is_vizier(), is_empty, layout, reads_null_words, limits })
     }
 
     fn records_of<'text>(&self, text: &'text str) -> Records<'text> {

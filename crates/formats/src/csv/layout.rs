@@ -10,11 +10,9 @@ use skyweave_error::{Error, Result, invalid};
 
 use super::aligned::{UNPLACED_UNITS, align_units, check_units_are_placed};
 use super::commented::{Commented, angles_listed_in, fields_in};
+use super::first_line::{is_like_its_rows, may_be_a_row};
 use super::records::{Flaw, Records, is_rule};
-use super::subheading::{
-    Line, Subheading, holds_numbers, is_number, is_usual, is_word, lines_after, unit_in,
-};
-use super::values::{is_label, is_placeholder};
+use super::subheading::{Line, Subheading, is_number, lines_after, unit_in};
 use crate::ecsv;
 use crate::input::InputFile;
 use crate::positions::names_a_position;
@@ -153,6 +151,10 @@ impl Layout {
                 let flaw = "may be a row, under a header that starts with `#`; \
                     remove the `#` if that line names the columns, and otherwise the whole comment";
                 return Err(flawed(file, line, flaw));
+            } else if last.is_none() && is_like_its_rows(&names, &text[..end], &below) {
+                let flaw = "has numbers where the rows do, so the table may have no header; \
+                    name the columns above it or, if it does name them, put those numbers in quotes";
+                return Err(flawed(file, line, flaw));
             }
             let blame = |doubted: &Line, flaw| {
                 flawed(file, line + newlines(&rest[..doubted.end - doubted.text.len()]), flaw)
@@ -224,7 +226,7 @@ impl Layout {
 }
 
 /// Whether `line` is like the `sep=;` with which a spreadsheet is told the delimiter.
-fn is_hint(line: &[u8]) -> bool {
+pub(super) fn is_hint(line: &[u8]) -> bool {
     matches!(line.trim_ascii_end().strip_prefix(b"sep="), Some([] | [_]))
 }
 
@@ -284,52 +286,6 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
     (DELIMITERS.into_iter().find(divides))
         .or_else(|| DELIMITERS.into_iter().find(shows_position))
         .unwrap_or_else(|| if is_spaced() { b' ' } else { expected })
-}
-
-/// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
-/// `# name,ra,dec`. A comment may be divided otherwise than the rows, so the line must itself show
-/// that it is a header: by usual names, or by a word above a column that has digits in every row.
-/// A row may have such a word too, as `sat` among magnitudes, so that does not outweigh a comment
-/// which is divided just as the rows are, unless that is a list of units.
-fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u8) -> bool {
-    let has_number = first.iter().any(|field| is_number(field));
-    let has_usual_name = first.iter().enumerate().any(|(position, field)| {
-        let mut values = below.iter().filter_map(|line| line.fields.get(position));
-        ["id", "name"].iter().any(|usual| usual.eq_ignore_ascii_case(field))
-            || (field.contains('_') && is_label(field) && !values.any(|of| of.contains('_')))
-    });
-    let has_word_above_numbers =
-        zip(0.., first).any(|(position, field)| is_word(field) && holds_numbers(below, position));
-    let stands_out = zip(0.., first).any(|(position, field)| {
-        let values = below.iter().filter_map(|line| line.fields.get::<usize>(position));
-        let mut values =
-            values.filter(|value| !value.is_empty() && !is_placeholder(value)).peekable();
-        let has_digit = |text: &Cow<str>| text.contains(char::is_numeric);
-        is_word(field) && !has_digit(field) && values.peek().is_some() && values.all(has_digit)
-    });
-    let may_be_header = |comment: &str| {
-        let comment = comment.trim_start_matches(['#', ' ']).trim_end_matches(' ');
-        let words: Vec<_> = comment.split(char::from(delimiter)).map(str::trim).collect();
-        let repeats_the_names =
-            zip(&words, first).all(|(word, name)| word.eq_ignore_ascii_case(name));
-        let lists_names = words.iter().any(|word| !word.is_empty() && !is_usual(word));
-        let is_header =
-            repeats_the_names || has_usual_name || (has_word_above_numbers && !lists_names);
-        comment.contains(char::is_alphabetic)
-            && !is_hint(comment.as_bytes())
-            && if words.len() == first.len() {
-                has_number || !is_header
-            } else {
-                let is_divider =
-                    |mark: char| mark == ' ' || DELIMITERS.map(char::from).contains(&mark);
-                let words =
-                    Vec::from_iter(comment.split(is_divider).filter(|word| !word.is_empty()));
-                let may_name_all = words.len() >= first.len() && words != first;
-                !has_usual_name
-                    && (has_number || (may_name_all && !has_word_above_numbers && !stands_out))
-            }
-    };
-    comments.lines().any(may_be_header) && !names_a_position(first)
 }
 
 fn ecsv_header(comments: &str, file: &InputFile) -> Result<Option<ecsv::Header>> {

@@ -6,6 +6,7 @@
 mod aligned;
 mod blocks;
 mod commented;
+mod first_line;
 mod layout;
 mod memory;
 mod read;
@@ -13,6 +14,7 @@ mod records;
 mod strays;
 mod subheading;
 mod survey;
+mod totals;
 mod typing;
 mod values;
 mod write;
@@ -24,7 +26,7 @@ pub use memory::read_csv;
 pub(crate) use read::Files;
 pub(crate) use survey::{COMMENT_OR_ROW, looks_like_a_row};
 pub(crate) use typing::field_for;
-pub(crate) use values::{Column, Fit, is_placeholder, number};
+pub(crate) use values::{Column, Fit, has_decimal_comma, is_placeholder, number};
 pub(crate) use write::write;
 pub use write::{csv_header, csv_rows};
 

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use skyweave_batch::NUMBERS_AND_WORDS;
+use skyweave_batch::{NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS};
 use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
 use super::layout::flawed;
 use super::strays::Census;
 use super::survey::{Rows, Survey};
+use super::totals;
 use super::typing::{Hints, names_an_id, type_of};
 use super::values::{Column, Fit, is_label};
 use crate::batch::{Batches, assemble};
@@ -58,7 +59,17 @@ type Surveys = Box<dyn Iterator<Item = Result<(usize, Survey)>>>;
 
 impl Files {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
-        let sheets = files.into_iter().map(Sheet::open).collect::<Result<Vec<_>>>()?;
+        let mut sheets = files.into_iter().map(Sheet::open).collect::<Result<Vec<_>>>()?;
+        // Only its rows show how long the last array of SExtractor's is.
+        if let Some(names) = sheets.iter().find(|it| !it.is_empty).map(|it| it.layout.names.clone())
+        {
+            sheets.retain(|Sheet { is_empty, layout, .. }| {
+                !is_empty
+                    || layout.descriptions.is_empty()
+                    || names == layout.names
+                    || !names.starts_with(&layout.names)
+            });
+        }
         Self::survey(sheets, |jobs| Box::new(in_order(jobs)))
     }
 
@@ -117,6 +128,9 @@ impl Files {
                 Ok(keeps_hashed) => part.keeps_hashed = keeps_hashed,
                 Err(error) => refusal = refusal.or(Some(error)),
             }
+            if survey.ends_in_totals == Some(true) {
+                refusal = refusal.or(totals::refusal(&part.sheet)?);
+            }
             if part.keeps_hashed {
                 part.merge(&survey.hashed, &mut fits);
             }
@@ -141,7 +155,8 @@ impl Files {
             let may_be_numbers = !is_label(&names[column]) && !sheets[0].is_vizier;
             let (census, shows_amounts) =
                 (&censuses[column], has_unit(column) || fit.shows_numbers());
-            let has_strays = may_be_numbers && census.is_of_numbers(shows_amounts);
+            let has_strays = census.has_decimal_comma()
+                || (may_be_numbers && census.is_of_numbers(shows_amounts));
             if has_strays && strays[column].is_some() {
                 Some((Doubt::Strays, strays[column].clone()))
             } else if may_be_numbers
@@ -149,6 +164,11 @@ impl Files {
                 && let Some(word) = census.word_among_numbers(shows_amounts)
             {
                 Some((Doubt::Mixed, Some(word)))
+            } else if may_be_numbers && kind.is_string() && census.has_only_numbers() {
+                Some(match fit.only_width() {
+                    Some(width) => (Doubt::Codes, Some(width.to_string())),
+                    None => (Doubt::Mixed, Some(UNEVEN_NUMBERS.into())),
+                })
             } else if (fit.is_padded() && kind.is_numeric())
                 || (kind.is_floating() && names_an_id(&names[column]))
             {
@@ -162,6 +182,7 @@ impl Files {
         let doubts: Doubts =
             (0..names.len()).filter_map(|at| Some((names[at].clone(), doubt(at)?))).collect();
         let differs = drops_lines
+            || refusal.is_some()
             || doubts.values().any(|(doubt, _)| *doubt == Doubt::Strays)
             || earlier != types
             || fits.iter().any(|fit| fit.has_nan());
@@ -185,6 +206,9 @@ impl Files {
                 match doubts.get(column.field.name()).cloned() {
                     Some((Doubt::Mixed, Some(word))) => {
                         column.field.metadata_mut().insert(NUMBERS_AND_WORDS.into(), word);
+                    }
+                    Some((Doubt::Codes, Some(width))) => {
+                        column.field.metadata_mut().insert(PADDED_TO.into(), width);
                     }
                     Some((_, Some(refusal))) => column.recipe = recipe::Recipe::Refused(refusal),
                     _ => {}

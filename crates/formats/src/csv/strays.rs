@@ -19,6 +19,8 @@ pub(super) struct Census {
     is_unlike_codes: bool,
     /// The first value that is no plain number, with its line.
     first_stray: Option<(u64, String)>,
+    /// The same for a value such as `1,5`, in a file that has `;` between its fields.
+    first_decimal_comma: Option<(u64, String)>,
 }
 
 impl Census {
@@ -49,7 +51,21 @@ impl Census {
         self.first_stray.get_or_insert_with(|| (line(), format!("{field:.40}")));
     }
 
+    pub(super) fn note_decimal_comma(&mut self, field: &str, line: &dyn Fn() -> u64) {
+        self.first_decimal_comma.get_or_insert_with(|| (line(), format!("{field:.40}")));
+    }
+
+    pub(super) fn has_decimal_comma(&self) -> bool {
+        self.first_decimal_comma.is_some()
+    }
+
+    pub(super) fn has_only_numbers(&self) -> bool {
+        self.numbers > 0 && self.first_stray.is_none()
+    }
+
     pub(super) fn merge(&mut self, other: &Self) {
+        self.first_decimal_comma =
+            self.first_decimal_comma.take().or_else(|| other.first_decimal_comma.clone());
         self.numbers += other.numbers;
         self.words += other.words;
         self.is_unlike_codes |= other.is_unlike_codes;
@@ -58,6 +74,12 @@ impl Census {
 
     /// What to say of the column, if its first stray is in this `file`.
     pub(super) fn refusal(&self, file: &InputFile) -> Option<String> {
+        if let Some((line, field)) = &self.first_decimal_comma {
+            return Some(format!(
+                "may hold numbers, for line {line} of {file} has `{field}`, perhaps with a decimal \
+                 comma; save the table with decimal points, or set as_text to the column's name"
+            ));
+        }
         let (line, stray) = self.first_stray.as_ref()?;
         Some(format!(
             "holds numbers, but line {line} of {file} has `{stray}`; write that as a plain number, \

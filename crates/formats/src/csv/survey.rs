@@ -9,7 +9,8 @@ use super::blocks::{Block, Sheet};
 use super::layout::flawed;
 use super::strays::Census;
 use super::subheading::is_number;
-use super::values::Fit;
+use super::totals;
+use super::values::{Fit, has_decimal_comma};
 
 /// What some blocks of one file hold. Its fits are in the file's order.
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub(super) struct Survey {
     doubtful_line: Option<u64>,
     /// The first line that is the same as the header. Its fields are not in the fits.
     pub(super) repeated_header: Option<u64>,
+    /// Whether the last row that has any value is labelled as a line of totals.
+    pub(super) ends_in_totals: Option<bool>,
 }
 
 /// How many lines of each kind a block has.
@@ -68,19 +71,16 @@ impl Survey {
                     survey.repeated_header.get_or_insert_with(line);
                     return Ok(());
                 }
+                survey.ends_in_totals = totals::is_labelled(fields).or(survey.ends_in_totals);
                 &mut survey.plain
             };
-            if may_have_decimal_commas && let Some(field) = fields.iter().find(has_decimal_comma) {
-                let flaw = format!(
-                    "has `{field:.40}`, which may be a number with a decimal comma; \
-                     save the table with decimal points, and commas between its fields"
-                );
-                return Err(flawed(&sheet.file, line(), flaw));
-            }
             for ((fit, census), field) in zip(fits, &mut survey.censuses).zip(fields) {
                 fit.admit(field);
                 if !is_hashed {
                     census.count(field, fit.has_text(), line);
+                }
+                if may_have_decimal_commas && has_decimal_comma(field) {
+                    census.note_decimal_comma(field, line);
                 }
             }
             Ok(())
@@ -99,6 +99,7 @@ impl Survey {
         self.censuses.resize(next.censuses.len(), Census::default());
         zip(&mut self.censuses, &next.censuses).for_each(|(census, more)| census.merge(more));
         self.rowlike_line = self.rowlike_line.or(next.rowlike_line);
+        self.ends_in_totals = next.ends_in_totals.or(self.ends_in_totals);
         self.named_line = self.named_line.or(next.named_line);
         self.blocks.extend(next.blocks);
         self.first_hashed_line = self.first_hashed_line.or(next.first_hashed_line);
@@ -165,8 +166,4 @@ fn are_names(fields: &[Cow<str>], names: &[String]) -> bool {
     fields == names
         || sorted(&mut fields.iter().map(|field| bare(field)).filter(|field| !field.is_empty()))
             == sorted(&mut names.iter().enumerate().filter(is_given).map(|(_, name)| name.as_str()))
-}
-
-fn has_decimal_comma(field: &&Cow<str>) -> bool {
-    field.contains(',') && field.replace('.', "").replacen(',', ".", 1).parse::<f64>().is_ok()
 }

@@ -23,7 +23,12 @@ pub(super) fn type_of(name: &str, fit: Fit, hints: Hints) -> DataType {
     let keeps_zeros = fit.is_padded() && (is_label(name) || !fit.shows_numbers());
     // The images `1.1` and `1.10` of a lensed galaxy are two.
     let keeps_digits = fit.would_be_respelt() && (hints.is_of_characters || names_an_id(name));
-    if !hints.has_unit && (keeps_zeros || keeps_digits) { DataType::Utf8 } else { fit.data_type() }
+    let keeps_plus = fit.has_plus() && names_an_id(name);
+    if !hints.has_unit && (keeps_zeros || keeps_digits || keeps_plus) {
+        DataType::Utf8
+    } else {
+        fit.data_type()
+    }
 }
 
 /// This is stricter than [`is_label`], which would make text of `sep_id` and `source_flux`.

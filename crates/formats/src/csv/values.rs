@@ -193,6 +193,12 @@ impl Fit {
         self.padded_digits > 0
     }
 
+    /// How many digits each value has, if all are whole numbers of one width with no signs.
+    pub(super) fn only_width(self) -> Option<u8> {
+        let is_even = self.every & WHOLE != 0 && self.fewest_digits == self.most_digits;
+        (is_even && self.some & (PLUS | NUMERIC_SIGN) == 0).then_some(self.most_digits)
+    }
+
     /// Whether the values show leading zeros to be padding: some have a sign or a point, or have
     /// outgrown the one width to which the others are padded. Codes of a fixed width show neither,
     /// and `007` beside `7` must stay another value.
@@ -302,4 +308,9 @@ pub(crate) fn number<T: FromStr>(field: &str) -> Option<Option<T>> {
         Err(_) if field.is_empty() || is_placeholder(field) => Some(None),
         Err(_) => respelt(field)?.parse().ok().map(Some),
     }
+}
+
+/// Whether `field` is a number such as `1,5` or `1.200,5`.
+pub(crate) fn has_decimal_comma(field: &str) -> bool {
+    field.contains(',') && field.replace('.', "").replacen(',', ".", 1).parse::<f64>().is_ok()
 }

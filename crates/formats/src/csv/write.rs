@@ -9,6 +9,7 @@ use skyweave_store::batch_bytes;
 
 use super::layout::DELIMITERS;
 use super::records::{NULL_WORDS, is_rule};
+use super::subheading::is_number;
 use crate::parallel::{Job, in_order};
 use crate::printed::{PRINTED_BYTES, Printer};
 
@@ -89,6 +90,8 @@ impl Lines {
             // Bare, this would be a blank line and not a row.
             [] => self.columns == 1,
             [b' ' | b'#', ..] | [.., b' '] => true,
+            // Bare, this would make the header look like a row.
+            _ if self.is_header && is_number(field) => true,
             bytes => bytes.iter().any(special) || NULL_WORDS.contains(&field) || is_rule(bytes),
         };
         if needs_quotes {

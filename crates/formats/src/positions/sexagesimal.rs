@@ -11,7 +11,7 @@ use skyweave_batch::{PositionUnit, SEXAGESIMAL_IN, convertible, is_placeholder, 
 use skyweave_error::{Error, Result, invalid};
 
 use crate::Table;
-use crate::csv::number;
+use crate::csv::{has_decimal_comma, number};
 use crate::derived::Rule;
 
 /// What may follow the hours or degrees, the minutes and the seconds, besides spaces.
@@ -91,7 +91,9 @@ pub(super) fn parse_text(
             rules.push((Some(column), parsing(column, in_degrees(field, said), axis, may_lack)));
         } else if may_lack {
             let field = Some(field.clone().with_data_type(DataType::Float64));
-            let make = Arc::new(|given: &[ArrayRef], _| as_numbers(&given[0]));
+            let make = Arc::new(|given: &[ArrayRef], rows| {
+                check_has_no_decimal_commas(&given[0], rows).and_then(|()| as_numbers(&given[0]))
+            });
             rules.push((Some(column), Rule { field, needs: vec![column], make }));
         }
     }
@@ -173,10 +175,23 @@ fn parsing(column: usize, field: Field, axis: Axis, may_lack: bool) -> Rule {
             Err(error.at_row(0, row))
         };
         let texts = as_type(&given[0], &DataType::Utf8)?;
+        check_has_no_decimal_commas(&texts, rows.clone())?;
         let degrees = zip(rows, texts.as_string::<i32>()).map(parse);
         Ok(Arc::new(degrees.collect::<Result<Float64Array>>()?) as ArrayRef)
     };
     Rule { field: Some(field), needs: vec![column], make: Arc::new(make) }
+}
+
+/// A position such as `12,5` is not missing, so its row must not be skipped.
+fn check_has_no_decimal_commas(values: &ArrayRef, rows: Range<u64>) -> Result<()> {
+    for (row, text) in zip(rows, as_type(values, &DataType::Utf8)?.as_string::<i32>()) {
+        if let Some(text) = text.filter(|text| text.split([':', ' ']).any(has_decimal_comma)) {
+            let error =
+                invalid!("the position has '{text:.40}', with a decimal comma; write a point");
+            return Err(error.at_row(0, row));
+        }
+    }
+    Ok(())
 }
 
 /// The column keeps its description and its frame, which may yet show that it is not ICRS.

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
     Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFrame, WindowFrameBound,
     WindowFrameUnits,
 };
-use skyweave_batch::NUMBERS_AND_WORDS;
+use skyweave_batch::is_numeric_text;
 use skyweave_error::{Error, invalid};
 use skyweave_query::{WIDE_KEY, carry, check_is_no_mixture, check_orders_no_mixture};
 
@@ -36,7 +36,7 @@ pub(crate) fn check_mixtures(plan: &LogicalPlan) -> Result<()> {
     let check = |operator: &LogicalPlan| {
         let inputs = operator.inputs();
         let mut fields = inputs.iter().flat_map(|input| input.schema().fields());
-        if !fields.any(|field| field.metadata().contains_key(NUMBERS_AND_WORDS)) {
+        if !fields.any(|field| is_numeric_text(field)) {
             return Ok(Continue);
         }
         let schema = merge_schema(&inputs);

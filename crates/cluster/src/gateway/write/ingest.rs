@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Entry, Fingerprint, Match, Seen, State, Target, Version, columns_changed, companion_name,
+    Entry, Fingerprint, Match, State, Target, Version, columns_changed, companion_name,
     conflict,
 };
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
@@ -153,9 +153,7 @@ impl Gateway {
         let sorted = self.sort(incoming, &self.scratch).await?;
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         stopwatch.lap("sort");
-        let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
-        let seen = sorted.seen.without(undeclared);
-        let grouped = self.commit_in_group((ingest, &target), (&sorted, &seen), &layout, stopwatch);
+        let grouped = self.commit_in_group((ingest, &target), (&sorted, &sorted.seen), &layout, stopwatch);
         if let Some(stored) = grouped.await? {
             return Ok(stored);
         }
@@ -180,7 +178,7 @@ impl Gateway {
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
-        let stored = self.commit(&staging, commit, &seen, ingest.may_evolve).await?;
+        let stored = self.commit(&staging, commit, &sorted.seen, ingest.may_evolve).await?;
         stopwatch.lap("commit");
         Ok(stored)
     }

@@ -1,0 +1,85 @@
+//! The marks of a column that text files gave numbers, and that is text all the same.
+//!
+//! As text, `9.5` comes after `100`. A query therefore refuses to put a marked column in order. The
+//! batches of a catalog are judged as one text file with all their rows would be.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::{max, min};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use skyweave_ledger::Seen;
+
+use crate::evolve::Column;
+use crate::is_label;
+
+/// The key of a field's metadata that marks text in which a file had numbers too. It gives one word.
+pub const NUMBERS_AND_WORDS: &str = "numbers_and_words";
+
+/// Stands for that word if there is none, and the numbers are of several widths, as `007` and `10` are.
+pub const UNEVEN_NUMBERS: &str = "007";
+
+/// The key that gives the width of codes such as `007` and `123`. They sort rightly among themselves.
+pub const PADDED_TO: &str = "padded_to";
+
+/// The key that marks a column whose type is settled, in a table whose others were guessed. It is not stored.
+pub const SETTLED_TYPE: &str = "settled_type";
+
+/// If `theirs` leaves our column of text with both numbers and words, one of those words, or an empty
+/// one if none is known.
+pub(crate) fn new_mixture<'a>(
+    ours: Column<'_>,
+    theirs: &'a Field,
+    kind: &DataType,
+) -> Option<&'a str> {
+    let has_numbers =
+        !ours.is_empty() && [&**ours.field, theirs].iter().any(|it| it.data_type().is_integer());
+    let word = theirs.metadata().get(NUMBERS_AND_WORDS).map(String::as_str);
+    word.or(has_numbers.then_some("")).filter(|_| kind.is_string() && may_be_marked(ours))
+}
+
+fn may_be_marked(column: Column<'_>) -> bool {
+    column.is_guessed()
+        && !column.field.metadata().contains_key(NUMBERS_AND_WORDS)
+        && !is_label(column.field.name())
+}
+
+/// The `column` with its mark, if it lacks one and has come to hold numbers of several widths as text.
+pub(crate) fn newly_uneven(column: Column<'_>) -> Option<FieldRef> {
+    let is_uneven = column.field.data_type().is_string() && column.seen.has(Seen::UNEVEN);
+    (is_uneven && may_be_marked(column)).then(|| {
+        let mut field = Field::clone(column.field);
+        field.metadata_mut().insert(NUMBERS_AND_WORDS.into(), UNEVEN_NUMBERS.into());
+        Arc::new(field)
+    })
+}
+
+/// Whether a field has either mark.
+pub fn is_numeric_text(field: &Field) -> bool {
+    [NUMBERS_AND_WORDS, PADDED_TO].iter().any(|&key| field.metadata().contains_key(key))
+}
+
+/// A column whose sender has said that it is text.
+pub(crate) fn unmarked(field: &Field) -> FieldRef {
+    let mut field = field.clone();
+    field.metadata_mut().retain(|key, _| key != NUMBERS_AND_WORDS && key != PADDED_TO);
+    Arc::new(field)
+}
+
+/// Whether these `values`, which were `given` by a text file and are to be `stored` so, are numbers of
+/// several widths.
+pub(crate) fn are_uneven(values: &ArrayRef, [given, stored]: [&Field; 2]) -> bool {
+    if let Some(numbers) = values.as_primitive_opt::<Int64Type>() {
+        let [least, most] = [min(numbers), max(numbers)].map(Option::unwrap_or_default);
+        return least < 0 || least.max(1).ilog10() != most.max(1).ilog10();
+    }
+    let width = stored.metadata().get(PADDED_TO).and_then(|width| width.parse::<usize>().ok());
+    let has_other_width = width.zip(values.as_string_opt::<i32>()).is_some_and(|(width, texts)| {
+        texts
+            .iter()
+            .flatten()
+            .any(|text| text.len() != width && text.parse().is_ok_and(f64::is_finite))
+    });
+    has_other_width
+        || given.metadata().get(NUMBERS_AND_WORDS).is_some_and(|it| it == UNEVEN_NUMBERS)
+}

@@ -1,0 +1,77 @@
+//! Notices the line of totals that a spreadsheet may have under its rows.
+//!
+//! A row may be called `total` too, as an eclipse is. So its numbers must show it as well.
+
+use std::borrow::Cow;
+use std::iter::zip;
+
+use skyweave_error::{Error, Result, invalid};
+
+use super::blocks::Sheet;
+
+const LABELS: [&str; 7] = ["total", "totals", "grand total", "subtotal", "sum", "mean", "average"];
+
+/// Whether the first value of a row is the label of such a line. An empty row has no say.
+pub(super) fn is_labelled(fields: &[Cow<str>]) -> Option<bool> {
+    let first = fields.iter().find(|field| !field.is_empty())?.trim_end_matches(':');
+    Some(LABELS.iter().any(|label| label.eq_ignore_ascii_case(first)))
+}
+
+/// The numbers of one column.
+#[derive(Clone, Default)]
+struct Tally {
+    sum: f64,
+    count: u64,
+    first: Option<f64>,
+    varies: bool,
+    /// How many are not zero.
+    addends: u64,
+}
+
+impl Tally {
+    fn add(&mut self, value: f64) {
+        self.varies |= *self.first.get_or_insert(value) != value;
+        self.addends += u64::from(value != 0.0);
+        (self.sum, self.count) = (self.sum + value, self.count + 1);
+    }
+
+    /// Whether `field` is their sum, or else their `mean`, as far as it has digits.
+    fn gives(&self, field: &str, is_mean: bool) -> bool {
+        let places = field.split_once('.').map_or(0, |(_, digits)| digits.len());
+        let result = if is_mean { self.sum / self.count as f64 } else { self.sum };
+        // The numbers that were added may have had more digits than they show.
+        let rounding = 0.1_f64.powi(places as i32) * (self.count as f64).sqrt() / 2.0;
+        let is_near = |value: f64| (value - result).abs() <= rounding + 1e-9 * result.abs();
+        field.parse().is_ok_and(is_near) && if is_mean { self.varies } else { self.addends > 1 }
+    }
+}
+
+/// Why a `sheet` whose last row [is labelled](is_labelled) cannot be read, if so. This reads it again.
+pub(super) fn refusal(sheet: &Sheet) -> Result<Option<Error>> {
+    let (mut tallies, mut last) = (vec![Tally::default(); sheet.layout.names.len()], Vec::new());
+    for block in sheet.blocks() {
+        sheet.parse(&block?, &[], |fields, is_hashed, _| {
+            if is_labelled(fields) == Some(true) {
+                last = Vec::from_iter(fields.iter().map(|field| field.to_lowercase()));
+            } else if !is_hashed {
+                for (tally, field) in zip(&mut tallies, fields) {
+                    field
+                        .parse()
+                        .into_iter()
+                        .filter(|x: &f64| x.is_finite())
+                        .for_each(|x| tally.add(x));
+                }
+            }
+            Ok(())
+        })?;
+    }
+    let is_mean =
+        last.iter().any(|field| field.starts_with("mean") || field.starts_with("average"));
+    Ok(zip(&tallies, &last).any(|(tally, field)| tally.gives(field, is_mean)).then(|| {
+        invalid!(
+            "the last row of {} seems to give the totals or the means of the others; \
+             delete it or, if it is a row like them, move it further up",
+            sheet.file
+        )
+    }))
+}
