@@ -21,7 +21,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
 - [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
-- [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
 - [A period is a bare count over HTTP](bug-period_over_http_is_a_count.md)
 - [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
@@ -543,6 +542,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
@@ -841,6 +841,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A condition's names are bound first, and its terms guard each other](0531-names-are-bound-before-terms-are-placed.md)
 - [A prior leaves out the sky that was not observed](0532-the-density-of-a-small-field.md)
 - [Reading a table as its writer meant it](0540-reading-a-table-as-it-was-meant.md)
+- [Real files, against astropy's reading](0590-real-files-against-astropy.md)
 - [When the steward gives way](0550-when-the-steward-gives-way.md)
 - [A slow node in the steward's rounds](0551-a-slow-node-in-the-stewards-rounds.md)
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)

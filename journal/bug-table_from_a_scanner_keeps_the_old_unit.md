@@ -1,6 +1,6 @@
 # A table that a scanner made keeps a computed column's old unit
 
-**This is open.** It has not been fixed yet.
+**This can have no fix, and is [a limit](../docs/files.md#what-no-reader-can-notice).**
 
 **Found by** the developer who mended [the same bug in scanners](bug-scanner_gives_a_computed_column_the_old_unit.md).
 
@@ -8,4 +8,7 @@
 
 **Cause.** pyarrow keeps the notes of the file, and such a table no longer knows which file that was. So its values cannot be compared with anything.
 
-**Test.** [`table_from_a_scanner_keeps_the_old_unit.py`](../tests/known_issues/table_from_a_scanner_keeps_the_old_unit.py), which is expected to fail.
+**Why it cannot be fixed.** We wrote that table to an Arrow stream, and did the same with the plain reading of a file that really has 1000 Jy. The two were identical, byte for byte, notes and all.
+To refuse both would refuse every `pq.read_table` of an astropy file with units. To drop the units of both would turn motions in arcsec/yr into mas/yr.
+
+**What to do.** Give a computed column a new name, or pass the scanner itself, which is checked.
