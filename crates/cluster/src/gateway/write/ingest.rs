@@ -5,8 +5,7 @@ use std::sync::Arc;
 use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Entry, Fingerprint, Match, State, Target, Version, columns_changed, companion_name,
-    conflict,
+    Entry, Fingerprint, Match, State, Target, Version, columns_changed, companion_name, conflict,
 };
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 
@@ -153,7 +152,8 @@ impl Gateway {
         let sorted = self.sort(incoming, &self.scratch).await?;
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         stopwatch.lap("sort");
-        let grouped = self.commit_in_group((ingest, &target), (&sorted, &sorted.seen), &layout, stopwatch);
+        let grouped =
+            self.commit_in_group((ingest, &target), (&sorted, &sorted.seen), &layout, stopwatch);
         if let Some(stored) = grouped.await? {
             return Ok(stored);
         }
