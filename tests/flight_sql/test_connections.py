@@ -49,6 +49,17 @@ def test_tables_are_found_by_pattern(connection):
     assert [table["table_name"] for table in tables] == ["optical"]
 
 
+def test_a_table_is_found_by_a_name_that_is_a_pattern_for_others_too(sky, connection):
+    row = {"id": [1], "ra": [1.0], "dec": [1.0]}
+    sky.ingest("zeta-dr3", row)
+    sky.ingest("zeta_dr3", row | {"mag": [1.0]})
+    try:
+        assert connection.adbc_get_table_schema("zeta_dr3").names == [*row, "mag"]
+    finally:
+        sky.drop("zeta-dr3")
+        sky.drop("zeta_dr3")
+
+
 def test_the_server_names_itself(connection):
     facts = connection.adbc_get_info()
     assert (facts["vendor_name"], facts["vendor_version"]) == ("Skyweave", skyweave.__version__)

@@ -149,8 +149,35 @@ def test_a_prepared_statement_declares_no_type_that_a_parameter_could_change(cur
     assert cursor.fetch_arrow_table().schema == cursor.adbc_execute_schema(text, [1.5])
     cursor.execute(text := f"SELECT id * ? AS x FROM {table}", [1.5])
     assert cursor.fetchall() == [(1.5,)]
-    with pytest.raises(dbapi.Error, match="schema"):
-        cursor.adbc_execute_schema(text, [1.5])
+    # JDBC would take a statement with no columns for an update.
+    assert cursor.adbc_execute_schema(text, [1.5]) == pa.schema({"x": pa.null()})
+
+
+THREE_ROWS = "(VALUES (1, 9), (2, 8), (3, 7)) t (id, n)"
+
+
+@pytest.mark.parametrize(
+    "clause", ["ORDER BY ?, id", "ORDER BY id % 1, ? DESC", "GROUP BY id, ?", "GROUP BY (?), id"]
+)
+def test_a_parameter_is_never_taken_for_the_position_of_a_column(cursor, clause):
+    with pytest.raises(dbapi.ProgrammingError, match="write the column in the statement"):
+        cursor.execute(f"SELECT id, n FROM {THREE_ROWS} {clause}", [2])
+
+
+@pytest.mark.parametrize(
+    "clause, ids",
+    [
+        ("ORDER BY ? * n", [3, 2, 1]),
+        ("ORDER BY (? - id), n", [3, 2, 1]),
+        ("ORDER BY greatest(id, ?), n", [2, 1, 3]),
+        ("ORDER BY ? IN (id), id", [1, 3, 2]),
+        ("GROUP BY id HAVING id > ? ORDER BY 1", [3]),
+        ("ORDER BY 1 LIMIT ?", [1, 2]),
+    ],
+)
+def test_a_parameter_may_be_a_part_of_a_key(cursor, clause, ids):
+    cursor.execute(f"SELECT id FROM {THREE_ROWS} {clause}", [2])
+    assert cursor.fetch_arrow_table()["id"].to_pylist() == ids
 
 
 def test_arrows_own_flight_client_can_run_a_query(cluster):

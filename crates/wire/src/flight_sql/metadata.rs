@@ -26,12 +26,15 @@ const TABLE_TYPE: &str = "TABLE";
 const MOST_ASKED_BYTES: usize = 1024;
 
 /// The whole answer. Tables may come with all their columns, so they are listed one at a time.
-pub(super) fn listing(command: Command, tables: Vec<CatalogSummary>) -> Result<Table, Status> {
+pub(super) fn listing(command: Command, mut tables: Vec<CatalogSummary>) -> Result<Table, Status> {
     let without_tables = answer(command.clone(), &[])?;
     let schema = without_tables.schema();
-    if !matches!(command, Command::CommandGetTables(_)) {
+    let Command::CommandGetTables(asked) = &command else {
         return Ok((schema, stream::iter([Ok(without_tables)]).boxed()));
-    }
+    };
+    // ADBC asks for one table's columns with its name as the pattern, and reads only the first rows.
+    let wanted = asked.table_name_filter_pattern.as_deref().filter(|_| asked.include_schema);
+    tables.sort_by_key(|table| wanted != Some(&*table.name));
     let describe = move |table| {
         let rows = answer(command.clone(), &[table]).map_err(Error::internal);
         // There may be thousands, and this thread serves other calls too.

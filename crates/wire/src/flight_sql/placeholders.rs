@@ -15,12 +15,15 @@ pub(super) struct Template<'a> {
     text: &'a str,
     /// The bytes of each placeholder, in order, and which parameter goes there.
     holes: Vec<(Range<usize>, usize)>,
+    /// Those of the holes that are a whole key of an `ORDER BY` or a `GROUP BY`.
+    keys: Vec<usize>,
 }
 
 impl<'a> Template<'a> {
     pub(super) fn new(text: &'a str) -> Result<Self> {
         let (mut places, mut holes, mut bare) = (places(text), Vec::new(), 0);
-        for token in tokens(text)? {
+        let tokens = tokens(text)?;
+        for token in &tokens {
             let Token::Placeholder(name) = &token.token else { continue };
             bare += usize::from(name == "?");
             let number = if name == "?" { Some(bare) } else { name[1..].parse().ok() };
@@ -36,7 +39,7 @@ impl<'a> Template<'a> {
         if bare != 0 && bare != holes.len() {
             return Err(invalid!("some parameters have numbers and some do not; use ? or $1"));
         }
-        Ok(Self { text, holes })
+        Ok(Self { text, holes, keys: whole_keys(tokens.iter().map(|token| &token.token)) })
     }
 
     pub(super) fn parameters(&self) -> usize {
@@ -78,6 +81,12 @@ impl<'a> Template<'a> {
                 "the statement has {wanted} parameters, and {given} are bound; bind one value to each"
             ));
         }
+        let is_position = |&hole: &usize| literals[self.holes[hole].1].parse::<u64>().is_ok();
+        if self.keys.iter().any(is_position) {
+            return Err(invalid!(
+                "a whole number is bound as a key of an ORDER BY or a GROUP BY, where it could be a value or the position of a column; write the column in the statement"
+            ));
+        }
         let (mut filled, mut copied) = (String::new(), 0);
         for (hole, parameter) in &self.holes {
             filled.extend([&self.text[copied..hole.start], " ", &literals[*parameter], " "]);
@@ -86,6 +95,45 @@ impl<'a> Template<'a> {
         }
         Ok(filled + &self.text[copied..])
     }
+}
+
+/// Which of the placeholders are keys by themselves, but for brackets.
+fn whole_keys<'a>(tokens: impl Iterator<Item = &'a Token>) -> Vec<usize> {
+    use Keyword as K;
+    let tokens = Vec::from_iter(tokens.filter(|token| !matches!(token, Token::Whitespace(_))));
+    let keyword =
+        |token: &Token| if let Token::Word(word) = token { Some(word.keyword) } else { None };
+    let ends_key = |token: &&Token| match keyword(token) {
+        Some(K::AND | K::BETWEEN | K::IN | K::IS | K::NOT | K::OR) => false,
+        word => word.is_some() || matches!(token, Token::Comma | Token::RParen | Token::SemiColon),
+    };
+    // For each open bracket, whether it has come to a list of keys.
+    let (mut lists_keys, mut holes, mut keys) = (vec![false], 0, Vec::new());
+    for (at, token) in tokens.iter().enumerate() {
+        match (token, keyword(token), lists_keys.last_mut()) {
+            (_, Some(K::GROUP | K::ORDER), Some(here)) => {
+                *here |= tokens.get(at + 1).is_some_and(|next| keyword(next) == Some(K::BY));
+            }
+            (_, Some(K::SELECT | K::VALUES), Some(here)) => *here = false,
+            (Token::LParen, ..) => lists_keys.push(false),
+            (Token::RParen, ..) => _ = lists_keys.pop(),
+            (Token::Placeholder(_), ..) => holes += 1,
+            _ => {}
+        }
+        if lists_keys.last() == Some(&true)
+            && (**token == Token::Comma || keyword(token) == Some(K::BY))
+        {
+            let key = &tokens[at + 1..];
+            let brackets = key.iter().take_while(|token| ***token == Token::LParen).count();
+            if let [Token::Placeholder(_), rest @ ..] = &key[brackets..]
+                && rest.iter().take(brackets).all(|token| **token == Token::RParen)
+                && rest.get(brackets).is_none_or(ends_key)
+            {
+                keys.push(holes);
+            }
+        }
+    }
+    keys
 }
 
 /// Where each character is, as the tokenizer counts and in bytes.

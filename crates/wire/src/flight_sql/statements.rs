@@ -45,19 +45,22 @@ pub(super) async fn prepare(
     let count = template.parameters();
     let columns = match check(gateway, template.fill(&vec!["NULL".into(); count])?, caller).await {
         Ok(prepared) if template.has_fixed_columns()? => describe(&prepared.schema)?,
-        Ok(_) => Bytes::new(),
+        // JDBC would take a statement that declares no columns for an update.
+        Ok(Prepared { schema, .. }) => untyped(schema.fields().iter().map(|it| it.name().clone()))?,
         // Nulls only stand in for the parameters, and may be what is wrong.
         Err(Error::InvalidInput(_)) if count > 0 => Bytes::new(),
         Err(error) => return Err(error),
     };
-    // The null type is how Flight SQL says that any will do.
-    let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
-    let parameters = Schema::new((1..=count).map(parameter).collect::<Vec<_>>());
     Ok(ActionCreatePreparedStatementResult {
         dataset_schema: columns,
-        parameter_schema: describe(&parameters)?,
+        parameter_schema: untyped((1..=count).map(|number| format!("${number}")))?,
         prepared_statement_handle: encode(&Handle { text, bound: None })?,
     })
+}
+
+/// The null type is how Flight SQL says that a type is not known.
+fn untyped(names: impl Iterator<Item = String>) -> Result<Bytes> {
+    describe(&Schema::new(Vec::from_iter(names.map(|name| Field::new(name, DataType::Null, true)))))
 }
 
 /// The handle of the same statement with these parameters.
