@@ -2,6 +2,7 @@
 
 import io
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -53,3 +54,17 @@ def test_a_long_id_that_has_become_a_decimal_keeps_its_digits(site, name, format
     answer = ask(site, format, f"SELECT COALESCE(id, 0) AS x FROM {name} ORDER BY x")
     site.sky.drop(name)
     assert Table.read(io.BytesIO(answer.content), format=format)["x"].tolist() == ids
+
+
+def test_a_period_of_pandas_comes_as_its_date(site, name):
+    months = pd.DataFrame({"id": [1], "ra": [1.0], "dec": [1.0], "seen": [pd.Period("2024-06")]})
+    site.sky.ingest(name, months)
+    query = f"SELECT seen FROM {name}"
+    for format in "csv", "tsv", "json", "fits":
+        assert b"2024-06" in ask(site, format, query).content
+    assert pd.read_parquet(io.BytesIO(ask(site, "parquet", query).content)).equals(months[["seen"]])
+    cone = site.session().get(f"{site.http}/scs/{name}", params={"RA": 1, "DEC": 1, "SR": 1})
+    assert "2024-06" in cone.text
+    described = "SELECT datatype FROM TAP_SCHEMA.columns WHERE column_name = 'seen' AND table_name"
+    assert ask(site, "csv", f"{described} LIKE '%{name}'").text.split() == ["datatype", "char"]
+    site.sky.drop(name)

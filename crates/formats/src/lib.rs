@@ -61,6 +61,7 @@ pub use lent::copy_of_lent;
 pub use notes::noted_columns;
 pub use opening::{NullValue, Opening};
 pub use output::{is_closed_pipe, write_csv, write_file, write_file_while};
+pub use periods::{spell, spelt_schema};
 pub use positions::valid_positions;
 pub use sending::{ParquetStream, write_fits};
 pub use table::Table;

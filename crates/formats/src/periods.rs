@@ -13,7 +13,7 @@ use skyweave_error::{Result, invalid};
 use crate::batch::assemble;
 
 /// The columns of `schema`, with text for each period.
-pub(crate) fn spelt_schema(schema: &Schema) -> SchemaRef {
+pub fn spelt_schema(schema: &Schema) -> SchemaRef {
     let spelt = |field: &Arc<Field>| match frequency_of(field) {
         Some(_) => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
         None => field.clone(),
@@ -23,7 +23,7 @@ pub(crate) fn spelt_schema(schema: &Schema) -> SchemaRef {
 }
 
 /// The same rows in the `written` schema, which may be the [spelt](spelt_schema) one.
-pub(crate) fn spell(batch: RecordBatch, written: &SchemaRef) -> Result<RecordBatch> {
+pub fn spell(batch: RecordBatch, written: &SchemaRef) -> Result<RecordBatch> {
     if batch.schema_ref().fields() == written.fields() {
         return Ok(batch);
     }

@@ -15,7 +15,7 @@ use arrow::json::{StructMode, WriterBuilder};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::votable::{self, Declaration, Info, Pieces, Serialization};
-use skyweave_formats::{csv_header, csv_rows};
+use skyweave_formats::{csv_header, csv_rows, spell, spelt_schema};
 
 use crate::answer::one_piece;
 use crate::floats::Floats;
@@ -57,19 +57,48 @@ impl Format {
         answer: Answer,
         most_rows: Option<u64>,
     ) -> Result<axum::response::Response> {
-        let encoder = self.encoder(answer.schema.clone());
+        let encoder = self.encoder(&answer.schema);
         answer.respond(encoder, most_rows.unwrap_or(u64::MAX)).await
     }
 
-    pub(crate) fn encoder(self, schema: SchemaRef) -> Box<dyn Encoder> {
-        match self {
+    pub(crate) fn encoder(self, schema: &SchemaRef) -> Box<dyn Encoder> {
+        spelling_periods(schema, |schema| match self {
             Self::VoTable => Box::new(VoTable::new(schema, Serialization::TableData, false)),
             Self::Tap(serialization) => Box::new(VoTable::new(schema, serialization, true)),
             Self::Separated(delimiter) => {
                 Box::new(Separated { head: csv_header(&schema, delimiter), delimiter })
             }
             Self::Json => Box::new(Json::new(&schema)),
-        }
+        })
+    }
+}
+
+/// The encoder that `make` gives, for a format that has no way to say what a period of pandas counts.
+pub(crate) fn spelling_periods(
+    schema: &SchemaRef,
+    make: impl FnOnce(SchemaRef) -> Box<dyn Encoder>,
+) -> Box<dyn Encoder> {
+    let written = spelt_schema(schema);
+    let encoder = make(written.clone());
+    if written == *schema { encoder } else { Box::new(Spelling { written, encoder }) }
+}
+
+struct Spelling {
+    written: SchemaRef,
+    encoder: Box<dyn Encoder>,
+}
+
+impl Encoder for Spelling {
+    fn content_type(&self) -> &'static str {
+        self.encoder.content_type()
+    }
+
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces> {
+        self.encoder.rows(&spell(batch.clone(), &self.written)?)
+    }
+
+    fn end(&mut self, ending: Ending) -> Result<Vec<u8>> {
+        self.encoder.end(ending)
     }
 }
 

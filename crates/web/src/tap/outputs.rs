@@ -12,7 +12,7 @@ use skyweave_protocol::User;
 use skyweave_store::batch_bytes;
 
 use crate::answer::one_piece;
-use crate::encoders::{Format, check_is_whole};
+use crate::encoders::{Format, check_is_whole, spelling_periods};
 use crate::stock::Holding;
 use crate::{Caller, Encoder, Ending};
 
@@ -33,12 +33,14 @@ pub(super) enum Output {
 impl Output {
     pub(super) fn encoder(self, schema: &SchemaRef, caller: &Caller) -> Result<Box<dyn Encoder>> {
         Ok(match self {
-            Self::Text(format) => format.encoder(schema.clone()),
+            Self::Text(format) => format.encoder(schema),
             Self::Parquet => Box::new(ParquetStream::new(schema)?),
             Self::Fits => {
                 let out =
                     Counted { bytes: Vec::new(), memory: caller.site.jobs.memory(&caller.user) };
-                Box::new(Fits { schema: schema.clone(), batches: Vec::new(), bytes: 0, out })
+                spelling_periods(schema, |schema| {
+                    Box::new(Fits { schema, batches: Vec::new(), bytes: 0, out })
+                })
             }
         })
     }

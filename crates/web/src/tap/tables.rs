@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Field;
 use skyweave_error::Result;
+use skyweave_formats::spelt_schema;
 use skyweave_formats::votable::Declaration;
 use skyweave_ledger::Layout;
 use skyweave_protocol::CatalogSummary;
@@ -54,8 +55,9 @@ impl Table {
     /// Its columns, each described only when it is wanted, for a service may have millions.
     pub(super) fn columns(&self) -> impl Iterator<Item = Column> + use<> {
         let layout = self.layout.clone();
-        (0..layout.schema.fields().len()).map(move |place| {
-            let mut column = Column::new(layout.schema.field(place));
+        let schema = spelt_schema(&layout.schema);
+        (0..schema.fields().len()).map(move |place| {
+            let mut column = Column::new(schema.field(place));
             // These UCDs are how TOPCAT finds the positions for its own examples.
             if place == layout.id {
                 column.ucd.get_or_insert_with(|| "meta.id;meta.main".into());

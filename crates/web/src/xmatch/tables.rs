@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures::stream::{self, StreamExt};
 use serde_json::json;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_formats::spelt_schema;
 use skyweave_formats::votable::Declaration;
 
 use super::side::catalog_name;
@@ -33,7 +34,7 @@ pub(super) async fn page(caller: Caller, request: Request) -> Result<Response> {
                 return Ok(lines(layout.schema.fields().iter().map(|field| field.name())));
             }
             let format: Format = given.get("RESPONSEFORMAT")?.unwrap_or_default();
-            format.respond(describe(&layout.schema)?, None).await
+            format.respond(describe(&spelt_schema(&layout.schema))?, None).await
         }
         _ => Err(invalid!("action is not getVizieRTableNames or getColList; choose one of those")),
     }
