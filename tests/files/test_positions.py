@@ -287,6 +287,36 @@ def test_an_append_a_part_and_a_table_in_sql_are_judged_by_their_ranges_too(sky)
     assert sky.sql(join.format("1 * t.ra"), tables={"t": strip}).count() == 2000
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT distance({0}(avg(ra)), {0}(avg(dec)), 0, 0) FROM t",
+        "SELECT distance({0}(a), {0}(d), 0, 0) FROM (SELECT median(ra) a, max(dec) d FROM t)",
+        "SELECT healpix(3, {0}(lag(ra) OVER (ORDER BY id)), {0}(coalesce(dec, 0))) FROM t",
+        "SELECT distance({0}((SELECT min(ra) FROM t)), 0, 0, 0)",
+    ],
+)
+def test_a_mean_of_positions_is_doubted_as_they_are(sky, text):
+    radians = pa.table(spread(0, 6.28, -1.5, 1.5, 2000))
+    named = radians.slice(0, 5).rename_columns({"ra": "ra_rad"})
+    by_name = "WITH t AS (SELECT id, min(ra_rad) AS ra, min(dec) AS dec FROM u GROUP BY id) "
+    for start, tables in ("", {"t": radians}), (by_name, {"u": named}):
+        with pytest.raises(InvalidInput, match="in radians"):
+            sky.sql(start + text.format(""), tables=tables).count()
+        assert sky.sql(start + text.format("degrees"), tables=tables).count() > 0
+    assert sky.sql(text.format(""), tables={"t": spread(0, 360, -80, 80, 2000)}).count() > 0
+
+
+def test_an_answer_in_hours_is_doubted_until_it_is_converted(sky):
+    hours = sky.sql("SELECT * FROM t", tables={"t": spread(0, 24, -90, 90, 2000)}).to_arrow()
+    text = "SELECT distance(ra, dec, 0, 0) FROM t"
+    with pytest.raises(InvalidInput, match="the sky in hours"):
+        sky.sql(text, tables={"t": hours}).count()
+    place = hours.column_names.index("ra")
+    degrees = hours.set_column(place, hours.field("ra"), [hours["ra"].to_numpy() * 15])
+    assert sky.sql(text, tables={"t": degrees}).count() == 2000
+
+
 def test_a_later_batch_cannot_forget_the_unit_of_the_first(sky):
     in_hours = {"id": [1, 2, 3], "x": RA / 15, "y": DEC}
     sky.ingest("in_hours", in_hours, ra="x", dec="y", unit="hour")

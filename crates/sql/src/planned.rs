@@ -18,6 +18,7 @@ use datafusion::sql::sqlparser::ast::Statement as Syntax;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_batch::FILLS_SKY_IN;
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_query::{Language, Statement, Task, broke, carry, execute_paced, explain, relabel};
@@ -225,7 +226,12 @@ fn analyse(
     guard::check_quotients(&plan, language)?;
     checkpoint().map_err(carry)?;
     let plan = plainly(subqueries::as_joins(plan)?)?;
-    let declare = |field: &Arc<Field>| Field::clone(field).with_nullable(true);
+    let declare = |field: &Arc<Field>| {
+        let mut field = Field::clone(field).with_nullable(true);
+        // It speaks of an upload's values, and would outlive their conversion.
+        field.metadata_mut().remove(FILLS_SKY_IN);
+        field
+    };
     let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));
     Ok((plan, Arc::new(schema)))
 }

@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 
 use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
-use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use skyweave_batch::{
@@ -12,7 +12,7 @@ use skyweave_batch::{
 };
 use skyweave_query::{SkyFunction, carry};
 
-use crate::lineage::{bare_column, is_stored_position};
+use crate::lineage::{labels_behind, own_labels};
 
 /// Refuses a plan that gives such a column to a sky function as RA or declination.
 pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
@@ -24,31 +24,23 @@ pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
             }
             let mut fields = positions_in(part).iter().filter_map(|it| it.to_field(&*schema).ok());
             fields.try_for_each(|(_, field)| check_frame(&field)).map_err(carry)?;
-            check_labels(positions_in(part), operator, &schema).map_err(carry).map(|()| Continue)
+            let own = Vec::from_iter(positions_in(part).iter().map(|it| own_labels(it, operator)));
+            let behind = positions_in(part).iter().zip(&own);
+            let behind =
+                behind.map(|(it, own)| labels_behind(it, operator).or_else(|| own.clone()));
+            let behind = Vec::from_iter(behind);
+            behind.iter().flatten().try_for_each(check_frame).map_err(carry)?;
+            check_labels(&own).and(check_labels(&behind)).map_err(carry).map(|()| Continue)
         };
         operator.apply_expressions(|whole| whole.apply(check))
     };
     plan.apply_with_subqueries(check).map(drop)
 }
 
-/// Judges the columns among `positions` by their units, names and UCDs. Galactic columns may be
+/// Judges the halves of positions by their units, names and UCDs. Galactic columns may be
 /// compared with constants or with each other, for the geometry is the same in every frame.
-fn check_labels(
-    positions: &[Expr],
-    operator: &LogicalPlan,
-    schema: &DFSchema,
-) -> skyweave_error::Result<()> {
+fn check_labels(fields: &[Option<Field>]) -> skyweave_error::Result<()> {
     let computed = Field::new("", DataType::Float64, true);
-    let field = |of: &Expr| {
-        let column = bare_column(of)?;
-        let mut field = Field::clone(schema.field(schema.maybe_index_of_column(column)?));
-        // An earlier release may have stored a catalog's degrees under a name such as `RArad`.
-        if operator.inputs().into_iter().any(|input| is_stored_position(input, column)) {
-            field.metadata_mut().insert("unit".into(), "deg".into());
-        }
-        Some(field)
-    };
-    let fields: Vec<_> = positions.iter().map(field).collect();
     let pairs = fields.as_chunks::<2>().0.iter().filter(|pair| pair.iter().any(Option::is_some));
     let pairs: Vec<_> =
         pairs.map(|pair| pair.each_ref().map(|half| half.as_ref().unwrap_or(&computed))).collect();

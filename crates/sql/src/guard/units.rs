@@ -8,12 +8,7 @@ use skyweave_batch::{degrees_per_unit, is_degrees, unit_of};
 use skyweave_error::{Result, invalid};
 use skyweave_query::SkyFunction;
 
-use crate::exact::NAMED;
-
-/// Besides [`NAMED`], the functions whose results are in the unit of their arguments.
-const KEEPING: &str = "abs avg ceil coalesce first_value floor greatest ifnull lag last_value lead \
-    least max median min nanvl nth_value nullif nvl percentile_cont round round_whole sum trunc \
-    truncate_whole";
+use crate::lineage::keeps_unit;
 
 /// A unit of angle that a value is known to be in.
 #[derive(Clone, PartialEq)]
@@ -58,14 +53,13 @@ impl Unit {
 /// The units of what `operation` gives, from those of the values that it is computed from.
 pub(super) fn units_after(operation: &Expr, given: Vec<Unit>) -> Vec<Unit> {
     use SkyFunction::{Distance, SeparationArcsec};
-    let keeps = |function: &str| function == NAMED || KEEPING.split(' ').any(|it| it == function);
     let keeps_them = match operation {
         Expr::ScalarFunction(call) => match SkyFunction::of(&call.func) {
             Some(function @ (Distance | SeparationArcsec)) => return vec![Unit::of(function)],
-            _ => keeps(call.name()),
+            _ => keeps_unit(call.name()),
         },
-        Expr::AggregateFunction(call) => keeps(call.func.name()),
-        Expr::WindowFunction(call) => keeps(call.fun.name()),
+        Expr::AggregateFunction(call) => keeps_unit(call.func.name()),
+        Expr::WindowFunction(call) => keeps_unit(call.fun.name()),
         Expr::BinaryExpr(BinaryExpr { op, .. }) => matches!(op, Operator::Plus | Operator::Minus),
         _ => true,
     };
