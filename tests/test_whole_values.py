@@ -101,3 +101,62 @@ def test_a_time_is_compared_with_a_constant_of_any_year_and_any_digits(sky, unit
     tests = """t < '9999-12-31', t BETWEEN '1600-01-01' AND '1970-01-01', clock < '00:00:01.5',
                t = '1970-01-01T01:00:00+01:00', t < '1970-01-01 00:00:00.000000001'"""
     assert first_row(sky, f"SELECT {tests} FROM t", t=rows) == [True] * 5
+
+
+def test_nanvl_and_a_remainder_keep_every_digit_of_a_long_id(sky):
+    text = (
+        "SELECT nanvl(id, 0), nanvl(id, 0.5), id % 1e3, id % power(2, 35), nanvl(n, 0) / 2 FROM t"
+    )
+    table = {"id": [LONG_ID], "ra": [1.0], "dec": [1.0], "n": [3]}
+    assert first_row(sky, text, t=table) == [LONG_ID, LONG_ID, LONG_ID % 1000, 1, 1.5]
+    assert sky.match(table, dict(table), 1, where=f"left.id % 1e3 = {LONG_ID % 1000}").count() == 1
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT coalesce(id, -1.0) FROM t",
+        "SELECT nullif(id, -999.0) FROM t",
+        "SELECT greatest(id, 0.5) FROM t",
+        "SELECT least(id, 1e19) FROM t",
+        "SELECT nanvl(mag, id) FROM t",
+        "SELECT CASE WHEN id > 0 THEN id ELSE mag END FROM t",
+        "SELECT id FROM t UNION ALL SELECT mag FROM t ORDER BY 1",
+    ],
+)
+def test_an_integer_that_is_chosen_among_floats_is_never_changed(sky, text):
+    mag = pa.array([np.nan], pa.float32())
+    for kind in pa.int32(), pa.int64(), pa.uint64():
+        assert first_row(sky, text, t={"id": pa.array([2**24 + 1], kind), "mag": mag}) == [
+            2**24 + 1
+        ]
+    with pytest.raises(skyweave.InvalidInput, match="write -1 and not"):
+        first_row(sky, text, t={"id": [LONG_ID], "mag": mag})
+
+
+@pytest.mark.parametrize(
+    "condition, ids",
+    [
+        ("t < '9999-12-31'", [0, 1, 2]),
+        ("t > TIMESTAMP '0001-01-01 00:00:00'", [0, 1, 2]),
+        ("t >= DATE '9999-12-31'", []),
+        ("t BETWEEN '1970-01-01 00:00:00.000000002' AND '9999-12-31'", [2]),
+        ("t NOT BETWEEN '1000-01-01' AND '1970-01-01'", [1, 2]),
+        ("t IN ('9999-12-31', '1969-12-31 20:00:00-04:00', NULL)", [0]),
+        ("t < until", [1, 2]),
+        ("t <= day", [0, 2]),
+        ("until > day", [1]),
+    ],
+)
+def test_nanoseconds_are_compared_with_times_of_any_year(sky, condition, ids):
+    last_day = 2_932_896
+    table = {
+        "id": range(4),
+        "t": pa.array([0, 1, 2**63 - 1, None], pa.timestamp("ns", "America/Santiago")),
+        "until": pa.array([0, *[last_day * 86_400] * 3], pa.timestamp("s")),
+        "day": pa.array([0, 0, last_day, last_day], pa.date32()),
+    }
+    found = sky.sql(
+        f"SELECT id FROM t WHERE {condition} ORDER BY id", tables={"t": pa.table(table)}
+    )
+    assert found.to_arrow()["id"].to_pylist() == ids

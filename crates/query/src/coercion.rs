@@ -21,8 +21,10 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
+use crate::choices::keep_chosen_digits;
 use crate::numbers::TIME_BESIDE_DATE;
-use crate::times::read_texts_as_times;
+use crate::times::{compare_far_times, make_room_for_far_constant, read_texts_as_times};
+use crate::whole::exact_remainder;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
 pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -47,9 +49,11 @@ pub(crate) fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Some(parts) = exact_apart_from_floats(&operation, schema)? {
         return parts.map_children(|part| settle(part, schema).map(Transformed::yes)).data();
     }
-    let mut operation = widen_decimals(operation, schema)?;
+    let mut operation = exact_remainder(widen_decimals(operation, schema)?, schema)?;
+    keep_chosen_digits(&mut operation, schema)?;
     meet_as_doubles(&mut operation, schema)?;
     make_room(&mut operation, schema)?;
+    make_room_for_far_constant(&mut operation);
     let operation = TypeCoercionRewriter::new(schema).f_up(operation)?.data;
     keep_type_of_rounding(operation, schema)
 }
@@ -259,20 +263,18 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             Ok(())
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
-            give_comparable_types([&mut **left, right], schema)
+            compare([&mut **left, right], schema)
         }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => meet([&mut **left, right], schema),
         Expr::Between(range) => {
-            give_comparable_types([&mut *range.expr, &mut range.low, &mut range.high], schema)
+            compare([&mut *range.expr, &mut range.low, &mut range.high], schema)
         }
-        Expr::InList(among) => {
-            give_comparable_types(among.list.iter_mut().chain([&mut *among.expr]), schema)
-        }
+        Expr::InList(among) => compare(among.list.iter_mut().chain([&mut *among.expr]), schema),
         Expr::Case(case) => {
             let choices = case.when_then_expr.iter_mut().map(|(when, then)| (when, then));
             let (whens, thens): (Vec<_>, Vec<_>) = choices.unzip();
             if let Some(value) = &mut case.expr {
-                give_comparable_types(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
+                compare(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
             }
             let results = thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut);
             cast_together(results, schema, types_to_mix_in)
@@ -350,6 +352,13 @@ fn is_comparison(operator: Operator) -> bool {
 
 fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     cast_together(values, schema, |types| Ok(types_to_meet_in(types)))
+}
+
+/// Prepares `values` that are only compared, so that the type in which they meet is never seen.
+fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    let mut values = Vec::from_iter(values);
+    compare_far_times(&mut values, schema)?;
+    give_comparable_types(values, schema)
 }
 
 /// Casts `values` to their [`types_to_compare_in`].

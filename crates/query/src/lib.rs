@@ -7,7 +7,9 @@
 
 mod answer;
 mod backlog;
+mod calendar;
 mod carried;
+mod choices;
 mod coercion;
 mod components;
 mod density;
@@ -57,6 +59,7 @@ mod xor;
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
 pub use carried::{Carried, MOST_SPREAD_BYTES};
+pub use choices::{is_short_constant, with_its_digits, would_be_rounded};
 pub use coercion::{
     coerce, coerce_with, give_comparable_types, take_constants_for_dates, types_to_compare_in,
     types_to_mix_in, unpacked,

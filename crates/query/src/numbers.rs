@@ -32,12 +32,14 @@ use datafusion::physical_expr_common::datum::apply;
 use skyweave_error::invalid;
 use skyweave_store::Lazy;
 
+use crate::calendar::later;
 use crate::carry;
 use crate::coercion::unpacked;
 use crate::fields::FIELD;
 use crate::fractions::nans_as_nulls;
 use crate::intervals::{self, WIDE_INTERVAL};
 use crate::sort_keys::{from_keys, needs_sort_key, to_keys};
+use crate::times::{instants, tick_nanoseconds};
 use crate::whole::{cut_off, remainders, rounded, shifted};
 
 /// A function that is put into plans, and that no statement can name.
@@ -90,6 +92,10 @@ pub enum NumberFunction {
     ShiftLeft,
     /// `>>` of integers.
     ShiftRight,
+    /// A time that has a zone, plus an interval.
+    Later,
+    /// A time or a date as a decimal count of nanoseconds since 1970, which holds any year.
+    Instant,
 }
 
 /// The type in which a date and a column of text are compared.
@@ -100,7 +106,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 21]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 23]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -124,6 +130,8 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 21]> = Lazy::new(|| {
         (F::NanAsNull, "nan_as_null"),
         (F::ShiftLeft, "shift_left"),
         (F::ShiftRight, "shift_right"),
+        (F::Later, "later"),
+        (F::Instant, "instant"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -175,6 +183,9 @@ pub fn as_written(value: &Expr) -> &Expr {
 /// Its types must have been settled. Its operands' own operations are left as they are.
 pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     use Operator as O;
+    if let Some(sum) = in_local_days(&mut operation, schema)? {
+        return Ok(sum);
+    }
     let compared: Vec<&mut Expr> = match &mut operation {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
             O::Plus | O::Minus | O::Multiply | O::BitwiseShiftLeft | O::BitwiseShiftRight => {
@@ -280,6 +291,28 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         *value = comparable(std::mem::take(value), schema)?;
     }
     Ok(operation)
+}
+
+/// What takes the place of `operation`, if it moves a time that has a zone by an interval.
+fn in_local_days(operation: &mut Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    use DataType::{Interval, Timestamp};
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) =
+        operation
+    else {
+        return Ok(None);
+    };
+    // The left side may be a long sum, and asking for the type of that is slow.
+    let (time, step) = match right.get_type(schema)? {
+        Interval(_) if matches!(left.get_type(schema)?, Timestamp(_, Some(_))) => (left, right),
+        Timestamp(_, Some(_))
+            if *op == Operator::Plus && matches!(left.get_type(schema)?, Interval(_)) =>
+        {
+            (right, left)
+        }
+        _ => return Ok(None),
+    };
+    let [time, step] = [time, step].map(|value| std::mem::take(&mut **value));
+    Ok(Some(NumberFunction::Later.call([time, if *op == Operator::Minus { -step } else { step }])))
 }
 
 fn in_place_of_cast(value: &Expr, to: &DataType, of: &DFSchema) -> Result<Option<NumberFunction>> {
@@ -410,7 +443,7 @@ fn exact_doubles(whole: &ArrayRef) -> Result<ArrayRef> {
     let doubles = nearest_doubles(whole)?;
     if doubles.as_primitive::<Float64Type>().iter().flatten().any(|double| double.abs() >= LIMIT) {
         return exec_err!(
-            "a quotient, or a lag or lead whose default is a float, is a double, which cannot hold every digit of so long an integer; for a block of ids, compare 'id - id % 1000' with the first of them; give lag a whole default; or allow rounding with 'id * 1.0'"
+            "an integer that is divided, or shares a column with floats, becomes a double, which cannot hold every digit of so long an integer; for a block of ids, compare 'id - id % 1000' with the first of them; give lag a whole default; in a CASE, a UNION or coalesce, write -1 and not -1.0; or allow rounding with 'id * 1.0'"
         );
     }
     Ok(doubles)
@@ -419,9 +452,7 @@ fn exact_doubles(whole: &ArrayRef) -> Result<ArrayRef> {
 /// As in PostgreSQL, the days and the rest have the same sign.
 fn days_and_rest(durations: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let tick_nanoseconds = match durations.data_type() {
-        DataType::Duration(TimeUnit::Second) => 1_000_000_000,
-        DataType::Duration(TimeUnit::Millisecond) => 1_000_000,
-        DataType::Duration(TimeUnit::Microsecond) => 1000,
+        DataType::Duration(unit) => tick_nanoseconds(*unit),
         _ => 1,
     };
     let day_ticks = NANOSECONDS_IN_DAY / tick_nanoseconds;
@@ -466,7 +497,8 @@ fn type_of_range_key(key: &DataType) -> DataType {
     use DataType::{Decimal32, Decimal64, Decimal128, Decimal256, Timestamp};
     match key {
         Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..=38, _) => WIDE_KEY,
-        Timestamp(unit, zone) => Timestamp(TimeUnit::Microsecond.max(*unit), zone.clone()),
+        // In local days, a frame's bound would go backwards when the clocks do.
+        Timestamp(unit, _) => Timestamp(TimeUnit::Microsecond.max(*unit), None),
         _ if key.is_integer() => WIDE_KEY,
         _ => key.clone(),
     }
@@ -525,7 +557,7 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
             NumberFunction::TimeOrDate => TIME_BESIDE_DATE,
             NumberFunction::Widen if given[0].data_type().is_temporal() => WIDE_INTERVAL,
-            NumberFunction::Widen => DataType::Decimal128(38, 0),
+            NumberFunction::Widen | NumberFunction::Instant => DataType::Decimal128(38, 0),
             NumberFunction::SortKey => DataType::LargeBinary,
             NumberFunction::Narrow | NumberFunction::FromSortKey => given[1].data_type().clone(),
             NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
@@ -570,6 +602,8 @@ impl ScalarUDFImpl for Callable {
                 Ok(Arc::new(ordinals.as_primitive::<Int64Type>().unary::<_, Float64Type>(double)))
             }),
             NumberFunction::Nearest => each(&nearest_doubles),
+            NumberFunction::Later => return each(&|times| later(times, &second()?)),
+            NumberFunction::Instant => each(&instants),
             NumberFunction::InDays => each(&days_and_rest),
             NumberFunction::SortKey => return each(&|values| to_keys(&canonical(values)?)),
             NumberFunction::FromSortKey => return each(&|keys| from_keys(keys, wanted)),

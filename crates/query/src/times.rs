@@ -4,12 +4,83 @@
 //! whole seconds. It would compare a VOTable's times, which are text, letter by letter.
 
 use std::mem::take;
+use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
+use crate::NumberFunction;
 use crate::coercion::constant_text;
+
+/// Makes [instants](NumberFunction::Instant) of `values`, if they are times that would be compared
+/// in nanoseconds, and one of them may lie beyond the years that those hold.
+pub(crate) fn compare_far_times(values: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
+    use DataType::{Date32, Date64, Null, Timestamp};
+    let (mut has_fine, mut has_time, mut has_date, mut may_be_far) = (false, false, false, false);
+    // A constant is mostly last, and may spare asking a long sum for its type.
+    for value in values.iter().rev() {
+        match value.get_type(schema)? {
+            Timestamp(TimeUnit::Nanosecond, _) => has_fine = true,
+            Timestamp(..) => has_time = true,
+            Date32 | Date64 => has_date = true,
+            Null => {}
+            _ if let Some(text) = constant_text(value) => may_be_far |= is_far(text),
+            _ => return Ok(()),
+        }
+    }
+    if !(has_fine && (has_time || has_date || may_be_far) || has_time && has_date) {
+        return Ok(());
+    }
+    for value in values {
+        if let Some(unit) = constant_text(value).map(unit_for) {
+            **value = take(*value).cast_to(&Timestamp(unit, None), schema)?;
+        }
+        **value = NumberFunction::Instant.call([take(*value)]);
+    }
+    Ok(())
+}
+
+/// A `TIMESTAMP` is in nanoseconds, but a constant one that those cannot hold is in microseconds.
+pub(crate) fn make_room_for_far_constant(operation: &mut Expr) {
+    if let Expr::Cast(constant) = operation
+        && *constant.field.data_type() == DataType::Timestamp(TimeUnit::Nanosecond, None)
+        && let Some(text) = constant_text(&constant.expr).filter(|text| is_far(text))
+    {
+        let wanted = DataType::Timestamp(unit_for(text), None);
+        Arc::make_mut(&mut constant.field).set_data_type(wanted);
+    }
+}
+
+fn is_far(time: &str) -> bool {
+    let year = time.trim_start().get(..4).and_then(|digits| digits.parse::<u16>().ok());
+    year.is_some_and(|year| !(1678..=2261).contains(&year))
+}
+
+pub(crate) fn instants(times: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let tick = match times.data_type() {
+        DataType::Timestamp(unit, _) => tick_nanoseconds(*unit),
+        DataType::Date64 => tick_nanoseconds(TimeUnit::Millisecond),
+        _ => NANOSECONDS_IN_DAY,
+    };
+    let ticks = cast(times, &DataType::Int64)?;
+    let count = |ticks| i128::from(ticks) * i128::from(tick);
+    let counts = ticks.as_primitive::<Int64Type>().unary::<_, Decimal128Type>(count);
+    Ok(Arc::new(counts.with_data_type(DataType::Decimal128(38, 0))))
+}
+
+pub(crate) fn tick_nanoseconds(unit: TimeUnit) -> i64 {
+    match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1000,
+        TimeUnit::Nanosecond => 1,
+    }
+}
 
 /// Casts the texts among `values`, which are to be compared, if they stand for times.
 pub(crate) fn read_texts_as_times(values: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {

@@ -10,7 +10,7 @@ use arrow::compute::{CastOptions, binary, cast, cast_with_options, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
 
 use crate::NumberFunction;
 use crate::coercion::unpacked;
@@ -23,11 +23,11 @@ pub fn is_long(of: &DataType) -> bool {
 }
 
 /// Makes `operation` exact, if it rounds a long integer or cuts a double off at some places. The
-/// result then has that number's type.
+/// result then has that number's type. So has `nanvl`, which gives an integer back as it is.
 pub fn round_exactly(operation: Expr, schema: &DFSchema) -> Result<Expr> {
     let Expr::ScalarFunction(call) = &operation else { return Ok(operation) };
     let (function, number, places) = match (call.name(), &call.args[..]) {
-        ("round" | "trunc" | "floor" | "ceil", [number]) => {
+        ("round" | "trunc" | "floor" | "ceil", [number]) | ("nanvl", [number, _]) => {
             (NumberFunction::Truncate, number, &lit(0))
         }
         ("round", [number, places]) => (NumberFunction::Round, number, places),
@@ -41,6 +41,18 @@ pub fn round_exactly(operation: Expr, schema: &DFSchema) -> Result<Expr> {
         return Ok(function.call([number.clone(), places.clone()]));
     }
     Ok(operation)
+}
+
+/// Makes `operation` exact, if it is the remainder of a long integer by a float.
+pub(crate) fn exact_remainder(operation: Expr, schema: &DFSchema) -> Result<Expr> {
+    Ok(match operation {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Modulo, right })
+            if right.get_type(schema)?.is_floating() && is_long(&left.get_type(schema)?) =>
+        {
+            NumberFunction::Modulo.call([*left, *right])
+        }
+        other => other,
+    })
 }
 
 /// Whole `numbers` at so many `places`. Only a negative number of places changes them.

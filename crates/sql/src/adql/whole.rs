@@ -55,6 +55,7 @@ impl<'a> Arithmetic<'a> {
             Expr::ScalarFunction(call) if self.gives_doubles(call.name()) => {
                 if let Some(number) = call.args.first_mut()
                     && self.language == Language::Adql
+                    && call.func.name() != "nanvl"
                     && !is_long(&number.get_type(schema)?)
                 {
                     make_double(number)?;
@@ -77,14 +78,11 @@ impl<'a> Arithmetic<'a> {
     }
 
     fn gives_doubles(&self, function: &str) -> bool {
-        matches!(function, "trunc" | "floor" | "ceil")
+        matches!(function, "trunc" | "floor" | "ceil" | "nanvl")
             || self.language == Language::Adql && matches!(function, "abs" | "round")
     }
 
     fn remainder(&self, [dividend, divisor]: [Expr; 2], schema: &DFSchema) -> Result<Expr> {
-        if is_long(&dividend.get_type(schema)?) && divisor.get_type(schema)?.is_floating() {
-            return Ok(NumberFunction::Modulo.call([dividend, divisor]));
-        }
         let remainder = coerce(dividend % divisor, schema)?;
         match self.language {
             // This changes no value, and only shows that the remainder stands for a double.

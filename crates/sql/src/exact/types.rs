@@ -16,8 +16,9 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
-    Language, coerce, coerce_with, give_comparable_types, needs_sort_key, take_constants_for_dates,
-    types_to_compare_in, types_to_mix_in,
+    Language, coerce, coerce_with, give_comparable_types, is_short_constant, needs_sort_key,
+    take_constants_for_dates, types_to_compare_in, types_to_mix_in, with_its_digits,
+    would_be_rounded,
 };
 
 use super::defaults::make_room_for_default;
@@ -153,28 +154,39 @@ fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
         let types = inputs.iter().map(|side| side.schema().field(place).data_type().clone());
         let mut types = Vec::from_iter(types);
         take_constants_for_dates(&mut types, |side| quoted(&inputs[side], place));
-        types_to_mix_in(&types)
+        let wanted = types_to_mix_in(&types)?;
+        let value_of = |(side, (own, wanted)): (&Arc<LogicalPlan>, (&DataType, DataType))| {
+            let is_constant =
+                || origins(side, place).is_some_and(|all| all.into_iter().all(is_short_constant));
+            let keeps_digits = would_be_rounded(own, &types) && !is_constant();
+            (if keeps_digits { DataType::Float64 } else { wanted }, keeps_digits)
+        };
+        Ok(Vec::from_iter(inputs.iter().zip(types.iter().zip(wanted)).map(value_of)))
     };
     let wanted = (0..schema.fields().len()).map(types_at).collect::<Result<Vec<_>>>()?;
-    let align =
-        |(number, side): (usize, &Arc<LogicalPlan>)| {
-            let names = schema.fields().iter().map(|field| field.name());
-            let wanted = names.zip(wanted.iter().map(|types| &types[number]));
-            // A projection will be given the names in any case.
-            let is_renamed = matches!(**side, LogicalPlan::Projection(_));
-            if side.schema().fields().iter().zip(wanted.clone()).all(|(own, (name, of))| {
-                own.data_type() == of && (is_renamed || own.name() == name)
-            }) {
-                return Ok(side.clone());
-            }
-            let side = fenced(side.clone())?;
-            let columns =
-                side.schema().columns().into_iter().zip(wanted).map(|(own, (name, of))| {
-                    Ok(Expr::Column(own).cast_to(of, side.schema())?.alias(name))
-                });
-            let columns = columns.collect::<Result<_>>()?;
-            Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, side)?)))
-        };
+    let align = |(number, side): (usize, &Arc<LogicalPlan>)| {
+        let names = schema.fields().iter().map(|field| field.name());
+        let wanted = names.zip(wanted.iter().map(|types| &types[number]));
+        // A projection will be given the names in any case.
+        let is_renamed = matches!(**side, LogicalPlan::Projection(_));
+        if side.schema().fields().iter().zip(wanted.clone()).all(|(own, (name, (of, _)))| {
+            own.data_type() == of && (is_renamed || own.name() == name)
+        }) {
+            return Ok(side.clone());
+        }
+        let side = fenced(side.clone())?;
+        let columns = side.schema().columns().into_iter().zip(wanted).map(
+            |(own, (name, (of, keeps_digits)))| {
+                let mut value = Expr::Column(own);
+                if *keeps_digits {
+                    value = with_its_digits(value, side.schema())?;
+                }
+                Ok(value.cast_to(of, side.schema())?.alias(name))
+            },
+        );
+        let columns = columns.collect::<Result<_>>()?;
+        Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, side)?)))
+    };
     Union::try_new_with_loose_types(inputs.iter().enumerate().map(align).collect::<Result<_>>()?)
 }
 
