@@ -25,6 +25,13 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
 - [A parameter in `ORDER BY` is taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
+- [Seconds under an unknown name are left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
+- [A stated unit is ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
+- [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
+- [A first row of words becomes the header if one of them is a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
+- [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
+- [With one file on both sides, the right side's unit is ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
+- [The scale of a unit is cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
@@ -37,14 +44,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
-- [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
-- [A far date cannot be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
-- [ADBC can miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
+- [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 
 ### Fixed, and checked independently
 
@@ -495,6 +500,14 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
 - [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
 - [A folder that had gained a file was stored twice](bug-grown_folder_is_stored_twice.md)
+- [ADBC could miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
+- [A far date could not be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
+- [A day could not be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
+- [A period was a bare count over HTTP](bug-period_over_http_is_a_count.md)
+- [A column that was converted from hours was still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
+- [The mean of an upload's radians was taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
+- [A parameter in `ORDER BY` was taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
+- [`nanvl` and its like rounded a long id](bug-nanvl_rounds_a_long_id.md)
 - [A guessed id repeated in a large table](bug-guessed_id_repeats_in_a_large_table.md)
 - [A batch's match with HATS in a region lost fast stars](bug-hats_region_drops_fast_stars_of_a_batchs_epoch.md)
 - [`health` passed while two members of the ledger were dead](bug-healthy_with_two_members_dead.md)

@@ -1,11 +1,16 @@
-# A day cannot be added to times that meet a change of clocks
-
-**This is open.** It has not been fixed yet.
+# A day could not be added to times that meet a change of clocks
 
 **Found by** an independent tester of SQL.
 
-**How it shows.** With a year of hourly rows in America/Santiago, `t + INTERVAL '1 day'` fails with "Timestamp out of range", and a window of one day is said to reach beyond its type. Neither is true.
+**How it showed.** With a year of hourly rows in America/Santiago, `t + INTERVAL '1 day'` failed with "Timestamp out of range", and a window of one day was said to reach beyond its type.
 
-**Cause.** We infer that Arrow adds days in local time, and gives up if the result is skipped or repeated there. `query/src/coercion.rs` and `numbers.rs` leave that to it, and the second takes any failure for an overflow.
+**Cause.** Arrow adds days in local time, and gives up if the result is skipped or repeated there.
 
-**Test.** [`day_added_to_chilean_time_is_refused.py`](../tests/known_issues/day_added_to_chilean_time_is_refused.py), which is expected to fail.
+**Fix.** `query/src/calendar.rs` adds them by PostgreSQL's rule, which takes the later of the two readings of such an hour.
+
+DataFusion works out a frame's bounds itself, so that function cannot serve there. In local days they would also go backwards in a repeated hour, which a sliding frame cannot follow.
+So a `RANGE` is counted in UTC, where a day is 24 hours, as it already was where intervals are compared.
+
+**Test.** The last two tests of `tests/test_time_zones.py`. Both fail without the fix.
+
+**Cost.** A frame of days that spans a change of clocks, and was answered before, can now begin an hour earlier or later.

@@ -1,11 +1,13 @@
-# The mean of an upload's radians is taken for degrees
-
-**This is open.** It has not been fixed yet.
+# The mean of an upload's radians was taken for degrees
 
 **Found by** a developer or a tester (the record does not say which).
 
-**How it shows.** For a table with no units that fills the sky in radians, `distance(ra, dec, 0, 0)` is refused, but `distance(avg(ra), avg(dec), 0, 0)` is answered as if they were degrees. A declared unit is converted rightly.
+**How it showed.** For a table with no units that fills the sky in radians, `distance(ra, dec, 0, 0)` was refused, but `distance(avg(ra), avg(dec), 0, 0)` was answered as if they were degrees. So was the mean of a column called `ra_rad`.
 
-**Cause.** `check_labels` in `sql/src/guard/frames.rs` reads the note of that range from the column that a function is given. An aggregate's result is a new column, which lacks the note.
+**Cause.** Only the labels of the very column that a function was given were judged. An aggregate's result is a new column, which has none.
 
-**Test.** [`mean_of_radians_passes_for_degrees.py`](../tests/known_issues/mean_of_radians_passes_for_degrees.py), which is expected to fail.
+**Fix.** `labels_behind` in `sql/src/lineage.rs` follows a position back through the functions that keep a unit, and through subqueries. The column that it finds is judged too, by its range, name and frame.
+
+**Test.** `test_a_mean_of_positions_is_doubted_as_they_are`, in `tests/files/test_positions.py`. It fails without the fix.
+
+**Cost.** An `AS` no longer hides a name such as `ra_rad`. If that holds degrees, write `1 * ra_rad`.

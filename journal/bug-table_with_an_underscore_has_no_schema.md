@@ -1,11 +1,13 @@
-# ADBC can miss a table whose name has an underscore
-
-**This is open.** It has not been fixed yet.
+# ADBC could miss a table whose name has an underscore
 
 **Found by** an independent tester of the connectors.
 
-**How it shows.** `adbc_get_table_schema("gaia_dr3")` is `NOT_FOUND` if there is also a table `gaia-dr3`.
+**How it showed.** `adbc_get_table_schema("gaia_dr3")` was `NOT_FOUND` if there was also a table `gaia-dr3`.
 
-**Cause.** The driver sends the name as a pattern, in which `_` is any character, and seems to look for it only in the answer's first batch. `listing` in `wire/src/flight_sql/metadata.rs` sends a batch for each table.
+**Cause.** The driver sends the name as a pattern, in which `_` is any character, and seems to look for it only in the answer's first batch. We send a batch for each table.
 
-**Test.** [`table_with_an_underscore_has_no_schema.py`](../tests/known_issues/table_with_an_underscore_has_no_schema.py), which is expected to fail.
+**Fix.** When columns are asked for, the table whose name is the pattern itself comes first. One batch for all tables could pass the limit on a message.
+
+**Test.** `test_a_table_is_found_by_a_name_that_is_a_pattern_for_others_too`, in `tests/flight_sql/test_connections.py`. It fails without the fix.
+
+**Cost.** In that one case the tables are not in the order of their names.
