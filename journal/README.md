@@ -46,7 +46,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
-- [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
@@ -518,6 +517,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [A batch spoiled the store's hard-linked snapshots](bug-batch_spoils_a_hard_linked_snapshot.md)
+- [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)
 - [A node confirmed copies for its dead twin](bug-twin_confirms_a_copy_for_a_dead_node.md)
 - [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
@@ -860,5 +861,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
 - [Checking the members again](0501-checking-the-members-again.md)
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)
+- [A store parts from its snapshots at each write](0580-parting-at-each-write.md)
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)

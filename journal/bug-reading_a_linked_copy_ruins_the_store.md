@@ -19,6 +19,6 @@ The first version compared the ledgers' paths, and so refused a store that was m
 
 **Cost.** One small file, which earlier releases ignore. The first opening after `cp -al` copies the ledger.
 
-**What remains.** A snapshot that is hard-linked while its store is open shares the ledger until the store is next opened, so it is spoiled if the store takes a batch meanwhile. The store itself is unharmed.
+**Since then,** [a store parts from its snapshots at each write](0580-parting-at-each-write.md).
 
 **Independent check.** A tester of this fix found [reading_one_snapshot_ruins_the_next](bug-reading_one_snapshot_ruins_the_next.md), [linked_copy_still_ruins_a_renamed_store](bug-linked_copy_still_ruins_a_renamed_store.md), [full_linked_store_cannot_drop](bug-full_linked_store_cannot_drop.md), [opening_on_a_full_disk_ruins_the_snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md), [owners_read_locks_the_group_out](bug-owners_read_locks_the_group_out.md).

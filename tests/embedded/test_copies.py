@@ -15,6 +15,7 @@ from tests.embedded.test_disk import SMALL_DISK, mounted
 from tests.embedded.test_processes import READER
 from tests.embedded.test_wrong_ledger import STAR, fill
 from tests.local_cluster import BINARY, eventually
+from tests.skies import all_sky
 from tests.web.sites import serve
 
 # With so many, the next opening flushes them and deletes their files.
@@ -126,12 +127,29 @@ def test_a_renamed_store_can_make_room_though_its_segments_link_to_a_full_disk(t
         assert not list(disk.glob("*.pack"))
 
 
-def test_a_hard_linked_snapshot_is_refused_while_its_original_is_open(tmp_path):
+def test_snapshots_of_an_open_store_keep_their_rows_and_disturb_none_of_its_users(tmp_path):
+    store = tmp_path / "store"
+    fill(store, 1)
+    with (
+        skyweave.open(store) as writer,
+        serve(store, "--listen=127.0.0.1:0") as served,
+        skyweave.connect(served["url"], token=served["token"]) as server,
+    ):
+        for number, sky in enumerate([writer, writer, server, writer]):
+            shutil.copytree(store, tmp_path / str(number), copy_function=os.link)
+            sky.ingest("stars", all_sky(0, 1))
+        assert rows_in(tmp_path / "3") == 103
+        assert [len(sky.search("stars").to_arrow()) for sky in (writer, server)] == [104, 104]
+    assert [rows_in(tmp_path / str(number)) for number in range(4)] == [100, 101, 102, 103]
+
+
+def test_a_snapshot_can_take_a_batch_while_its_original_is_open(tmp_path):
     with skyweave.open(tmp_path / "store") as sky:
-        sky.ingest("stars", STAR)
+        sky.ingest("stars", all_sky(0, 1))
         shutil.copytree(tmp_path / "store", tmp_path / "snapshot", copy_function=os.link)
-        with pytest.raises(skyweave.Unavailable, match="through a link"):
-            skyweave.open(tmp_path / "snapshot")
+        fill(tmp_path / "snapshot", 1)
+        sky.ingest("stars", all_sky(0, 1))
+    assert [rows_in(tmp_path / name) for name in ("store", "snapshot")] == [2, 101]
 
 
 def test_a_store_that_is_mounted_at_a_second_path_is_no_linked_copy(tmp_path):
@@ -187,7 +205,7 @@ def test_all_that_root_makes_in_a_users_store_belongs_to_that_user(tmp_path):
     assert {(path.stat().st_uid, path.stat().st_gid) for path in store.rglob("*")} == {(user, user)}
 
 
-def test_a_store_that_had_no_room_to_part_from_its_snapshot_takes_no_batch(tmp_path):
+def test_a_store_that_had_no_room_to_part_from_its_snapshot_does_so_once_it_has(tmp_path):
     with mounted(tmp_path, *SMALL_DISK):
         fill(tmp_path / "store", 1)
         shutil.copytree(tmp_path / "store", tmp_path / "snapshot", copy_function=os.link)
@@ -195,9 +213,7 @@ def test_a_store_that_had_no_room_to_part_from_its_snapshot_takes_no_batch(tmp_p
             (tmp_path / "filler").write_bytes(bytes(20 << 20))
         with skyweave.open(tmp_path / "store") as sky:
             (tmp_path / "filler").unlink()
-            with pytest.raises(skyweave.Unavailable, match="open the store again"):
-                sky.ingest("more", STAR)
-        fill(tmp_path / "store", 1)
+            sky.ingest("stars", all_sky(0, 1))
         assert rows_in(tmp_path / "snapshot") == 100
 
 

@@ -5,7 +5,6 @@
 //! garbage is deleted by whichever process opens the store alone, or is for now its only user.
 
 mod collector;
-mod hard_links;
 mod home;
 mod ledger_check;
 mod unclaimed;
@@ -19,7 +18,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{EmbeddedLog, Ledger, Log, State};
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
-use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder};
+use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder, hard_links};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -111,11 +110,7 @@ async fn open(
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
     let (log, its_folder) = (log.witnessed_by(store.clone(), anchor), folder.clone());
-    let log = Arc::new(if is_alone && on_disk(&folder, hard_links::check_parted).await.is_err() {
-        log.guarded_by(move || {
-            hard_links::check_parted(&its_folder).and_then(|()| home::claim(&its_folder))
-        })
-    } else if !is_home {
+    let log = Arc::new(if !is_home {
         // A store that may be a linked copy becomes the home of its segments only by being written to.
         log.guarded_by(move || home::claim(&its_folder))
     } else {
@@ -179,9 +174,10 @@ async fn lock_store(folder: &Path) -> Result<(Anchor, Access, Arc<StoreLock>, bo
         let is_alone = lock.try_alone();
         if is_alone {
             lock.end_opening()?;
-            // A store on a full disk can still be read.
-            if let Err(error) = hard_links::part(folder) {
-                tracing::warn!(%error, "cannot part the store from its hard links");
+            // Locks that a snapshot shares only put off tidying, so a store on a full disk goes on.
+            let part = |name| hard_links::part(&folder.join(name));
+            if let Err(error) = ["lock.users", "lock"].into_iter().try_for_each(part) {
+                tracing::warn!(%error, "cannot part the store's locks from its snapshots'");
             }
         }
         Ok((anchor, access, lock, is_alone))

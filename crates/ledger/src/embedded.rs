@@ -1,12 +1,12 @@
 //! The log of an embedded store, in a SQLite file that several processes may share.
 
 mod checking;
+mod database;
 #[cfg(target_os = "linux")]
 mod locks;
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, ffi};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_store::{Access, Anchor, NoFork, Store, fresh_id};
+use skyweave_store::{Access, Anchor, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use self::database::{Database, real_paths};
 use crate::log::check_reached;
 use crate::witness::{Mark, Note, Seen, Witness};
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
@@ -68,8 +69,6 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 /// A [`Log`] on this machine's disk. Its positions count up from 1 with no gaps.
 pub struct EmbeddedLog {
     path: PathBuf,
-    /// The file that was at `path` when it was opened. No other can take its number while it is open.
-    inode: Option<u64>,
     database: Arc<Database>,
     lock: Option<Weak<dyn Send + Sync>>,
     witness: Option<Witness>,
@@ -83,46 +82,10 @@ pub struct EmbeddedLog {
     damage: Mutex<Option<Error>>,
 }
 
-/// A connection that is never in use, or being closed, when the process forks. SQLite keeps one
-/// record of a file's locks for the whole process, so a child would wait for ever on those it copied.
-struct Database {
-    connection: Mutex<Connection>,
-    #[cfg(target_os = "linux")]
-    _locks: locks::LastingLocks,
-    /// Fields are dropped in order, so this outlasts the connection.
-    closing: Option<NoFork>,
-}
-
-impl Database {
-    /// Takes no lock yet.
-    fn open(path: &Path) -> Result<Self> {
-        let _no_fork = NoFork::begin();
-        let connection = Connection::open(path).map_err(|cause| unavailable(path, &cause))?;
-        Ok(Self {
-            connection: Mutex::new(connection),
-            #[cfg(target_os = "linux")]
-            _locks: locks::LastingLocks::on(path).map_err(|cause| Error::writing(path, &cause))?,
-            closing: None,
-        })
-    }
-
-    fn with<T>(&self, work: impl FnOnce(&mut Connection) -> T) -> T {
-        let _no_fork = NoFork::begin();
-        work(&mut self.connection.lock())
-    }
-}
-
-impl Drop for Database {
-    fn drop(&mut self) {
-        self.closing = Some(NoFork::begin());
-    }
-}
-
 impl EmbeddedLog {
     /// Opens the log at `path`, which is made if need be.
     pub fn open(path: &Path) -> Result<Self> {
         let prepare = |connection: &mut Connection| {
-            connection.busy_timeout(Duration::from_secs(60))?;
             if format_of(connection)?.is_none_or(|format| format == FORMAT) {
                 connection.execute_batch(SETTINGS)?;
                 set_up(connection)?;
@@ -130,7 +93,7 @@ impl EmbeddedLog {
             Ok(format_of(connection)?.unwrap_or_default())
         };
         let database = Database::open(path)?;
-        let format = database.with(prepare).map_err(|cause| unavailable(path, &cause))?;
+        let format = database.with(prepare)?.map_err(|cause| unavailable(path, &cause))?;
         if format != FORMAT {
             let remedy = if format > FORMAT { "upgrade Skyweave" } else { "make a new store" };
             let path = path.display();
@@ -138,10 +101,10 @@ impl EmbeddedLog {
                 "the ledger {path} is in format {format}, not {FORMAT}; {remedy}"
             ));
         }
-        let (inode, path, database) = (inode_at(path), path.to_owned(), Arc::new(database));
+        let (path, database) = (path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1 & !1;
         let (lock, witness, synced, is_tidying, guard, damage) = Default::default();
-        Ok(Self { path, inode, database, lock, witness, writer, synced, is_tidying, guard, damage })
+        Ok(Self { path, database, lock, witness, writer, synced, is_tidying, guard, damage })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -173,7 +136,9 @@ impl EmbeddedLog {
         let confirm = |connection: &mut Connection| {
             confirm_head(connection, &self.path, witness, &seen, &seen)
         };
-        self.database.with(confirm).map_err(|cause| unavailable(&self.path, &cause))?
+        // On a full disk the store must still be read. A snapshot is not harmed by a hash of an entry that it has.
+        let _ = self.database.part();
+        self.database.with(confirm)?.map_err(|cause| unavailable(&self.path, &cause))?
     }
 
     /// Says whether the entries that are appended from now on only tidy the store, and change no answer.
@@ -218,7 +183,7 @@ impl EmbeddedLog {
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
         let is_damaged = self.is_damaged();
-        let begin = self.with(move |connection| {
+        let begin = self.writing(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
             let newest = newest(&transaction)?.position;
             if newest > position || (newest == position && !is_damaged) {
@@ -237,7 +202,7 @@ impl EmbeddedLog {
             self.giving_way(move |connection| connection.execute(insert, (id, chunk))).await?;
         }
         let checksum = checksum.digest() as i64;
-        let finish = self.with(move |connection| {
+        let finish = self.writing(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
             // One that takes the place of a damaged twin must not trim the newest entry.
             let previous = (newest(&transaction)?.position.0 as i64).min(position.0 as i64 - 1);
@@ -260,7 +225,7 @@ impl EmbeddedLog {
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
         let began = Instant::now();
-        let done = self.with(work).await?;
+        let done = self.writing(work).await?;
         tokio::time::sleep((2 * began.elapsed()).min(LONGEST_REST)).await;
         Ok(done)
     }
@@ -273,28 +238,36 @@ impl EmbeddedLog {
         &self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.with_own_file(work).await?
+        self.with_own_file(false, work).await?
+    }
+
+    async fn writing<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.with_own_file(true, work).await?
     }
 
     /// The inner error says that the file or the folder of segments has been deleted or replaced, so
     /// `work` was not begun. The old ones would vouch for batches that the store no longer has.
     async fn with_own_file<T: Send + 'static>(
         &self,
+        writes: bool,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<Result<T>> {
-        let (database, path, inode) = (self.database.clone(), self.path.clone(), self.inode);
+        let database = self.database.clone();
         let segments = self.witness.as_ref().map(|witness| witness.segments.clone());
-        let checked = move |connection: &mut Connection| {
-            if inode_at(&path) != inode {
-                return Ok(Err(replaced(&path)));
+        let checked = move || {
+            let check_segments = || segments.as_ref().map_or(Ok(()), |it| it.check_in_place());
+            if writes {
+                check_segments().and_then(|()| database.part())?;
             }
-            match segments.map_or(Ok(()), |segments| segments.check_in_place()) {
-                Ok(()) => work(connection).map(Ok),
-                Err(error) => Ok(Err(error)),
-            }
+            database.with(|connection| check_segments().map(|()| work(connection)))?
         };
-        let done = tokio::task::spawn_blocking(move || database.with(checked)).await;
-        done.map_err(Error::internal)?.map_err(|cause| unavailable(&self.path, &cause))
+        match tokio::task::spawn_blocking(checked).await.map_err(Error::internal)? {
+            Ok(done) => done.map(Ok).map_err(|cause| unavailable(&self.path, &cause)),
+            Err(refusal) => Ok(Err(refusal)),
+        }
     }
 }
 
@@ -310,7 +283,7 @@ impl Log for EmbeddedLog {
         let (witness, synced) = (self.witness.clone(), self.synced.clone());
         let writer = self.writer + u64::from(self.is_tidying.load(Ordering::Relaxed));
         let guard = self.guard.clone();
-        let appended = self.with_own_file(move |connection| {
+        let appended = self.with_own_file(true, move |connection| {
             let _held = lock;
             if let Some(Err(refusal)) = guard.map(|guard| guard()) {
                 return Ok(Err(WriteError::Refused(refusal)));
@@ -551,9 +524,7 @@ fn checked_head(
 /// Makes others' commits durable. A commit is the cutting of the journal, and everyone sees it at
 /// once. If its process was killed before syncing that, a loss of power would still undo it.
 fn sync_journal(path: &Path) -> Result<()> {
-    // SQLite keeps the journal beside the file itself, and not beside a link to it.
-    let mut journal = path.canonicalize().unwrap_or_else(|_| path.to_owned()).into_os_string();
-    journal.push("-journal");
+    let [_, journal] = real_paths(path);
     match File::open(&journal).and_then(|file| file.sync_all()) {
         Err(cause) if cause.kind() != ErrorKind::NotFound => Err(Error::Unavailable(format!(
             "cannot sync {} ({cause}); check the disk",
@@ -561,10 +532,6 @@ fn sync_journal(path: &Path) -> Result<()> {
         ))),
         _ => Ok(()),
     }
-}
-
-fn inode_at(path: &Path) -> Option<u64> {
-    path.metadata().ok().map(|file| file.ino())
 }
 
 /// The file's format, or `None` if it is still empty.

@@ -70,6 +70,9 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        if self.is_shared() {
+            crate::hard_links::part(&self.way_in().join(name))?;
+        }
         Ok(Box::new(self.writable(name)?))
     }
 

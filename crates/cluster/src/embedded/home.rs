@@ -4,15 +4,15 @@
 //! remember their *home*: the path of their store, and which two folders held its ledger and them.
 
 use std::ffi::OsStr;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use skyweave_error::{Error, Result};
+use skyweave_store::hard_links::{is_linked, replace};
 
-use super::hard_links::{is_linked, replace};
 use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
 
 const HOME_FILE: &str = "segments/home";
@@ -66,7 +66,9 @@ impl Home {
         let [segments, ledger] = &self.folders;
         let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
         let ledger = self.path.join(LEDGER_FILE);
-        if let Err(cause) = replace(&self.path.join(HOME_FILE), &bytes[..], &ledger) {
+        if let Err(cause) =
+            replace(&self.path.join(HOME_FILE), &ledger, |file| file.write_all(&bytes))
+        {
             tracing::warn!(%cause, "cannot note where the store is");
         }
     }
@@ -92,7 +94,7 @@ impl Home {
         parents.iter().try_for_each(|parent| check_apart(&self.path, parent))?;
         Ok(match (are_same, parents.map(|parent| parent != self.path)) {
             ([true, _], [true, _]) | ([_, true], [_, true]) => Standing::Guest,
-            (_, [false, false]) if !is_linked(&self.path.join(LEDGER_FILE)) => Standing::Home,
+            (_, [false, false]) => Standing::Home,
             _ => Standing::Unproven,
         })
     }
@@ -126,13 +128,13 @@ fn check_apart(own: &Path, other: &Path) -> Result<()> {
     let is_shared =
         |part| identity(&other.join(part)).map(|of| Some(of) == identity(&own.join(part)));
     let ledgers_folder = |store| identity(&real_parent(store, LEDGER_FILE));
+    let is_one_name = ledgers_folder(other) == ledgers_folder(own);
+    let was_linked = is_linked(&own.join(LEDGER_FILE));
     let (shared, apart) = match PARTS.map(is_shared) {
         [Some(true), Some(false)] => (SEGMENTS_FOLDER, LEDGER_FILE),
-        [Some(false), Some(true)] => (LEDGER_FILE, SEGMENTS_FOLDER),
-        // Hard links to one ledger are about to become two ledgers.
-        [Some(true), Some(true)] if ledgers_folder(other) != ledgers_folder(own) => {
-            (SEGMENTS_FOLDER, LEDGER_FILE)
-        }
+        // Hard links to one ledger become two ledgers as soon as either is written to.
+        [Some(false), Some(true)] if is_one_name || !was_linked => (LEDGER_FILE, SEGMENTS_FOLDER),
+        [Some(true), Some(true)] if !is_one_name => (SEGMENTS_FOLDER, LEDGER_FILE),
         _ => return Ok(()),
     };
     let (own, other) = (own.display(), other.display());

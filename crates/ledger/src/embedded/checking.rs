@@ -31,7 +31,7 @@ impl EmbeddedLog {
     /// Writes again who wrote the last entry, which is all that an opening needs besides a checkpoint.
     /// Every call reads that page, so SQLite still has it as it was before it rotted.
     pub async fn rewrite_last_writer(&self) -> Result<()> {
-        let rewrite = self.with(|connection| {
+        let rewrite = self.writing(|connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
             if has_table(&transaction, "writers")? {
                 let last =

@@ -1,0 +1,180 @@
+//! The connection to an embedded ledger's file, which follows that file when it parts from a snapshot.
+//!
+//! SQLite writes in place, and `cp -al` may link the file at any moment. So whoever is about to write
+//! to a linked file first puts a copy in its place. The copy has its own inode's number in its header,
+//! by which other processes tell it from a ledger that a person has put there.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rusqlite::Connection;
+use rusqlite::TransactionBehavior::Immediate;
+use skyweave_error::{Error, Result};
+use skyweave_store::hard_links::{self, is_linked};
+use skyweave_store::{NoFork, byte_locks};
+
+use super::{SETTINGS, replaced, unavailable};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(1);
+
+/// Where SQLite's header has four bytes that are left to the application.
+const STAMP_OFFSET: u64 = 68;
+
+/// Each use of the file shares this byte, which is far from SQLite's own, and parting takes it alone.
+/// A connection to the old file would otherwise take the new one's journal for that of a dead commit.
+const GATE_OFFSET: u64 = 1 << 40;
+
+/// A connection that is never in use, or being closed, when the process forks. SQLite keeps one
+/// record of a file's locks for the whole process, so a child would wait for ever on those it copied.
+pub(super) struct Database {
+    path: PathBuf,
+    opened: Mutex<Opened>,
+    /// Fields are dropped in order, so this outlasts the connection.
+    closing: Option<NoFork>,
+}
+
+struct Opened {
+    connection: Connection,
+    #[cfg(target_os = "linux")]
+    _locks: super::locks::LastingLocks,
+    /// No other file can take this number while the connection is open.
+    inode: Option<u64>,
+}
+
+impl Opened {
+    fn at(path: &Path) -> Result<Self> {
+        loop {
+            let inode = inode_at(path);
+            let connection = Connection::open(path).map_err(|cause| unavailable(path, &cause))?;
+            connection.busy_timeout(LONGEST_WAIT).map_err(|cause| unavailable(path, &cause))?;
+            let opened = Self {
+                connection,
+                #[cfg(target_os = "linux")]
+                _locks: super::locks::LastingLocks::on(path)
+                    .map_err(|cause| Error::writing(path, &cause))?,
+                inode,
+            };
+            if inode_at(path) == inode {
+                return Ok(opened);
+            }
+        }
+    }
+}
+
+impl Database {
+    /// Takes no lock yet.
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        let _no_fork = NoFork::begin();
+        Ok(Self { path: path.to_owned(), opened: Mutex::new(Opened::at(path)?), closing: None })
+    }
+
+    /// Fails, without having begun `work`, if the file has been deleted or replaced.
+    pub(super) fn with<T>(&self, work: impl FnOnce(&mut Connection) -> T) -> Result<T> {
+        let _no_fork = NoFork::begin();
+        let mut opened = self.opened.lock();
+        let _gate = self.enter(&mut opened, false)?;
+        Ok(work(&mut opened.connection))
+    }
+
+    /// Gives the store its own ledger and journal, if a snapshot shares them. Every write comes after this.
+    pub(super) fn part(&self) -> Result<()> {
+        let [ledger, journal] = real_paths(&self.path);
+        if !is_linked(&ledger) && !is_linked(&journal) {
+            return Ok(());
+        }
+        let _no_fork = NoFork::begin();
+        let mut opened = self.opened.lock();
+        let _gate = self.enter(&mut opened, true)?;
+        // This undoes any commit that was cut short, while the journal still goes with the ledger.
+        let unchanging = opened.connection.transaction_with_behavior(Immediate);
+        let _unchanging = unchanging.map_err(|cause| unavailable(&self.path, &cause))?;
+        hard_links::part(&journal).map_err(|cause| Error::writing(&journal, &cause))?;
+        if !is_linked(&ledger) {
+            return Ok(());
+        }
+        // Nobody may commit to the copy until its name is durable.
+        let mut gate_of_copy = None;
+        let copied = hard_links::replace(&ledger, &ledger, |copy| {
+            byte_locks::try_lock(gate_of_copy.insert(copy.try_clone()?), GATE_OFFSET, true)?;
+            io::copy(&mut File::open(&ledger)?, copy)?;
+            copy.write_all_at(&stamp_for(copy)?, STAMP_OFFSET)
+        });
+        copied
+            .map_err(|cause| Error::writing(&ledger, &cause).within("a snapshot shares the ledger"))
+    }
+
+    /// Connects to the file that is now the ledger. Nobody parts it until the result is dropped.
+    fn enter(&self, opened: &mut Opened, is_parting: bool) -> Result<Option<File>> {
+        let path = &self.path;
+        let failed = |cause: io::Error| match cause.kind() {
+            ErrorKind::NotFound => replaced(path),
+            _ => Error::Unavailable(format!("cannot use the ledger {} ({cause})", path.display())),
+        };
+        loop {
+            let gate = take_gate(path, is_parting).map_err(failed)?;
+            if inode_at(path) == opened.inode {
+                return Ok(gate);
+            }
+            if !has_parted(path).map_err(failed)? {
+                return Err(replaced(path));
+            }
+            drop(gate);
+            let new = Opened::at(path)?;
+            let _gate = take_gate(path, false).map_err(failed)?;
+            if inode_at(path) == new.inode {
+                new.connection
+                    .execute_batch(SETTINGS)
+                    .map_err(|cause| unavailable(path, &cause))?;
+                *opened = new;
+            }
+        }
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.closing = Some(NoFork::begin());
+    }
+}
+
+fn take_gate(path: &Path, is_alone: bool) -> io::Result<Option<File>> {
+    // Elsewhere, to close any descriptor of the file would end SQLite's locks on it.
+    if !cfg!(target_os = "linux") {
+        return Ok(None);
+    }
+    let (file, began) = (File::options().read(true).write(is_alone).open(path)?, Instant::now());
+    while !byte_locks::try_lock(&file, GATE_OFFSET, is_alone)? {
+        if began.elapsed() > LONGEST_WAIT {
+            return Err(io::Error::other("it is locked; end the process that holds it"));
+        }
+        std::thread::sleep(TRY_AGAIN_AFTER);
+    }
+    Ok(Some(file))
+}
+
+fn stamp_for(file: &File) -> io::Result<[u8; 4]> {
+    Ok((file.metadata()?.ino() as u32).to_be_bytes())
+}
+
+/// Whether [`Database::part`] made the file at `path`.
+fn has_parted(path: &Path) -> io::Result<bool> {
+    let (file, mut stamp) = (File::open(path)?, [0; 4]);
+    Ok(file.read_at(&mut stamp, STAMP_OFFSET)? == stamp.len() && stamp == stamp_for(&file)?)
+}
+
+/// The ledger's file and its journal, which SQLite keeps beside that and not beside a link to it.
+pub(super) fn real_paths(path: &Path) -> [PathBuf; 2] {
+    let ledger = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    let mut journal = ledger.clone().into_os_string();
+    journal.push("-journal");
+    [ledger, journal.into()]
+}
+
+fn inode_at(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|file| file.ino())
+}

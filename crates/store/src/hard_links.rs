@@ -1,0 +1,42 @@
+//! Parting a file from its hard links, so that no change to it reaches a snapshot of its folder.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::Path;
+
+use crate::{Access, fresh_id};
+
+/// Whether the file at `path` has another name too.
+pub fn is_linked(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|file| file.is_file() && file.nlink() > 1)
+}
+
+/// Puts a copy in the place of the file at `path`, if that has another name too.
+pub fn part(path: &Path) -> io::Result<()> {
+    if !is_linked(path) {
+        return Ok(());
+    }
+    replace(path, path, |copy| io::copy(&mut File::open(path)?, copy).map(drop))
+}
+
+/// Puts at `path` a new file that `fill` has written, atomically and durably. It is as open as the `model`.
+pub fn replace(
+    path: &Path,
+    model: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let draft = path.with_extension(format!("draft-{}", fresh_id()));
+    let write = || {
+        let mut file = Access::like(model).open(File::options().write(true), &draft)?;
+        if let Ok(model) = model.metadata() {
+            let _ = fchown(&file, None, Some(model.gid()));
+            let _ = file.set_permissions(model.permissions());
+        }
+        fill(&mut file)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        File::open(path.parent().unwrap_or(path))?.sync_all()
+    };
+    write().inspect_err(|_| _ = fs::remove_file(&draft))
+}
