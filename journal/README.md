@@ -517,6 +517,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)
 - [A batch spoiled the store's hard-linked snapshots](bug-batch_spoils_a_hard_linked_snapshot.md)
 - [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)

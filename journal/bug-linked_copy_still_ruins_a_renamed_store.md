@@ -12,4 +12,4 @@
 
 **Cost.** A linked store that is moved to another file system looks like such a copy. Its first write is refused, and says which file to delete.
 
-**What remains.** A linked store that only earlier releases have written to has no home. If its copy is written to first, the copy becomes the store.
+A linked store that only earlier releases have written to has no home, and needed [another fix](bug-batch_for_a_linked_copy_ruins_an_old_store.md).

@@ -91,6 +91,35 @@ def test_a_linked_copy_whose_original_is_unknown_is_read_without_being_tidied(tm
     assert rows_in(store) == 100 * (BATCHES + 1)
 
 
+@pytest.mark.parametrize("part", ["segments", "ledger.sqlite"])
+@pytest.mark.parametrize("is_original_kept", [True, False])
+def test_a_linked_copy_of_an_earlier_releases_store_takes_no_batch(
+    tmp_path, part, is_original_kept
+):
+    def now():
+        (tmp_path / "clock").touch()
+        return (tmp_path / "clock").stat().st_ctime_ns
+
+    store, copy = linked_store(tmp_path, part)
+    if subprocess.check_output(["stat", "--format=%W", store]) == b"0\n":
+        pytest.skip("this file system keeps no times of birth")
+    shutil.rmtree(copy)
+    for file in store.glob("segments/home*"):
+        file.unlink()
+    # A file system's clock moves in steps of some milliseconds.
+    written = now()
+    eventually(lambda: now() > written + 20_000_000, every_seconds=0.01)
+    shutil.copytree(store, copy, symlinks=True)
+    for _ in range(2):
+        with pytest.raises(skyweave.Unavailable, match=f"empty file {copy}/segments/home.known"):
+            fill(copy, 1)
+    if not is_original_kept:
+        shutil.rmtree(store)
+        ((store := copy) / "segments/home.known").touch()
+    fill(store, 1)
+    assert rows_in(store) == 100 * (BATCHES + 1)
+
+
 @pytest.mark.parametrize("order", ["012", "120"])
 def test_a_store_and_its_hard_linked_snapshots_each_go_their_own_way(tmp_path, order):
     fill(tmp_path / "0", BATCHES)

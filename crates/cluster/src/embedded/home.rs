@@ -8,7 +8,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use skyweave_error::{Error, Result};
 use skyweave_store::hard_links::{is_linked, replace};
@@ -16,6 +16,8 @@ use skyweave_store::hard_links::{is_linked, replace};
 use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
 
 const HOME_FILE: &str = "segments/home";
+/// This shows that a home which is absent was deleted on purpose. Earlier releases made neither file.
+const CONSENT_FILE: &str = "segments/home.known";
 const PARTS: [&str; 2] = [SEGMENTS_FOLDER, LEDGER_FILE];
 
 /// What a folder may do to the store that it leads to.
@@ -66,11 +68,24 @@ impl Home {
         let [segments, ledger] = &self.folders;
         let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
         let ledger = self.path.join(LEDGER_FILE);
-        if let Err(cause) =
-            replace(&self.path.join(HOME_FILE), &ledger, |file| file.write_all(&bytes))
-        {
+        let write =
+            |name, bytes| replace(&self.path.join(name), &ledger, |file| file.write_all(bytes));
+        if let Err(cause) = write(HOME_FILE, &bytes[..]).and_then(|()| write(CONSENT_FILE, &[])) {
             tracing::warn!(%cause, "cannot note where the store is");
         }
+    }
+
+    /// Whether its own part was made after the last entry reached the part that it links to. That entry
+    /// was then written in another folder, even if no home was ever remembered.
+    fn is_later_than_its_link(&self) -> bool {
+        let (own, linked) = match PARTS.map(|part| real_parent(&self.path, part) != self.path) {
+            [true, false] => (self.path.clone(), "segments/highest-position"),
+            [false, true] => (self.path.join(SEGMENTS_FOLDER), LEDGER_FILE),
+            _ => return false,
+        };
+        self.path.join(linked).metadata().is_ok_and(|file| {
+            birth(&own) > Some(Duration::new(file.ctime() as u64, file.ctime_nsec() as u32))
+        })
     }
 
     fn standing(&self) -> Result<Standing> {
@@ -113,14 +128,22 @@ pub(super) fn enter(folder: &Path) -> Result<Standing> {
 /// Makes a `folder` that is about to be written to the home of its segments, unless it may not be.
 pub(super) fn claim(folder: &Path) -> Result<()> {
     let own = Home::at(folder)?;
-    if own.standing()? == Standing::Guest {
-        return Err(Error::Unavailable(format!(
-            "{0} has a link to a part of a store that was in another folder, so writing to it could ruin that one. Make a whole copy, as `cp -rL` does. If this is the only one now, delete {0}/{HOME_FILE}",
-            folder.display()
-        )));
-    }
-    own.remember();
-    Ok(())
+    let (verb, file) = match own.standing()? {
+        Standing::Guest => ("delete", HOME_FILE),
+        Standing::Unproven
+            if !folder.join(CONSENT_FILE).exists() && own.is_later_than_its_link() =>
+        {
+            ("create the empty file", CONSENT_FILE)
+        }
+        Standing::Unproven | Standing::Home => {
+            own.remember();
+            return Ok(());
+        }
+    };
+    Err(Error::Unavailable(format!(
+        "{0} has a link to a part of a store that was in another folder, so writing to it could ruin that one. Make a whole copy, as `cp -rL` does. If this is the only one now, {verb} {0}/{file}",
+        folder.display()
+    )))
 }
 
 /// Fails if there is a store in `other` that shares just one of its parts with that in `own`.
@@ -157,6 +180,9 @@ fn identity(path: &Path) -> Option<(u64, u64)> {
 /// with any restart, and its inode may be used again, so this is its inode and its time of birth.
 fn lasting_name(folder: &Path) -> Vec<u8> {
     let Ok(found) = folder.metadata() else { return Vec::new() };
-    let born = found.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    format!("{}-{}", found.ino(), born.unwrap_or_default().as_nanos()).into_bytes()
+    format!("{}-{}", found.ino(), birth(folder).unwrap_or_default().as_nanos()).into_bytes()
+}
+
+fn birth(folder: &Path) -> Option<Duration> {
+    folder.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()
 }
