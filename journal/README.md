@@ -47,6 +47,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
+- [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 
@@ -517,6 +518,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
+- [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)
 - [A batch spoiled the store's hard-linked snapshots](bug-batch_spoils_a_hard_linked_snapshot.md)
 - [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)

@@ -13,8 +13,7 @@ With the copy's ledger in its place, the store opened without a word, and lacked
 
 **Cost.** Until this build adds an entry to such a store, each call reads its last entry.
 
-**What remains.** Until then, a copy still passes if it has the very same entry at that position, such as the same retraction.
-The earlier build recorded nothing else by which to tell them.
+A copy with the very same entry at that position needed [another fix](bug-old_store_takes_a_copys_ledger.md).
 
 **Independent check.** At first a copy also passed if it had folded that entry away. That was tried with stores of the real `5aa71dc`, whose copy took 3,600 more batches and was then copied over the store.
 The store opened without a word, lacked its own batches, and deleted all 41 of its packs. Now an entry that cannot be compared is not taken for the store's own, and the same trial is refused with nothing deleted.

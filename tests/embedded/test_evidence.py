@@ -4,6 +4,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import tarfile
 from contextlib import closing
 from pathlib import Path
 
@@ -59,6 +60,22 @@ def test_a_ledger_of_a_build_that_left_no_witness_deletes_no_pack_that_it_never_
     shutil.copytree(copy, ours, dirs_exist_ok=True)
     assert [rows_in(ours), rows_in(ours)] == [5, 5]
     assert os.listdir(ours / "segments/unclaimed") == [later]
+
+
+def test_nor_does_the_ledger_of_a_copy_that_has_gone_on_under_this_build(tmp_path):
+    for name in "written", "folded":
+        with tarfile.open(
+            Path(__file__).parents[1] / f"backup/{name}-by-5aa71dc.tar.xz"
+        ) as archive:
+            archive.extractall(tmp_path)
+    ours, copy = tmp_path / "store", tmp_path / "copy"
+    shutil.copytree(ours, copy)
+    # This stands for a batch that the store took under that commit, after it was copied.
+    later = Path(shutil.copy(min(packs_of(tmp_path / "folded")), ours / "segments"))
+    fill(copy, 1)
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    assert [rows_in(ours), rows_in(ours)] == [100, 100]
+    assert (ours / "segments/unclaimed" / later.name).exists()
 
 
 @pytest.mark.parametrize("has_mount_point", [True, False])

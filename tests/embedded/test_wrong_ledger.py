@@ -389,6 +389,47 @@ def fold_twice(store):
         count(store)
 
 
+@pytest.mark.parametrize("is_whole_folder", [True, False])
+def test_such_a_copy_is_refused_though_it_ends_in_the_same_entry(tmp_path, is_whole_folder):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    fill(ours, 1)
+    shutil.copytree(ours, copy)
+    for seed, store in enumerate([ours, copy]):
+        with skyweave.open(store) as sky:
+            sky.ingest("stars", all_sky(seed, 5))
+            sky.expire(1)
+        as_of_an_earlier_build(store)
+    # That build's entries did not name their calls, so these two would have been the same.
+    with closing(sqlite3.connect(ours / "ledger.sqlite")) as ledger:
+        position, entry = ledger.execute("SELECT max(position), entry FROM log").fetchone()
+    edit(copy, f"UPDATE log SET entry = x'{entry.hex()}' WHERE position = {position}")
+    assert [count(ours), count(copy)] == [105, 105]
+    packs, right = set(ours.glob("segments/*.pack")), (ours / "ledger.sqlite").read_bytes()
+    if is_whole_folder:
+        shutil.copytree(copy, ours, dirs_exist_ok=True)
+    else:
+        shutil.copy(copy / "ledger.sqlite", ours)
+    with pytest.raises(skyweave.Unavailable, match="had other rows at version 2"):
+        skyweave.open(ours)
+    assert packs <= set(ours.glob("segments/*.pack"))
+    (ours / "ledger.sqlite").write_bytes(right)
+    shutil.rmtree(ours / "segments/old-digests")
+    assert count(ours) == 105
+
+
+def test_a_mirror_is_refreshed_though_an_earlier_build_has_trimmed_its_last_entry(tmp_path):
+    original, mirror = tmp_path / "original", tmp_path / "mirror"
+    fill(original, 1)
+    shutil.copytree(original, mirror)
+    fold_twice(original)
+    for store in original, mirror:
+        as_of_an_earlier_build(store)
+        assert count(store) == 100
+    fill(original, 1)
+    shutil.copytree(original, mirror, dirs_exist_ok=True)
+    assert count(mirror) == 200
+
+
 def test_a_store_is_accepted_though_it_has_folded_away_the_old_entry_that_it_remembers(tmp_path):
     """That is how a store looks if its note could never be replaced."""
     ours, notes = tmp_path / "ours", tmp_path / "ours/segments/last-entry"

@@ -7,11 +7,12 @@
 mod collector;
 mod home;
 mod ledger_check;
+mod old_digests;
 mod unclaimed;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
@@ -110,27 +111,27 @@ async fn open(
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
     let (log, its_folder) = (log.witnessed_by(store.clone(), anchor), folder.clone());
-    let log = Arc::new(if !is_home {
-        // A store that may be a linked copy becomes the home of its segments only by being written to.
-        log.guarded_by(move || home::claim(&its_folder))
-    } else {
+    let strays = Arc::new(OnceLock::<Vec<String>>::new());
+    let log = Arc::new(if is_home {
         log
+    } else {
+        // A store that may be a linked copy becomes the home of its segments only by being written to.
+        let strays = strays.clone();
+        log.guarded_by(move || {
+            home::claim(&its_folder)?;
+            strays.get().map_or(Ok(()), |files| unclaimed::set_aside(&its_folder, files, access))
+        })
     });
-    if is_alone && log.lacks_only_tidying().await? && has_all_segments(&folder, &store).await? {
-        log.forget_lacking_tidying().await?;
-    }
+    let only = node.clone();
+    let connect: Connect = Arc::new(move |_| Ok(only.clone()));
+    let is_doubted = is_alone && !recognise(&folder, &log, &store, connect.clone()).await?;
     let ledger = Ledger::new(log.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
-
-    let tidies = is_alone && is_home && purpose == Purpose::Use && state.cluster.is_some();
-    if tidies && log.last_mark().await?.is_none() {
-        let (store, state, lock) = (store.clone(), state.clone(), lock.clone());
-        let set_aside = move |folder: &Path| {
-            let _alone = lock;
-            unclaimed::set_aside(folder, &store, &state, access)
-        };
-        on_disk(&folder, set_aside).await?;
+    let strays = strays.get_or_init(|| unclaimed::find(&store, &state, is_doubted)).clone();
+    if is_home {
+        on_disk(&folder, move |folder| unclaimed::set_aside(folder, &strays, access)).await?;
     }
+    let tidies = is_alone && is_home && purpose == Purpose::Use && state.cluster.is_some();
 
     let settings = Settings {
         name: NODE.to_owned(),
@@ -145,21 +146,55 @@ async fn open(
         direct: None,
     };
     let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);
-    let only = node.clone();
-    let gateway =
-        Gateway::new(ledger, Arc::new(move |_| Ok(only.clone())), scratch, workers, settings);
+    let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
     gateway.collector.get_or_init(|| Collector::new(store.clone(), log.clone(), &lock));
     let ledger = gateway.steward().roster.ledger.clone();
     gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
-        if tidies && let Err(error) = tidy(&gateway, store.clone(), log, lock.clone()).await {
+        if tidies && let Err(error) = tidy(&gateway, store.clone(), log.clone(), lock.clone()).await
+        {
             tracing::warn!(%error, "cannot tidy the store");
+        }
+        if let Err(error) = note_digest_if_old(&folder, &log, state, access).await {
+            tracing::warn!(%error, "cannot note what the store holds");
         }
         lock.share().await?;
     }
     Ok((gateway, lock, (node, store)))
+}
+
+/// Has the segments accept a refreshed mirror's ledger. Says whether they have positive proof that
+/// the ledger lacks none of their batches. Nobody else may have the store open.
+async fn recognise(
+    folder: &Path,
+    log: &EmbeddedLog,
+    store: &Arc<Store>,
+    node: Connect,
+) -> Result<bool> {
+    let seen = log.marks_seen().await?;
+    let unsure = seen.iter().filter(|(_, is_sure)| !is_sure).map(|(mark, _)| *mark);
+    let proven = old_digests::proven(folder, unsure.collect(), node).await?;
+    if log.lacks_only_tidying(proven.clone()).await? && has_all_segments(folder, store).await? {
+        log.forget_lacking_tidying(proven.clone()).await?;
+    }
+    Ok(!seen.is_empty() && seen.iter().all(|(mark, is_sure)| *is_sure || proven.contains(mark)))
+}
+
+/// `state` is the latest, but for tidying.
+async fn note_digest_if_old(
+    folder: &Path,
+    log: &EmbeddedLog,
+    state: State,
+    access: Access,
+) -> Result<()> {
+    match log.marks_seen().await?[..] {
+        [(mark, false)] => {
+            on_disk(folder, move |folder| old_digests::note(folder, mark, &state, access)).await
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Takes the locks of the store in `folder`, and says whether this process has it alone.

@@ -146,29 +146,48 @@ impl EmbeddedLog {
         self.is_tidying.store(is_tidying, Ordering::Relaxed);
     }
 
+    /// The last entries that the store has seen anybody ask for. There is usually one. Each comes with
+    /// whether this log has it under the name of its writer, which no other history can share.
+    pub async fn marks_seen(&self) -> Result<Vec<(Mark, bool)>> {
+        let Some(witness) = self.witness.clone() else { return Ok(Vec::new()) };
+        let look = self.with(move |connection| {
+            let judge = |Note { asked_for: mark, .. }| {
+                Ok((mark, recorded_writer(connection, mark.position)? == Some(mark.writer)))
+            };
+            match witness.seen() {
+                Ok(seen) => {
+                    seen.notes.into_iter().map(judge).collect::<rusqlite::Result<_>>().map(Ok)
+                }
+                Err(error) => Ok(Err(error)),
+            }
+        });
+        look.await?
+    }
+
     /// Whether this log is refused only because it lacks some tidying that the store has seen. That
-    /// is how a mirror looks once its original has been copied over it again.
-    pub async fn lacks_only_tidying(&self) -> Result<bool> {
+    /// is how a mirror looks once its original has been copied over it again. The log need not show the
+    /// entries whose effects it is `proven` to have.
+    pub async fn lacks_only_tidying(&self, proven: Vec<Mark>) -> Result<bool> {
         let Some(witness) = self.witness.clone() else { return Ok(false) };
         let path = self.path.clone();
         let compare = self.with(move |connection| {
             let Ok(seen) = witness.seen() else { return Ok(false) };
             Ok(checked_head(connection, &path, &seen)?.is_err()
-                && checked_head(connection, &path, &seen.without_tidying())?.is_ok())
+                && checked_head(connection, &path, &seen.without_tidying(&proven))?.is_ok())
         });
         compare.await
     }
 
     /// Has the store forget that tidying. The caller has it alone, and is sure that it has every
     /// segment that this log names.
-    pub async fn forget_lacking_tidying(&self) -> Result<()> {
+    pub async fn forget_lacking_tidying(&self, proven: Vec<Mark>) -> Result<()> {
         let Some(witness) = self.witness.clone() else { return Ok(()) };
         let (lock, path) = (self.held_lock()?, self.path.clone());
         let forget = self.with(move |connection| {
             let _held = lock;
             match witness.seen() {
                 Ok(seen) => {
-                    confirm_head(connection, &path, &witness, &seen, &seen.without_tidying())
+                    confirm_head(connection, &path, &witness, &seen, &seen.without_tidying(&proven))
                 }
                 Err(error) => Ok(Err(error)),
             }

@@ -40,7 +40,8 @@ pub(crate) struct Note {
 }
 
 impl Mark {
-    fn name(self) -> String {
+    /// What it is called in the names of files.
+    pub fn name(self) -> String {
         format!("{}-by-{}", self.position.0, self.writer)
     }
 
@@ -134,9 +135,11 @@ impl Witness {
 }
 
 impl Seen {
-    /// The same, as if the store had never been tidied since anything was last asked of it.
-    pub(crate) fn without_tidying(&self) -> Self {
-        let notes = self.notes.iter().map(|note| Note::of(note.asked_for));
+    /// The same, as if the store had never been tidied since anything was last asked of it, and
+    /// without the entries whose effects the ledger is `proven` to have.
+    pub(crate) fn without_tidying(&self, proven: &[Mark]) -> Self {
+        let asked_for = self.notes.iter().map(|note| note.asked_for);
+        let notes = asked_for.filter(|mark| !proven.contains(mark)).map(Note::of);
         Self { highest: self.highest, notes: notes.collect() }
     }
 

@@ -1,6 +1,6 @@
 //! The store: opening it, and adding to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
@@ -199,11 +199,11 @@ impl Store {
         }
     }
 
-    /// The names of the files that belong to none of these `stagings`.
-    pub fn files_outside(&self, stagings: &BTreeSet<StagingId>) -> Vec<String> {
-        let others =
-            self.packs.names().into_iter().filter(|name| !stagings.contains(&name.staging));
-        others.map(|name| name.to_string()).collect()
+    /// The staging and the name of each pack, or of only those that commit 5aa71dc left unsigned.
+    pub fn files(&self, only_unsigned: bool) -> Vec<(StagingId, String)> {
+        let names = self.packs.names().into_iter();
+        let names = names.filter(|name| !only_unsigned || name.signer().is_none());
+        names.map(|name| (name.staging, name.to_string())).collect()
     }
 
     /// How much is here, and how much room is left.

@@ -14,10 +14,23 @@ use super::{SEGMENTS_FOLDER, kept_by};
 
 const FOLDER: &str = "unclaimed";
 
-/// Moves such packs to where no sweep looks. Nobody else may have the store open.
-pub(super) fn set_aside(folder: &Path, store: &Store, state: &State, access: Access) -> Result<()> {
-    let known = BTreeSet::from_iter(kept_by(state).into_iter().map(|segment| segment.staging));
-    let (files, segments) = (store.files_outside(&known), folder.join(SEGMENTS_FOLDER));
+/// The names of the packs that `state` does not name. Unless `is_doubted`, the ledger is known to
+/// have all that later builds have committed, and so only that commit's packs are among them.
+pub(super) fn find(store: &Store, state: &State, is_doubted: bool) -> Vec<String> {
+    let mut files = store.files(!is_doubted);
+    if !files.is_empty() {
+        let known = BTreeSet::from_iter(kept_by(state).into_iter().map(|segment| segment.staging));
+        files.retain(|(staging, _)| !known.contains(staging));
+    }
+    files.into_iter().map(|(_, name)| name).collect()
+}
+
+/// Moves those `files` to where no sweep looks, unless they have gone already.
+pub(super) fn set_aside(folder: &Path, files: &[String], access: Access) -> Result<()> {
+    let segments = folder.join(SEGMENTS_FOLDER);
+    let files = Vec::from_iter(
+        files.iter().filter(|file| !matches!(segments.join(file).try_exists(), Ok(false))),
+    );
     let aside = segments.join(FOLDER);
     for file in &files {
         let made = if aside.is_dir() { Ok(()) } else { access.create_folder(&aside) };

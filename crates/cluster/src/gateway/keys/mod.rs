@@ -174,7 +174,7 @@ impl Keys {
     }
 
     /// Recalls every catalog's totals at `version`, which its digest needs.
-    pub(super) async fn recall_totals(&self, mut state: State, version: Version) -> Result<State> {
+    pub(crate) async fn recall_totals(&self, mut state: State, version: Version) -> Result<State> {
         let is_filed = |of: &&Catalog| version < of.filed.through() && of.is_in(version);
         let reads = state.catalogs.kept().filter(is_filed);
         let reads = Vec::from_iter(reads.map(|catalog| self.totals_at(&state, catalog, version)));
