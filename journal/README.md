@@ -518,6 +518,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)

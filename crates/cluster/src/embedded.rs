@@ -149,7 +149,7 @@ async fn open(
     let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
-    gateway.collector.get_or_init(|| Collector::new(store.clone(), log.clone(), &lock));
+    gateway.steward().roster.leases.show_in(&lock);
     let ledger = gateway.steward().roster.ledger.clone();
     gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
@@ -162,6 +162,8 @@ async fn open(
         }
         lock.share().await?;
     }
+    let now = gateway.steward().roster.ledger.known().calendar.now;
+    gateway.collector.get_or_init(|| Collector::new(store.clone(), log, &lock, now));
     Ok((gateway, lock, (node, store)))
 }
 
@@ -417,7 +419,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_store_that_stays_open_frees_what_neither_a_query_nor_another_user_may_need() {
+    async fn a_store_that_stays_open_frees_what_no_query_of_any_user_may_need() {
         let _turn = FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
@@ -433,17 +435,20 @@ mod tests {
         };
         assert!(files_after_more_batches().await < 80);
 
-        let other = open().await;
-        assert!(files_after_more_batches().await > 150);
-        drop(other);
+        let (other, _its_lock) = open().await;
         assert!(files_after_more_batches().await < 80);
 
-        let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
-        let unread = gateway.clone().run(search, Vec::new()).await.unwrap();
-        assert!(files_after_more_batches().await > 150);
-        assert_eq!(unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await, Ok(450));
-        assert!(files_after_more_batches().await < 80);
-        assert_eq!(count_stars(gateway.clone()).await, Ok(750));
+        for (reader, stars) in [(other, 300), (gateway.clone(), 600)] {
+            let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+            let unread = reader.run(search, Vec::new()).await.unwrap();
+            assert!(files_after_more_batches().await > 150);
+            assert_eq!(
+                unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await,
+                Ok(stars)
+            );
+            assert!(files_after_more_batches().await < 80);
+        }
+        assert_eq!(count_stars(gateway.clone()).await, Ok(900));
     }
 
     #[tokio::test]
