@@ -33,7 +33,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [With one file on both sides, the right side's unit is ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [The scale of a unit is cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
-- [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
@@ -518,6 +517,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)

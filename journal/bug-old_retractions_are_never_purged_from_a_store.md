@@ -1,11 +1,13 @@
-# An embedded store can keep the rows of an old retraction for good
-
-**This is open.** It has not been fixed yet.
+# An embedded store could keep the rows of an old retraction for good
 
 **Found by** an independent tester of [the fix for expired retractions](bug-expired_retraction_is_in_new_back_ups.md).
 
-**How it shows.** A batch that had been merged with others is retracted, and then 2,100 batches elsewhere. All of that expires. However often the store is opened, every new back-up has the first batch's rows.
+**How it showed.** A batch that had been merged with others was retracted, and then 2,100 batches elsewhere. All of that expired. However often the store was opened, every new back-up had the first batch's rows.
 
-**Cause.** An opening takes up only the last 1,024 retractions (`cluster/src/steward/purging.rs`), and `merge_all` ends with the first round that rewrites nothing.
+**Cause.** An opening took up only the last 1,024 retractions, and ended with the first round that rewrote nothing.
 
-**Test.** [`old_retractions_are_never_purged_from_a_store.py`](../tests/known_issues/old_retractions_are_never_purged_from_a_store.py), which is expected to fail.
+**Fix.** It looks on until it has taken up all of them (`next_due` in `cluster/src/steward/purging.rs`). It then notes how far it has come, in `segments/purged-through`, or every opening would read the record of every batch that was ever retracted.
+
+**Test.** `test_a_store_does_so_behind_more_retractions_than_one_round_takes_up`, in `tests/backup/test_expired_retractions.py`.
+
+**Cost.** One small file. The first opening after an expiry reads the records of all its retractions.

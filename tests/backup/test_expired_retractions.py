@@ -73,3 +73,21 @@ def test_a_store_does_so_once_and_leaves_the_rest_of_the_sky(tmp_path, segments_
     with skyweave.open(store) as sky:
         assert sky.search("night").count() == 159 * ROWS
     assert (segments_with(store, "public"), segments_with(store, "far")) == (rewritten, far)
+
+
+def test_a_store_does_so_behind_more_retractions_than_one_round_takes_up(tmp_path, segments_with):
+    store, keys = tmp_path / "store", [f"far{number}" for number in range(1100)]
+    with skyweave.open(store) as sky:
+        for number in range(160):
+            sky.ingest("night", visit("public" if number else "embargoed", 0), key=f"v{number}")
+        for sent in [sky.submit("night", visit("far", 180), key=key) for key in keys]:
+            sent.result()
+    skyweave.open(store).close()
+    with skyweave.open(store) as sky:
+        sky.retract("night", "v0")
+        for first in range(0, len(keys), 100):
+            receipt = sky.ingest("night", visit("far", 90), replaces=keys[first : first + 100])
+        sky.expire(receipt.version)
+    assert not segments_with(store, "embargoed")
+    with skyweave.open(store) as sky:
+        assert sky.search("night").count() == (159 + 11) * ROWS

@@ -8,6 +8,7 @@ mod collector;
 mod home;
 mod ledger_check;
 mod old_digests;
+mod purged;
 mod unclaimed;
 
 use std::collections::BTreeSet;
@@ -153,7 +154,9 @@ async fn open(
     let ledger = gateway.steward().roster.ledger.clone();
     gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
-        if tidies && let Err(error) = tidy(&gateway, store.clone(), log.clone(), lock.clone()).await
+        if tidies
+            && let Err(error) =
+                tidy(&folder, &gateway, store.clone(), log.clone(), lock.clone()).await
         {
             tracing::warn!(%error, "cannot tidy the store");
         }
@@ -322,15 +325,23 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
 
 /// With no other process here, whatever is staged and not committed never will be.
 async fn tidy(
+    folder: &Path,
     gateway: &Arc<Gateway>,
     store: Arc<Store>,
     log: Arc<EmbeddedLog>,
     lock: Arc<StoreLock>,
 ) -> Result<()> {
+    let noted = on_disk(folder, |folder| Ok(purged::read(folder))).await?;
+    let mut purged = noted;
     log.set_tidying(true);
     gateway.flush_on_opening().await;
-    let tidied = gateway.steward().tidy_alone().await;
+    let tidied = gateway.steward().tidy_alone(&mut purged).await;
     log.set_tidying(false);
+    if purged != noted
+        && let Err(error) = on_disk(folder, move |folder| purged::note(folder, purged)).await
+    {
+        tracing::warn!(%error, "cannot note which retracted rows have gone");
+    }
     let is_recorded = tidied.is_ok();
     let state = match tidied {
         Ok(state) => state,

@@ -289,15 +289,21 @@ impl<'a> Shift<'a> {
 impl Steward {
     /// Merges small segments and frees all garbage, for a caller who knows that no other process
     /// has work under way. A store that needs neither is not written to.
-    pub(crate) async fn tidy_alone(&self) -> Result<State> {
-        let state = self.roster.call_roll().await?;
-        if !plan::is_untidy(&state)
-            && self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes).is_none()
-            && Purging::default().due(self, &state).await?.is_empty()
-        {
-            return Ok(state);
+    /// No batch that was retracted by the version `purged` has left any rows. This moves that on if it can.
+    pub(crate) async fn tidy_alone(&self, purged: &mut Version) -> Result<State> {
+        let (state, mut recutting) = (self.roster.call_roll().await?, Recutting::default());
+        recutting.purging = Purging::after(*purged);
+        let is_due = plan::is_untidy(&state)
+            || self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes).is_some()
+            || !recutting.purging.next_due(self, &state).await?.is_empty();
+        let shift = match is_due {
+            true => Some(self.merge_all(state.clone(), Urgency::Tidying, &mut recutting).await?),
+            false => None,
+        };
+        if recutting.purging.is_done(&state) {
+            *purged = state.calendar.horizon;
         }
-        let shift = self.merge_all(state, Urgency::Tidying).await?;
+        let Some(shift) = shift else { return Ok(state) };
         let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
         let state = self.see_replacements(shift.term, state).await?;
         self.fold().await.map(|_| state)
@@ -309,18 +315,23 @@ impl Steward {
         if plan::is_worth_merging(&self.roster.ledger.known(), catalog) {
             let state = self.roster.call_roll().await?;
             let urgency = Urgency::InUse(catalog, state.version());
-            self.merge_all(state, urgency).await?;
+            self.merge_all(state, urgency, &mut Recutting::default()).await?;
         }
         Ok(())
     }
 
     /// Takes the office, and merges until nothing is left to merge.
-    async fn merge_all(&self, state: State, urgency: Urgency) -> Result<Shift<'_>> {
+    async fn merge_all(
+        &self,
+        state: State,
+        urgency: Urgency,
+        recutting: &mut Recutting,
+    ) -> Result<Shift<'_>> {
         let term = self.roster.record(&Entry::Claim(self.name.clone(), state.term)).await?.term;
-        let (shift, mut recutting) = (Shift::new(self, term.number), Recutting::default());
+        let shift = Shift::new(self, term.number);
         loop {
             let state = shift.look().await?;
-            if shift.recut(&mut recutting, &state, urgency).await? == 0 {
+            if shift.recut(recutting, &state, urgency).await? == 0 {
                 return Ok(shift);
             }
         }

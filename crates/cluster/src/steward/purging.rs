@@ -4,7 +4,6 @@
 //! could then be read, so any later steward can tell which retractions a segment is already rid of.
 //! Only segments near a batch are rewritten for it, which its record tells.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_error::Result;
@@ -30,9 +29,35 @@ pub(super) struct Purging {
     pending: BTreeMap<(OwnerId, Version), Vec<Cell>>,
     /// Those that are pending, or have been.
     taken_up: BTreeSet<(OwnerId, Version)>,
+    /// Those that had been retracted by this version are known to have left nothing.
+    done_through: Version,
 }
 
 impl Purging {
+    pub(super) fn after(done_through: Version) -> Self {
+        Self { done_through, ..Self::default() }
+    }
+
+    /// As [`Self::due`], for a store that has no later round. It looks on until it finds some.
+    pub(super) async fn next_due(
+        &mut self,
+        steward: &Steward,
+        state: &State,
+    ) -> Result<BTreeSet<SegmentId>> {
+        loop {
+            let (before, due) = (self.taken_up.len(), self.due(steward, state).await?);
+            if !due.is_empty() || self.taken_up.len() == before {
+                return Ok(due);
+            }
+        }
+    }
+
+    /// Whether the last look found that no expired retraction of `state` has left anything.
+    pub(super) fn is_done(&self, state: &State) -> bool {
+        self.pending.is_empty()
+            && state.catalogs.kept().all(|catalog| self.waiting(state, catalog).is_empty())
+    }
+
     /// The segments to rewrite.
     pub(super) async fn due(
         &mut self,
@@ -67,19 +92,22 @@ impl Purging {
         Ok(due)
     }
 
+    /// The batches that are yet to be taken up, each after the version of its retraction.
+    fn waiting(&self, state: &State, catalog: &Catalog) -> Vec<(Version, Version)> {
+        let later = catalog.retracted_after(self.done_through);
+        let expired =
+            later.take_while(|(at, _)| *at <= state.calendar.horizon && !catalog.layout.is_saved());
+        expired.filter(|(_, batch)| !self.taken_up.contains(&(catalog.id(), *batch))).collect()
+    }
+
     /// Looks up where some more batches lay, those first that were retracted last.
     async fn take_up(&mut self, steward: &Steward, state: &State, catalog: &Catalog) -> Result<()> {
-        if self.pending.len() >= MOST_PENDING || catalog.layout.is_saved() {
+        if self.pending.len() >= MOST_PENDING {
             return Ok(());
         }
-        let (owner, mut new) = (catalog.id(), Vec::new());
-        for (&batch, &at) in &catalog.retracted {
-            if at <= state.calendar.horizon && !self.taken_up.contains(&(owner, batch)) {
-                new.push((Reverse(at), batch));
-            }
-        }
-        new.sort_unstable();
-        let batches = new.into_iter().take(BATCHES_PER_ROUND).map(|(_, batch)| batch).collect();
+        let (owner, new) = (catalog.id(), self.waiting(state, catalog));
+        let batches =
+            new.into_iter().rev().take(BATCHES_PER_ROUND).map(|(_, batch)| batch).collect();
         for record in steward.keys.records(state, catalog, batches).await? {
             let batch = &record.batch;
             self.taken_up.insert((owner, batch.version));

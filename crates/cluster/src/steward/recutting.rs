@@ -25,7 +25,7 @@ const LONGER_WHILE_BEHIND: u32 = 3;
 #[derive(Default)]
 pub(super) struct Recutting {
     pub(super) planning: Planning,
-    purging: Purging,
+    pub(super) purging: Purging,
     /// The latest version a round ago.
     settled: Version,
     /// Whether the last round merged a crowded cell, and so the next should follow at once.
@@ -42,7 +42,8 @@ impl Shift<'_> {
     ) -> Result<usize> {
         let staging = staging_for(state);
         let to_purge = match urgency {
-            Urgency::Usual | Urgency::Tidying => purging.due(self.steward, state).await?,
+            Urgency::Usual => purging.due(self.steward, state).await?,
+            Urgency::Tidying => purging.next_due(self.steward, state).await?,
             _ => BTreeSet::new(),
         };
         let settled = std::mem::replace(settled, state.version());
