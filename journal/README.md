@@ -38,7 +38,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
-- [A failed restore multiplies the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
@@ -517,6 +516,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [A failed restore multiplied the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
 - [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)

@@ -26,7 +26,6 @@ HEAVY = {
     "camera_stalls_behind_one_slow_disk",
     "cancelled_match_goes_on_under_its_neighbours_name",
     "count_distinct_of_a_large_join_is_refused",
-    "failed_restore_blows_up_the_next_ones_margins",
     "retractions_grow_for_ever",
     "returning_member_clings_to_a_slow_source",
     "slow_gateways_visit_is_never_stored",

@@ -104,7 +104,10 @@ impl Gateway {
         let (contents, policy) = (contents.clone(), self.tiling_policy(&state));
         let live = contents.catalogs.iter().filter(|catalog| catalog.dropped.is_none());
         let policy = policy.beside(live.map(|catalog| catalog.layout.margin));
-        let plan = move || Ok(cells_to_place(&contents, state.tiling, policy));
+        let plan = move || {
+            check_margins_fit(&contents, &state.tiling)?;
+            Ok(cells_to_place(&contents, state.tiling, policy))
+        };
         let cells = self.workers.lane(false).compute(plan).await?;
         self.roster.record(&Entry::Place(cells)).await
     }
@@ -113,6 +116,30 @@ impl Gateway {
 #[expect(clippy::disallowed_methods, reason = "it only numbers new versions, and may be wrong")]
 fn unix_time() -> Duration {
     SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+/// Fails if `tiling` has cells that are too small for a catalog's margin, and smaller than the
+/// back-up's own. Cells never join again, and a catalog keeps its margin for ever.
+fn check_margins_fit(contents: &Contents, tiling: &Tiling) -> Result<()> {
+    let mut own = Tiling::default();
+    contents
+        .catalogs
+        .iter()
+        .flat_map(Catalog::cut_segments)
+        .for_each(|segment| own.refine_to(segment.cell));
+    for catalog in
+        contents.catalogs.iter().filter(|it| it.dropped.is_none() && !it.layout.is_saved())
+    {
+        let [here, there] =
+            [tiling, &own].map(|cells| cells.fitting_margin(catalog.layout.margin).angle());
+        if here < there {
+            return Err(Error::Conflict(format!(
+                "nothing was restored, for an earlier restore or batch that failed has left cells here that are too small for the margin of catalog '{}'; restore into a new store or cluster",
+                catalog.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The cells that the segments lie in once `policy` has split them, and about how full each is.
