@@ -230,6 +230,8 @@ def test_all_that_root_makes_in_a_users_store_belongs_to_that_user(tmp_path):
     subprocess.run(
         [BINARY, "backup", tmp_path / "vault", "--store", store], umask=0o077, check=True
     )
+    with serve(store, "--listen=127.0.0.1:0"):
+        assert (store / "secrets").stat().st_mode & 0o777 == 0o700
     assert any(path.suffix == ".pack" for path in set(store.rglob("*")) - before)
     assert {(path.stat().st_uid, path.stat().st_gid) for path in store.rglob("*")} == {(user, user)}
 

@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
+use rustix::fs::{Dir, Mode, OFlags, openat};
+
 /// What a visitor to another user's store gives each file that it makes there, so that the owner is
 /// not locked out. In a user's own store this does nothing, and the umask decides.
 #[derive(Clone, Copy, Default)]
@@ -41,6 +43,28 @@ impl Access {
         let only_a_folder = libc::O_NOFOLLOW | libc::O_DIRECTORY;
         let folder = File::options().read(true).custom_flags(only_a_folder).open(path)?;
         self.give(&folder, path.join("..").metadata()?.mode() & 0o7777);
+        Ok(())
+    }
+
+    /// Gives away a `folder` that this process has just made, and that is closed to others, with all
+    /// that is in it. The folder itself goes last, so nobody can put a link there meanwhile.
+    pub fn give_folder(self, folder: &Path) -> io::Result<()> {
+        let only_a_folder = libc::O_NOFOLLOW | libc::O_DIRECTORY;
+        self.give_all(&File::options().read(true).custom_flags(only_a_folder).open(folder)?)
+    }
+
+    fn give_all(self, file: &File) -> io::Result<()> {
+        let found = file.metadata()?;
+        if found.is_dir() {
+            for entry in Dir::read_from(file)? {
+                let entry = entry?;
+                if ![c".", c".."].contains(&entry.file_name()) {
+                    let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+                    self.give_all(&openat(file, entry.file_name(), flags, Mode::empty())?.into())?;
+                }
+            }
+        }
+        self.give(file, found.mode() & 0o7777);
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use skyweave_client::TilingPolicy;
 use skyweave_cluster::{open_embedded_with, require_embedded};
 use skyweave_error::{Error, Result};
 use skyweave_security::{GatewaySecrets, Right, check_exposure, create_secrets};
+use skyweave_store::Access;
 use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{listen, serve_gateway};
 
@@ -63,6 +64,9 @@ fn create_whole_secrets(store: &Path, secrets: &Path) -> Result<()> {
     let draft = tempfile::TempDir::with_prefix_in(".secrets-", store);
     let draft = draft.map_err(|cause| Error::writing(secrets, &cause))?;
     create_secrets(draft.path(), &[])?;
+    Access::like(store)
+        .give_folder(draft.path())
+        .map_err(|cause| Error::writing(secrets, &cause))?;
     match std::fs::rename(&draft, secrets) {
         // Another server of this store may have been quicker.
         Err(cause) if !secrets.exists() => Err(Error::writing(secrets, &cause)),
