@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{EmbeddedLog, Ledger, Log, State};
+use skyweave_ledger::{EmbeddedLog, Ledger, State};
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder, hard_links};
@@ -182,6 +182,7 @@ async fn recognise(
     let unsure = seen.iter().filter(|(_, is_sure)| !is_sure).map(|(mark, _)| *mark);
     let proven = old_digests::proven(folder, unsure.collect(), node).await?;
     if log.lacks_only_tidying(proven.clone()).await? && has_all_segments(folder, store).await? {
+        on_disk(folder, purged::forget).await?;
         log.forget_lacking_tidying(proven.clone()).await?;
     }
     Ok(!seen.is_empty() && seen.iter().all(|(mark, is_sure)| *is_sure || proven.contains(mark)))

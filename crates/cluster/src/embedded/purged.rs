@@ -22,3 +22,8 @@ pub(super) fn note(folder: &Path, version: Version) -> Result<()> {
     let noted = replace(&path, &folder.join(LEDGER_FILE), |file| write!(file, "{version}"));
     noted.map_err(|cause| Error::writing(&path, &cause))
 }
+
+/// A refreshed mirror has its original's segments again, which may still have those rows.
+pub(super) fn forget(folder: &Path) -> Result<()> {
+    if read(folder) == Version(0) { Ok(()) } else { note(folder, Version(0)) }
+}

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Doubt, Entry, NodeId, OwnerId, State, Status};
+use skyweave_ledger::{Decision, Doubt, Entry, NodeId, OwnerId, State, Status, Version};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
