@@ -119,6 +119,7 @@ def test_a_served_store_mends_its_ledger_before_it_is_called_healthy(tmp_path, t
             for number in range(4):
                 sky.ingest(f"wide{number}", described(300_000))
     with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        eventually(lambda: check_health(served).returncode == 0)  # It first reads its packs.
         rot(tmp_path, table, column)
         assert check_health(served).returncode == 0
     fill(tmp_path, 1)
@@ -130,6 +131,7 @@ def test_a_served_store_mends_the_name_of_its_last_writer_too(tmp_path):
     [note] = (tmp_path / "segments/last-entry").iterdir()
     writer = int(note.name.split("-by-")[1]).to_bytes(8)
     with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        eventually(lambda: check_health(served).returncode == 0)  # It first reads its packs.
         flip(ledger := tmp_path / "ledger.sqlite", ledger.read_bytes().index(writer) + 3)
         assert check_health(served).returncode == 0
     assert rows_in(tmp_path) == 200
