@@ -437,13 +437,16 @@ mod tests {
         let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
         let ((gateway, _lock), mut keys) = (open().await, 0..);
         let mut files_after_more_batches = async || {
+            let mut counts = Vec::new();
             for key in keys.by_ref().take(150) {
                 send_a_star(gateway.clone(), &format!("{key}")).await.unwrap();
                 tokio::time::pause();
                 tokio::time::advance(Duration::from_secs(1)).await;
                 tokio::time::resume();
+                counts.push(folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count());
             }
-            folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count()
+            // It collects about every thirty batches, and this is what the last time left.
+            counts.into_iter().skip(115).min().unwrap()
         };
         assert!(files_after_more_batches().await < 80);
 
