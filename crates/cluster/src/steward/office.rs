@@ -47,7 +47,7 @@ impl Steward {
     /// Is the steward whenever no other process is, for as long as this one lives.
     pub(crate) async fn stand_by(&self, has_greeted: impl Fn() -> bool, is_in_office: &AtomicBool) {
         let (mut seen, mut silent_seconds) = (Term::default(), 0);
-        let mut failure = Failure::default();
+        let (mut failure, mut was_silent_before) = (Failure::default(), false);
         loop {
             sleep(Duration::from_secs(1)).await;
             // Until it has greeted the nodes, this process can't tell a ledger that has lost entries.
@@ -55,12 +55,17 @@ impl Steward {
                 continue;
             }
             let term = self.roster.ledger.known().term;
+            // A steward whose work fails falls silent once. One that is cut off does so again and again.
+            let has_broken_silence =
+                term != seen && silent_seconds / self.beat_seconds() >= BEATS_MISSED_BEFORE_A_CLAIM;
+            was_silent_before =
+                term.number == seen.number && (was_silent_before || has_broken_silence);
             silent_seconds = if term == seen { silent_seconds + 1 } else { 0 };
             seen = term;
             let missed = silent_seconds / self.beat_seconds();
             let is_vacant = missed >= BEATS_MISSED_WHEN_CUT_OFF
                 || (missed >= BEATS_MISSED_BEFORE_A_CLAIM
-                    && !failure.is_recent()
+                    && (was_silent_before || !failure.is_recent())
                     && self.roster.is_well_placed());
             if (is_vacant || seen.steward.is_none()) && self.claim(&seen).await.is_ok() {
                 let term = seen.number + 1;

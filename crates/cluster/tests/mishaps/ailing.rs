@@ -80,6 +80,23 @@ async fn the_office_stops_moving_once_every_gateway_has_failed_in_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_given_way_still_takes_over_from_one_that_is_cut_off() {
+    let site = site_with_a_lost_copy().await;
+    let began = tokio::time::Instant::now();
+    let is_early = move || began.elapsed() < Duration::from_secs(150);
+    let lost_if = |is_lost: bool| if is_lost { LOST } else { 0 };
+    let first = site.gateway_with_delays(move |_, call| lost_if(is_early() && call == "copy"));
+    tokio::spawn(first.keep_watch());
+    wait(5).await;
+    let second = site.gateway_with_delays(move |node, _| lost_if(!is_early() && node < "e"));
+    tokio::spawn(second.keep_watch());
+    for term in [2, 3] {
+        wait(145).await;
+        assert_eq!(site.state().await.term.number, term);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_the_stewards_sweeps_do_not_reach_is_swept_by_another_gateway() {
     for is_wholly_cut in [true, false] {
         let site = Site::without_groups(3, |_| {});
