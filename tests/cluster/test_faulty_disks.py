@@ -123,6 +123,20 @@ def test_uploads_leave_a_gateway_whose_disk_is_stuck(cluster, sky):
         until_health_blames(cluster, "gateway-0")
 
 
+@pytest.mark.parametrize(
+    "cluster", [["--gateways=2", "--working-memory=60", "--collect-after=3"]], indirect=True
+)
+def test_a_gateway_whose_disk_is_dead_no_longer_holds_up_collection(cluster, sky):
+    def spill(_):
+        return sky.sql("SELECT max(ra) FROM t", tables={"t": rows(1_500_000)}).count()
+
+    with disk_fault(cluster, "gateway-0", "stuck"), ThreadPoolExecutor() as pool:
+        assert list(pool.map(spill, range(3))) == [1, 1, 1]
+        sky.drop("stars")
+        cluster.operate("expire", "--before", str(cluster.health()["version"]))
+        eventually(lambda: not any(cluster.folder.rglob("*.pack")), 180, every_seconds=1)
+
+
 def test_a_query_leaves_a_node_whose_reads_hang_though_it_stores_batches(cluster, sky):
     has_begun, is_over = threading.Event(), threading.Event()
 

@@ -19,7 +19,7 @@ use skyweave_ledger::{
     Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version, WriteError,
 };
 use skyweave_protocol::{Connect, Greeting, Hello, Priority};
-use skyweave_store::ClusterId;
+use skyweave_store::{ClusterId, DiskCondition};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::rounds::ROUND;
@@ -221,7 +221,10 @@ impl Roster {
             let followed = async {
                 let state = self.next().await?;
                 *self.last_followed.lock() = Some(Instant::now());
-                if let Some(since) = self.leases.oldest().filter(|&of| state.calendar.is_due(of)) {
+                // A thread that waits for a dead disk would keep its lease for ever.
+                let oldest =
+                    self.leases.oldest().filter(|_| DiskCondition::now().unless_dead().is_ok());
+                if let Some(since) = oldest.filter(|&of| state.calendar.is_due(of)) {
                     self.record(&Entry::Hold(since)).await?;
                 }
                 Ok::<_, Error>(())
