@@ -468,3 +468,21 @@ def test_a_follower_is_led_past_a_table_that_has_become_private(users):
     with pytest.raises(NotFound, match=f"follow since {renamed}$"):
         next(ada.sky.follow(name, since=saved - 1))
     assert next(ada.sky.follow(name, since=renamed)).key == "first"
+
+
+def test_small_batches_that_fit_one_by_one_fit_at_once(cluster):
+    def batch(count):
+        position = {"ra": [33.0] * count, "dec": [12.0] * count}
+        return {"id": list(range(count)), **position, "stamp": [b"x" * 1000] * count}
+
+    # Which batches share a group is a matter of chance, so several users try.
+    for user in map("filler{}".format, range(8)):
+        cluster.operate("quota", user, "--set", "9")
+        token = cluster.token(user, "read,ingest")
+        with skyweave.connect(cluster.description["url"], token=token) as sky:
+            for name in "ab":
+                sky.ingest(f"{user}~{name}", batch(1))
+            rows = batch(300)
+            for sent in [sky.submit(f"{user}~a", rows, key=str(number)) for number in range(12)]:
+                sent.result()
+            assert sky.space().used_bytes == 8 << 20

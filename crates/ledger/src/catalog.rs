@@ -171,7 +171,7 @@ impl Catalog {
     pub(crate) fn retract(&mut self, record: &Record, at: Version) {
         let batch = record.batch.version;
         self.sums.add_retraction(batch, at);
-        self.sizes.iter_mut().for_each(|sizes| sizes.retract(batch));
+        self.sizes.iter_mut().for_each(|sizes| sizes.retract(batch, record.batch.fingerprint.rows));
         self.retracted.insert(batch, at);
         self.withdrawn.insert(batch, record.withdrawn());
         self.history.add_retraction(batch, at, &self.withdrawn);

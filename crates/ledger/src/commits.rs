@@ -11,7 +11,6 @@ use crate::catalogs::taken;
 use crate::groups::InLog;
 use crate::old_rules::Rules;
 use crate::principal::space_of;
-use crate::sizes::Sizes;
 use crate::table_weight::least_bytes_of_table;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Record, Segment, Shape,
@@ -228,8 +227,7 @@ impl Catalogs {
         let catalog = &mut self.by_creation[&id];
         replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
         if self.rules == Rules::Current && space_of(&name).is_some() {
-            let sizes = catalog.sizes.get_or_insert_with(|| Sizes::beside(&catalog.segments));
-            sizes.add(version, bytes, batch.fingerprint.rows);
+            catalog.sizes_mut().add(version, bytes, batch.fingerprint.rows);
         }
         catalog.add(&key, batch);
         for segment in segments {

@@ -98,6 +98,8 @@ pub(crate) struct Room {
     object_bytes: u64,
     /// The space before the group, once a batch has needed it.
     space: Option<Space>,
+    /// How much its catalog could then take without counting for more.
+    prepaid_bytes: u64,
     taken_bytes: u64,
 }
 
@@ -112,8 +114,11 @@ impl Room {
             && commit.author.as_ref().is_some_and(|author| !author.is_operator);
         if is_limited && self.space.is_none() {
             self.space = catalogs.limiting_space(commit.author.as_ref(), &commit.catalog);
+            let catalog = self.space.as_ref().and_then(|_| catalogs.get(&commit.catalog));
+            self.prepaid_bytes = catalog.map_or(0, |catalog| catalog.prepaid_bytes());
         }
-        let so_far = |of: Space| Space { used_bytes: of.used_bytes + self.taken_bytes, ..of };
+        let added = self.taken_bytes.saturating_sub(self.prepaid_bytes);
+        let so_far = |of: Space| Space { used_bytes: of.used_bytes + added, ..of };
         let space = self.space.clone().filter(|_| is_limited).map(so_far);
         let bytes = share(self.log_bytes, commit.fingerprint.rows, self.log_rows);
         InLog { footprint, space, bytes, object_bytes: self.object_bytes }

@@ -5,6 +5,7 @@ use skyweave_error::{Error, Result};
 
 use crate::old_rules::Rules;
 use crate::principal::space_of;
+use crate::sizes::Sizes;
 use crate::table_weight::least_bytes_of_table;
 use crate::{Author, Catalog, Catalogs, EVERYONE, Owner, Version, Versions, check_user_name};
 
@@ -48,6 +49,19 @@ impl Space {
 }
 
 impl Catalog {
+    /// The sizes of its batches, which are kept from now on if they were not.
+    pub(crate) fn sizes_mut(&mut self) -> &mut Sizes {
+        let sizes = self.sizes.take().unwrap_or_else(|| {
+            Sizes::beside(self.bytes_shown(), self.rows_shown(self.totals(), self.last_changed()))
+        });
+        self.sizes.insert(sizes)
+    }
+
+    /// How much it can grow without counting for more than the least that any table does.
+    pub(crate) fn prepaid_bytes(&self) -> u64 {
+        least_bytes_of_table(self.as_owner().layout).saturating_sub(self.bytes_shown())
+    }
+
     fn bytes_shown(&self) -> u64 {
         let retracted = self.stretches_retracted_by(self.last_changed());
         // The bytes and the rows of the segments that have no retracted rows, and of those that may have some.
@@ -66,7 +80,7 @@ impl Catalog {
         }
         let shown = self.rows_shown(self.totals(), self.last_changed());
         match &self.sizes {
-            Some(sizes) => sizes.bytes_shown(shown).clamp(whole.0, whole.0 + mixed.0),
+            Some(sizes) => sizes.bytes_shown().clamp(whole.0, whole.0 + mixed.0),
             None => whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1),
         }
     }
