@@ -48,6 +48,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
+- [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 
 ### Fixed, and checked independently
 
@@ -630,6 +631,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
 - [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
 - [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
+- [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](bug-cut_off_steward_stays_after_another_gave_way.md)
+- [One gateway's stuck disk stopped the collection of garbage on every node](bug-gateways_stuck_disk_stops_all_collection.md)
+- [After narrow batches had been retracted, a space of 10 MiB held 40](bug-small_wide_batches_count_as_narrow.md)
+- [Small batches that fitted their quota were denied if they were sent at once](bug-grouped_batches_that_fit_are_denied.md)
 - [A rename whose call could not be closed raised `Conflict`, and then landed](bug-unsettled_conflict_still_lands.md)
 - [`r / 3600` cut an unsigned radius to four places](bug-unsigned_radius_over_3600_loses_pairs.md)
 - [A visit was refused for a column that had just been added](bug-visit_refused_for_a_column_that_exists.md)

@@ -23,6 +23,7 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
+    "margins_of_small_batches_pass_the_quota",
     "camera_stalls_behind_one_slow_disk",
     "cancelled_match_goes_on_under_its_neighbours_name",
     "count_distinct_of_a_large_join_is_refused",
