@@ -31,7 +31,6 @@ HEAVY = {
     "returning_member_clings_to_a_slow_source",
     "slow_gateways_visit_is_never_stored",
     "steady_slow_link_is_cut_off",
-    "writes_wait_on_one_slow_link_to_the_leader",
 }
 
 

@@ -22,6 +22,7 @@ const LONGEST_HEDGE: Duration = Duration::from_secs(1);
 /// It may be only the first member that is slow. So this often, one request waits no longer than usual.
 const SCOUT_EVERY: Duration = Duration::from_secs(2);
 /// It may be only one member's link that is slow. So this often, one request goes over others too.
+/// A race that is won over a quick link has burdened no slow line, and does not count.
 const RACE_EVERY: Duration = Duration::from_secs(10);
 /// Two members may be slow.
 const COPIES_IN_A_RACE: usize = 3;
@@ -122,11 +123,11 @@ impl Route {
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
             let silence = self.held + hedge() * copies.len().max(1) as u32;
-            let mut next_hedge = silent_since + silence;
+            let (mut next_hedge, mut next_look) = (silent_since + silence, end);
             if let Some(at) = progress.filter(|at| now >= next_hedge && now < *at + LONGEST_HEDGE) {
                 is_racing = is_racing || takes_a_turn(&self.last_race, RACE_EVERY);
                 if !is_racing || copies.len() >= COPIES_IN_A_RACE {
-                    next_hedge = at + LONGEST_HEDGE;
+                    (next_hedge, next_look) = (at + LONGEST_HEDGE, now + HEDGE);
                 }
             }
             let next_copy = if is_winding_up { end } else { next_retry.min(next_hedge) };
@@ -139,7 +140,7 @@ impl Route {
             let (member, reply, waited) = tokio::select! {
                 biased;
                 Some(answered) = copies.next() => answered,
-                () = sleep_until(next_copy) => continue,
+                () = sleep_until(next_copy.min(next_look)) => continue,
             };
             if let Some(copy) = awaited.iter().position(|other| *other == member) {
                 awaited.swap_remove(copy);
@@ -150,7 +151,9 @@ impl Route {
                         .clamp(self.hedge() * 3 / 4, LONGEST_HEDGE);
                     *self.last_answer.lock() = Some((Instant::now(), hedge));
                     if is_racing {
-                        *self.last_race.lock() = Some(Instant::now());
+                        let was_slow =
+                            self.links[member].last_progress().is_some_and(|at| at >= began);
+                        *self.last_race.lock() = (member == first || was_slow).then(Instant::now);
                     }
                     if member != first {
                         self.prefer(member);
@@ -170,5 +173,74 @@ impl Route {
             next_retry = next_retry.min(Instant::now() + PAUSE_AFTER_REFUSAL + backoff);
         };
         Err(Unanswered { reason, is_in_doubt: is_in_doubt || !copies.is_empty() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use async_trait::async_trait;
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::protocol::{Answer, Reply};
+
+    /// Each call takes this many steps, and each step shows as progress.
+    #[derive(Default)]
+    struct Stepping {
+        steps: u32,
+        progress: Mutex<Option<Instant>>,
+        calls: AtomicUsize,
+        answers: AtomicUsize,
+    }
+
+    #[async_trait]
+    impl Link for Stepping {
+        fn name(&self) -> &str {
+            "stepping"
+        }
+
+        async fn call(&self, _: &Request) -> Reply {
+            self.calls.fetch_add(1, SeqCst);
+            for _ in 0..self.steps {
+                sleep(HEDGE / 2).await;
+                *self.progress.lock() = Some(Instant::now());
+            }
+            self.answers.fetch_add(1, SeqCst);
+            Ok(Answer(Said::Piece(None)))
+        }
+
+        fn send(&self, _: Request) {}
+
+        fn last_progress(&self) -> Option<Instant> {
+            *self.progress.lock()
+        }
+    }
+
+    /// Twice sends four requests at once, beginning with the first link each time.
+    async fn two_bursts(steps: [u32; 3]) -> [Arc<Stepping>; 3] {
+        let links = steps.map(|steps| Arc::new(Stepping { steps, ..Stepping::default() }));
+        let route =
+            Route::new(links.iter().map(|link| link.clone() as _).collect(), 0, Duration::ZERO);
+        for _ in 0..2 {
+            route.prefer(0);
+            let burst = (0..4).map(|_| route.ask(Ask::Status, Instant::now() + PATIENCE));
+            assert!(join_all(burst).await.iter().all(Result::is_ok));
+        }
+        links
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_request_waits_for_a_slow_link_beside_a_quick_one() {
+        let links = two_bursts([60, 0, 0]).await;
+        assert_eq!(links.map(|link| link.answers.load(SeqCst)), [0, 8, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_one_request_is_repeated_if_all_links_are_slow() {
+        let links = two_bursts([60, 50, 50]).await;
+        assert_eq!(links.map(|link| link.calls.load(SeqCst)), [8, 1, 1]);
     }
 }
