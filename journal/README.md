@@ -35,6 +35,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
+- [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
@@ -414,6 +415,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)

@@ -12,6 +12,7 @@ mod pace;
 mod running;
 mod saving;
 mod serving;
+mod source;
 mod waiting;
 mod watching;
 

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::source::Source;
 use super::{Core, Member};
 use crate::plan::{Census, Plan};
 use crate::protocol::{Ask, Copy, Excuse, Failure, Pledge, Request, Said, Status};
@@ -200,15 +201,17 @@ impl Member {
         };
         // This is from before the others vouch, so it is refused if anyone is admitted after that.
         let running = census.statuses[source].as_ref().and_then(|status| status.running.as_ref());
-        let old = running.and_then(|running| running.roster.voters.get(place).copied());
+        let roster = &running.ok_or("a member that is running")?.roster;
+        let old = roster.voters.get(place).copied();
+        let source = &mut Source::new(source, ledger, roster.epoch);
         if is_joining {
             self.be_vouched_for(census, ticket.0, own.disk.end.is_none()).await?;
-            if running.is_some_and(|running| own.is_replaced_in(&running.roster.tenancies)) {
+            if own.is_replaced_in(&roster.tenancies) {
                 return Err(advice_to_the_replaced(&self.settings.names[place]));
             }
             self.say("a quorum is running; taking a copy of the ledger");
         }
-        let mut copied = self.copy(source, ledger, ticket).await?;
+        let mut copied = self.copy(source, ticket).await?;
         if let Some(old) = old.filter(|_| is_joining && !copied.0.has(ticket.0)) {
             // A folder that is stopped after its admission must not seem to have missed that turn.
             {
@@ -219,10 +222,10 @@ impl Member {
             self.flush().await?;
             self.core.lock().check(ticket)?;
             let admit = Ask::Admit { place, old, new: ticket.0, occupant: own.occupant };
-            self.ask(source, admit, LONG_PATIENCE)
+            self.ask(source.place, admit, LONG_PATIENCE)
                 .await
                 .map_err(|of| obstacle("the leader", of))?;
-            copied = self.copy(source, ledger, ticket).await?;
+            copied = self.copy(source, ticket).await?;
         }
         let (mut roster, mut index) = copied;
         let has_seat = |roster: &Roster| {
@@ -283,13 +286,8 @@ impl Member {
     }
 
     /// Copies all that `source` has to give. Gives the last index of that, and the roster there.
-    async fn copy(
-        &self,
-        source: usize,
-        ledger: u64,
-        ticket: Ticket,
-    ) -> Result<(Roster, u64), String> {
-        let mut reached = None;
+    async fn copy(&self, source: &mut Source, ticket: Ticket) -> Result<(Roster, u64), String> {
+        let (ledger, mut reached) = (source.ledger, None);
         loop {
             let marks = {
                 let core = &mut *self.core.lock();
@@ -301,8 +299,8 @@ impl Member {
                 marks.chain(reached).chain([log.base.mark]).collect()
             };
             let ask = Ask::Copy { ledger, marks, pledged: ticket.1.map(|pledge| pledge.epoch) };
-            let said = self.ask(source, ask, LONG_PATIENCE).await;
-            let name = &self.settings.names[source];
+            let said = self.ask_for_page(source, ask).await;
+            let name = &self.settings.names[source.place];
             let Said::Copy(copy) = said.map_err(|failure| obstacle(name, failure))? else {
                 return Err(format!("{name} to answer"));
             };

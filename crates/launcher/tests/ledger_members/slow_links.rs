@@ -44,21 +44,25 @@ async fn an_epoch_begins_though_one_members_connections_take_five_seconds_to_ope
 
 /// Has all that goes to or from these addresses share one line of about 1.3 Mbit/s.
 async fn throttle(addresses: impl Iterator<Item = &mut String>) {
+    throttle_to(Duration::from_micros(6), addresses).await;
+}
+
+async fn throttle_to(byte_time: Duration, addresses: impl Iterator<Item = &mut String>) {
     async fn pump(
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
-        line: &Mutex<()>,
+        line: &Mutex<Duration>,
     ) -> io::Result<()> {
         let mut buffer = vec![0; 4096];
         while let bytes @ 1.. = from.read(&mut buffer).await? {
             let turn = line.lock().await;
-            sleep(Duration::from_micros(6) * bytes as u32).await;
+            sleep(*turn * bytes as u32).await;
             drop(turn);
             to.write_all(&buffer[..bytes]).await?;
         }
         Ok(())
     }
-    let line = Arc::new(Mutex::new(()));
+    let line = Arc::new(Mutex::new(byte_time));
     for address in addresses {
         let line = line.clone();
         relay(address, move |caller, target| {
@@ -104,4 +108,18 @@ async fn a_member_copies_the_log_over_a_slow_line() {
     throttle(members.settings[4].members.iter_mut().map(|member| &mut member.peer_address)).await;
     members.start(&[4], false);
     members.until_voting(&ALL).await;
+}
+
+/// A page would take four minutes from member 3, which is the first choice among equals.
+#[tokio::test]
+async fn a_member_leaves_a_source_whose_link_alone_is_slow() {
+    let mut members = with_a_full_page().await;
+    members.kill(&[0, 4]);
+    members.wipe(4);
+    members.append().await;
+    members.read_from(3).await;
+    let address = &mut members.settings[4].members[3].peer_address;
+    throttle_to(Duration::from_micros(250), [address].into_iter()).await;
+    members.start(&[4], false);
+    members.until_voting(&[4]).await;
 }
