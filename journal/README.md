@@ -35,6 +35,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
+- [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
@@ -44,6 +45,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
+- [`as_text` does not settle a column that a later file fills with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
+- [Parquet files with INT96 times can clash as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
+- [A later folder of files with different epochs is refused](bug-later_folder_loses_its_files_epochs.md)
+- [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
@@ -415,6 +420,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
+- [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
@@ -873,6 +880,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Real files, against astropy's reading](0590-real-files-against-astropy.md)
 - [When the steward gives way](0550-when-the-steward-gives-way.md)
 - [A slow node in the steward's rounds](0551-a-slow-node-in-the-stewards-rounds.md)
+- [A long turn for a batch that comes back](0610-a-long-turn-for-a-batch-that-comes-back.md)
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
 - [Checking the members again](0501-checking-the-members-again.md)
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)

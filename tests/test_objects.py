@@ -268,3 +268,18 @@ def test_objects_last_through_flushes_expiry_and_a_restore(tmp_path):
     with skyweave.open(tmp_path / "second") as sky:
         stored = sky.sql("SELECT id, object_id FROM night ORDER BY id").to_arrow()
     assert stored.columns == pa.concat_tables(expected[1:]).columns
+
+
+def test_the_limit_on_a_batchs_size_counts_only_what_was_sent(sky, name):
+    def table_of(columns):
+        values = np.random.default_rng(0).random((columns, 1_000_000), dtype=np.float32)
+        names = ["ra", "dec", *(f"flux_{number}" for number in range(columns - 2))]
+        return pa.table([np.arange(1_000_000, dtype=np.int32), *(3 * values)], ["id", *names])
+
+    within = table_of(15).append_column("flags", [np.zeros(1_000_000, np.int16)])
+    assert 62 << 20 < within.nbytes < 64 << 20
+    assert sky.ingest(name, within, associate=0.01, timeout=300).rows == 1_000_000
+    assert sky.search(name, where="object_id > 0").count() == 1_000_000
+    with pytest.raises(skyweave.InvalidInput, match="64 MiB"):
+        sky.ingest(f"{name}_wide", table_of(17), associate=0.01, timeout=300)
+    sky.drop(name)

@@ -28,7 +28,6 @@ HEAVY = {
     "cancelled_match_goes_on_under_its_neighbours_name",
     "count_distinct_of_a_large_join_is_refused",
     "retractions_grow_for_ever",
-    "slow_gateways_visit_is_never_stored",
     "steady_slow_link_is_cut_off",
 }
 

@@ -21,7 +21,7 @@ pub struct Turn {
     pub catalog: String,
     /// Where their rows are.
     pub spots: Spots,
-    /// Whoever has waited this long for it may end it, because its gateway may have died.
+    /// Whoever has waited this long for it may end it. Each renewal changes this a little.
     pub patience: Duration,
 }
 
@@ -32,7 +32,12 @@ pub struct Turns(Vector<(Epoch, Turn)>);
 impl Turns {
     /// Whether `turn` is in the queue.
     pub fn has(&self, turn: &Turn) -> bool {
-        self.0.iter().any(|(_, other)| other.id == turn.id)
+        self.get(turn.id).is_some()
+    }
+
+    /// The turn with this `id`, as it was last asked for.
+    pub fn get(&self, id: u128) -> Option<&Turn> {
+        self.0.iter().map(|(_, turn)| turn).find(|turn| turn.id == id)
     }
 
     /// The first that `turn` must wait for. One that is not in the queue comes after all that are.
@@ -41,9 +46,11 @@ impl Turns {
         earlier.find(|other| other.catalog == turn.catalog && other.spots.are_near(&turn.spots))
     }
 
+    /// A turn that is asked for again keeps its place.
     pub(crate) fn ask(&mut self, turn: Turn, now: Epoch) {
-        if !self.has(&turn) {
-            self.0.push_back((now, turn));
+        match self.0.iter().position(|(_, other)| other.id == turn.id) {
+            Some(place) => self.0[place] = (now, turn),
+            None => self.0.push_back((now, turn)),
         }
         if self.0.len() > MOST_TURNS {
             self.0.pop_front();

@@ -87,3 +87,55 @@ async fn a_long_search_for_objects_is_listed_and_its_batch_is_not_stored_if_it_i
     sleep(Duration::from_secs(60)).await;
     assert!(gateway.receipt("night".into(), "costly".into()).await.unwrap().is_none());
 }
+
+/// Sends a batch to one gateway again and again until it is stored, as a client with no other does.
+async fn insist(gateway: std::sync::Arc<impl Service>) {
+    while let Err(error) = try_sending(gateway.clone(), "far", 1).await {
+        assert!(matches!(error, Error::Unavailable(_)), "{error}");
+    }
+}
+
+/// Founds an object every two seconds. Gives how many seconds each batch waited that waited at all.
+async fn waits_of_a_quick_sender(site: &Site) -> Vec<u64> {
+    let mut waits = Vec::new();
+    for rows in 2..=ROWS {
+        let began = Instant::now();
+        send(site.gateway(), &format!("quick-{rows}"), rows).await;
+        waits.extend(Some(began.elapsed().as_secs()).filter(|seconds| *seconds > 0));
+        sleep(Duration::from_secs(2)).await;
+    }
+    waits
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_only_gateway_is_slow_is_stored_and_others_wait_for_one_attempt() {
+    for seconds in [5, 12, 25] {
+        let site = Site::new();
+        send(site.gateway(), "quick-1", 1).await;
+        let delay_ms = move |_: &str, call: &str| if call == "stage" { 1000 * seconds } else { 0 };
+        let insisting = tokio::spawn(insist(site.gateway_with_delays(delay_ms)));
+        let waits = waits_of_a_quick_sender(&site).await;
+        assert!(insisting.is_finished(), "an attempt of {seconds} s never succeeded");
+        insisting.await.unwrap();
+        assert!(matches!(waits[..], [wait] if wait <= seconds + 1), "{waits:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_waits_for_a_batch_that_no_turn_is_long_enough_for() {
+    let site = Site::new();
+    send(site.gateway(), "quick-1", 1).await;
+    let crawling = site.gateway_with_delays(|_, call| if call == "stage" { 40_000 } else { 0 });
+    tokio::spawn(insist(crawling));
+    assert_eq!(waits_of_a_quick_sender(&site).await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_turn_ends_within_seconds_if_its_gateway_has_died() {
+    let (site, patience) = (Site::new(), Duration::from_secs(30));
+    send(site.gateway(), "first", 1).await;
+    let spots = Spots::of(&[Position::new(1.0, 1.0).unwrap().key()], Radius::USUAL_MARGIN);
+    site.append(&Entry::AskTurn(Turn { id: 1, catalog: "night".into(), spots, patience })).await;
+    site.gateway().version().await.unwrap();
+    assert_eq!(waits_of_a_quick_sender(&site).await, [4]);
+}

@@ -34,6 +34,10 @@ use crate::gateway::sorting::Sorted;
 /// A batch must fit in one segment, together with the rest of its group.
 const MOST_BYTES: usize = 64 << 20;
 
+/// That limit is on what was sent. Each row has since been given a key, a place and an object, of
+/// 8 bytes each. Its id and its position may each have been widened by as much.
+const MOST_ADDED_BYTES_PER_ROW: usize = 40;
+
 /// What the batches of a group have in common.
 #[derive(Clone)]
 struct Terms {
@@ -97,8 +101,8 @@ impl Gateway {
         target: &Target,
     ) -> Result<(usize, Vec<Cell>)> {
         let bytes = sorted.runs.iter().map(Run::bytes).sum();
-        check_rows(sorted.fingerprint.rows as usize)?;
-        if bytes > MOST_BYTES {
+        let rows = check_rows(sorted.fingerprint.rows as usize)?;
+        if bytes > MOST_BYTES + rows * MOST_ADDED_BYTES_PER_ROW {
             return Err(too_large());
         }
         if matches!(target, Target::Like(_)) {
@@ -151,8 +155,7 @@ impl Gateway {
     ) -> Result<Option<Committed>> {
         let (mut rows, mut count) = (self.rows_of(members).await?, members.len());
         let spots = Spots::of(keys_in(&rows, &terms.layout), terms.radius);
-        let mut contender =
-            Contender::enter(self, &members[0].commit.catalog, spots, rows.num_rows()).await;
+        let mut contender = Contender::enter(self, members, spots).await;
         loop {
             contender.await_turn().await?;
             members.retain(|member| !member.verdict.is_closed());
@@ -172,7 +175,7 @@ impl Gateway {
                 0 => return Ok(None),
                 left if left < count => {}
                 _ if refusal == group_is_divided() => return Err(refusal),
-                _ => contender.note_defeat()?,
+                _ => contender.note_defeat(members)?,
             }
         }
     }

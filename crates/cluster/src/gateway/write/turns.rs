@@ -5,20 +5,23 @@
 //! quick ones for ever. So one that has been kept back for long joins
 //! [a queue](skyweave_ledger::Turns) in the ledger, and later groups wait for it.
 //!
-//! They wait only as long as a sound gateway could need. A group that is too slow for that is
-//! refused, so that its senders try another gateway.
+//! At first they wait only as long as a sound gateway could need. A group that is too slow for that is
+//! refused, so that its senders try another gateway. A batch that comes back has found no better one,
+//! and gets a long turn. See journal/0610-a-long-turn-for-a-batch-that-comes-back.md.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Entry, Spots, Turn};
+use skyweave_ledger::{Entry, Fingerprint, Spots, Turn};
 use skyweave_protocol::Priority;
 use skyweave_store::fresh_id;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::group::Member;
 use crate::gateway::Gateway;
 use crate::roster::Roster;
 
@@ -32,26 +35,54 @@ const TIME_BEFORE_QUEUING: Duration = Duration::from_secs(1);
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const ATTEMPTS_IN_A_TURN: u32 = 4;
 
-/// But they never wait longer than this, and so much for each of its rows.
+/// But they wait no longer than this, and so much for each of its rows.
 const MOST_PATIENCE: Duration = Duration::from_secs(4);
 const MOST_PATIENCE_PER_ROW: Duration = Duration::from_micros(15);
+
+/// Or this long, for a batch that has come back.
+const LONG_TURN: Duration = Duration::from_secs(30);
+
+/// A gateway says this often that it still needs its turn. Others end one of which they hear nothing.
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+const MOST_SILENCE: Duration = Duration::from_secs(4);
+
+const MOST_BATCHES_REMEMBERED: usize = 4096;
 
 /// A group is refused once it has lost so many attempts that it could not have made in a turn.
 const MOST_OVERRUNS: u32 = 2;
 
 const LEAST_TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 
-/// This gateway's groups that are under way or waiting, oldest first, each with the sign of its end.
+/// What one gateway knows of its own groups.
 #[derive(Default)]
-pub(super) struct LocalTurns(Mutex<Vec<(Turn, CancellationToken)>>);
+pub(super) struct LocalTurns {
+    /// Those that are under way or waiting, oldest first, each with the sign of its end.
+    groups: Mutex<Vec<(Turn, CancellationToken)>>,
+    /// The latest batches that it has sent away, and for which a long turn would do.
+    sent_away: Mutex<VecDeque<Fingerprint>>,
+}
 
 impl LocalTurns {
+    fn note_sent_away(&self, members: &[Member]) {
+        let mut all = self.sent_away.lock();
+        members.iter().for_each(|member| all.push_front(member.commit.fingerprint));
+        all.truncate(MOST_BATCHES_REMEMBERED);
+    }
+
+    /// Whether any of these had been sent away. That is then forgotten.
+    fn take_back(&self, members: &[Member]) -> bool {
+        let mut all = self.sent_away.lock();
+        let before = all.len();
+        all.retain(|sent| members.iter().all(|member| member.commit.fingerprint != *sent));
+        all.len() < before
+    }
+
     /// Waits for all the earlier ones that are near `turn`. It lasts until the guard is dropped.
     async fn take(&self, turn: &Turn) -> DropGuard {
         let ended = CancellationToken::new();
         let guard = ended.clone().drop_guard();
         let earlier = {
-            let mut all = self.0.lock();
+            let mut all = self.groups.lock();
             all.retain(|(_, ended)| !ended.is_cancelled());
             let earlier = all.clone();
             all.push((turn.clone(), ended));
@@ -68,9 +99,11 @@ impl LocalTurns {
 }
 
 /// A group that has no rival in its own gateway, from its first attempt until its last.
-pub(super) struct Contender {
+pub(super) struct Contender<'a> {
     pub(super) turn: Turn,
-    roster: Arc<Roster>,
+    roster: &'a Arc<Roster>,
+    local_turns: &'a LocalTurns,
+    has_come_back: bool,
     setbacks: u32,
     overruns: u32,
     longest_turn: Duration,
@@ -81,19 +114,30 @@ pub(super) struct Contender {
     _local_turn: DropGuard,
 }
 
-impl Contender {
-    /// Waits for the gateway's earlier groups of `catalog` that are near these `spots`, which have so many `rows`.
-    pub(super) async fn enter(gateway: &Gateway, catalog: &str, spots: Spots, rows: usize) -> Self {
-        let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
-        let turn = Turn { id, catalog, spots, patience: LEAST_PATIENCE };
-        let _local_turn = gateway.writing.turns.take(&turn).await;
-        let (roster, entered) = (gateway.roster.clone(), Instant::now());
+impl<'a> Contender<'a> {
+    /// Waits for the gateway's earlier groups that are near the `spots` of these `members`.
+    pub(super) async fn enter(gateway: &'a Gateway, members: &[Member], spots: Spots) -> Self {
+        let (id, catalog) = (fresh_id().as_u128(), members[0].commit.catalog.clone());
+        let local_turns = &gateway.writing.turns;
+        let has_come_back = local_turns.take_back(members);
+        let rows: u64 = members.iter().map(|member| member.commit.fingerprint.rows).sum();
+        // An embedded store has no other gateway to send them to.
+        let longest_turn = match has_come_back || gateway.opening.get().is_some() {
+            true => LONG_TURN,
+            false => MOST_PATIENCE + MOST_PATIENCE_PER_ROW * rows as u32,
+        };
+        let patience = if has_come_back { LONG_TURN } else { LEAST_PATIENCE };
+        let turn = Turn { id, catalog, spots, patience };
+        let _local_turn = local_turns.take(&turn).await;
+        let entered = Instant::now();
         Self {
             turn,
-            roster,
+            roster: &gateway.roster,
+            local_turns,
+            has_come_back,
             setbacks: 0,
             overruns: 0,
-            longest_turn: MOST_PATIENCE + MOST_PATIENCE_PER_ROW * rows as u32,
+            longest_turn,
             entered,
             attempt_began: entered,
             leaving: None,
@@ -102,13 +146,15 @@ impl Contender {
     }
 
     /// Notes that a rival has founded objects nearby since its last attempt began, and fails if it should give up.
-    pub(super) fn note_defeat(&mut self) -> Result<()> {
+    pub(super) fn note_defeat(&mut self, members: &[Member]) -> Result<()> {
         let took = self.attempt_began.elapsed();
         self.setbacks += 1;
-        self.overruns += u32::from(self.leaving.is_some() && took > self.longest_turn);
+        self.overruns += u32::from(took > self.longest_turn);
         self.turn.patience = self.longest_turn.min(LEAST_PATIENCE + ATTEMPTS_IN_A_TURN * took);
         if self.overruns < MOST_OVERRUNS {
             return Ok(());
+        } else if took < LONG_TURN {
+            self.local_turns.note_sent_away(members);
         }
         Err(Error::Unavailable(format!(
             "the gateway needs {took:.0?} to find the batch's objects, and other senders keep adding \
@@ -122,8 +168,12 @@ impl Contender {
             let turns = self.roster.ledger.known().turns;
             let is_starving = self.setbacks >= SETBACKS_BEFORE_QUEUING
                 && self.entered.elapsed() >= TIME_BEFORE_QUEUING;
-            if is_starving && !turns.has(&self.turn) {
+            if (is_starving || self.has_come_back) && !turns.has(&self.turn) {
                 self.join_queue().await?;
+                if self.has_come_back {
+                    // A rival that is under way already would cost it a whole attempt.
+                    sleep(LEAST_PATIENCE).await;
+                }
             } else if let Some(ahead) = turns.ahead_of(&self.turn) {
                 self.outwait(ahead).await?;
                 self.setbacks += 1;
@@ -141,7 +191,7 @@ impl Contender {
             let ended = CancellationToken::new();
             let guard = ended.clone().drop_guard();
             Priority::current().runtime().spawn(async move {
-                ended.cancelled().await;
+                keep_renewing(&roster, turn.clone(), &ended).await;
                 // A commit ends its own turn. If this fails, those who wait will end it.
                 if roster.ledger.known().turns.has(&turn) {
                     let _ = roster.record(&Entry::EndTurn(turn.id)).await;
@@ -152,20 +202,34 @@ impl Contender {
         self.roster.record(&Entry::AskTurn(self.turn.clone())).await.map(drop)
     }
 
-    /// Waits until the turn `ahead` has ended, and ends it if that takes too long.
+    /// Waits until the turn `ahead` has ended. It ends that itself if it takes too long, or is not renewed.
     async fn outwait(&self, ahead: &Turn) -> Result<()> {
-        let ends = async {
-            while self.roster.next().await?.turns.has(ahead) {
-                sleep(LEAST_TIME_BETWEEN_LOOKS).await;
-                if !self.roster.ledger.known().turns.has(ahead) {
-                    break;
+        let deadline = Instant::now() + ahead.patience;
+        let patience = || Some(self.roster.ledger.known().turns.get(ahead.id)?.patience);
+        while let last @ Some(_) = patience() {
+            let news = async {
+                while patience() == last {
+                    self.roster.next().await?;
+                    sleep(LEAST_TIME_BETWEEN_LOOKS).await;
                 }
+                Ok::<_, Error>(())
+            };
+            match timeout_at(deadline.min(Instant::now() + MOST_SILENCE), news).await {
+                Ok(heard) => heard?,
+                Err(_) => return self.roster.record(&Entry::EndTurn(ahead.id)).await.map(drop),
             }
-            Ok::<_, Error>(())
-        };
-        match timeout(ahead.patience, ends).await {
-            Ok(ended) => ended,
-            Err(_) => self.roster.record(&Entry::EndTurn(ahead.id)).await.map(drop),
+        }
+        Ok(())
+    }
+}
+
+/// Shows that the gateway of `turn` is alive, for as long as that is in the queue and has not `ended`.
+async fn keep_renewing(roster: &Roster, mut turn: Turn, ended: &CancellationToken) {
+    while timeout(RENEW_EVERY, ended.cancelled()).await.is_err() {
+        if let Some(queued) = roster.ledger.known().turns.get(turn.id).map(|of| of.patience) {
+            // Any change will do.
+            turn.patience = queued.saturating_sub(Duration::from_micros(1));
+            let _ = roster.record(&Entry::AskTurn(turn.clone())).await;
         }
     }
 }
