@@ -42,7 +42,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A failed restore multiplies the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
-- [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [`as_text` does not settle a column that a later file fills with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
@@ -420,6 +419,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
+- [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)

@@ -1,11 +1,14 @@
 # A cancelled batch's matches go on beside those of its group
 
-**This is open.** It has not been fixed yet.
-
 **Found by** an independent tester of [the fix for such matches](bug-small_batchs_matches_outlive_their_call.md).
 
-**How it shows.** A batch with 50 costly tables is cancelled, in a group whose other batches want 60 cheap ones. The nodes are still busy eight seconds later, and the cheap batches still wait.
+**How it showed.** A batch with 50 costly tables is cancelled, in a group whose other batches want 60 cheap ones. The nodes are still busy eight seconds later, and the cheap batches still wait.
 
 **Cause.** `cluster/src/gateway/write/group_matches.rs` goes on until half of the tables are no longer wanted, whatever each of them costs.
 
-**Test.** [`cancelled_match_goes_on_under_its_neighbours_name.py`](../tests/known_issues/cancelled_match_goes_on_under_its_neighbours_name.py), which is expected to fail.
+**Fix.** The count of tables was a guess at their cost, and is gone. Once any sender has left, the match has a second to end. It is then begun again for those who remain, without the rows and tables of the others.
+That second doubles each time, up to eight. We did not fall back on matching each batch alone, because in an overload one lost sender would then multiply the calls of a whole group.
+
+**Test.** `a_groups_long_match_is_begun_again_without_any_one_batch_whose_sender_has_gone` in `crates/cluster/tests/mishaps/groups.rs`. In the tester's scene, the nodes now fall idle and the cheap batches get their receipts.
+
+**Cost.** A gateway keeps a group's rows until its match has ended. If that match takes over two seconds and a sender leaves, the work done for the others is done again.

@@ -24,8 +24,6 @@ BUGS = sorted(
 )
 HEAVY = {
     "margins_of_small_batches_pass_the_quota",
-    "camera_stalls_behind_one_slow_disk",
-    "cancelled_match_goes_on_under_its_neighbours_name",
     "count_distinct_of_a_large_join_is_refused",
     "retractions_grow_for_ever",
     "steady_slow_link_is_cut_off",

@@ -61,6 +61,8 @@ pub struct Patience {
     pub while_busy: Duration,
     /// How long a call may take that has next to nothing to [store](Self::storing).
     pub to_store: Duration,
+    /// How much longer it may take for each megabyte.
+    pub per_megabyte: Duration,
 }
 
 impl Patience {
@@ -70,6 +72,8 @@ impl Patience {
         at_most: Duration::MAX,
         while_busy: Duration::ZERO,
         to_store: Duration::from_secs(1),
+        // During a bulk load, many share a node's link.
+        per_megabyte: Duration::from_secs(2),
     };
 
     /// For a call of a visit that is small, so that making it twice costs next to nothing.
@@ -83,10 +87,10 @@ impl Patience {
     pub const LONG: Self = Self { silence: Duration::from_secs(4), ..Self::BRIEF };
 
     /// The same, for a call that has `bytes` to store. A node that answers pings is slow only after
-    /// [a while](Self::to_store), and two seconds more for each megabyte: during a bulk load, many share its link.
+    /// [a while](Self::to_store), and [more for each megabyte](Self::per_megabyte).
     #[must_use]
     pub fn storing(self, bytes: u64) -> Self {
-        Self { at_most: self.to_store + Duration::from_micros(2 * bytes), ..self }
+        Self { at_most: self.to_store + self.per_megabyte.mul_f64(bytes as f64 / 1e6), ..self }
     }
 }
 

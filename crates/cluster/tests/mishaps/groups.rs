@@ -1,6 +1,7 @@
 //! Small batches share a file and an entry, and each is still answered by itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
@@ -213,4 +214,61 @@ async fn senders_are_slowed_and_then_refused_until_a_long_or_large_tail_has_been
         site.ingest("last", stars()).await.unwrap();
         assert_eq!(site.read("stars").await, Ok(12 * ROWS));
     }
+}
+
+/// Nearly a megabyte, as one of a camera's groups has.
+fn wide_pile() -> Rows {
+    let ones = Arc::new(Float64Array::from(vec![1.0; 1000])) as ArrayRef;
+    let names = ["ra".into(), "dec".into()].into_iter().chain((0..110).map(|of| format!("c{of}")));
+    let ids = ("id".into(), Arc::new(Int64Array::from_iter_values(0..1000)) as ArrayRef);
+    let batch =
+        RecordBatch::try_from_iter(names.map(|name| (name, ones.clone())).chain([ids])).unwrap();
+    let heading = Heading { schema: batch.schema(), names: Default::default() };
+    Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_group_soon_leaves_a_slow_holder_if_such_groups_are_usually_quick() {
+    let (site, slow) = (Site::of(5, |_| {}), Arc::new(parking_lot::Mutex::new("")));
+    let named = slow.clone();
+    let gateway = site.gateway_with_delays(move |node, call| match call {
+        "stage" if node == *named.lock() => 4000,
+        "stage" => 20,
+        _ => 0,
+    });
+    for (key, node) in ["", "", "", "a", "b", "c", "d", "e"].into_iter().enumerate() {
+        *slow.lock() = node;
+        let (ingest, began) = (Ingest::new("night", key.to_string()), Instant::now());
+        gateway.clone().ingest(ingest, wide_pile()).await.unwrap().gather().await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+        sleep(Duration::from_secs(20)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_groups_long_match_is_begun_again_without_any_one_batch_whose_sender_has_gone() {
+    let (site, is_costly) = (site(|_| {}).await, Arc::new(AtomicBool::new(true)));
+    let takes_long = is_costly.clone();
+    let gateway = site.gateway_with_delays(move |_, call| match call {
+        "stage" => 5,
+        "answer" if takes_long.load(Relaxed) => 600_000,
+        _ => 0,
+    });
+    let begin = async |key: &str, rows: usize| {
+        sleep(Duration::from_millis(1)).await;
+        let matches = [Match::all_pairs("stars", Radius::from_arcsec(1.0).unwrap())].into();
+        let ingest = Ingest { matches, as_of: Version(2), ..Ingest::new("night", key) };
+        gateway.clone().ingest(ingest, pile(rows, 1.0)).await.unwrap()
+    };
+    let lead = |key| gateway.clone().ingest(Ingest::new("night", key), pile(1, 1.0));
+    lead("first").await.unwrap();
+    let (_, costly, a, b) =
+        tokio::join!(lead("ahead"), begin("costly", 9), begin("a", 1), begin("b", 2));
+    sleep(Duration::from_millis(100)).await;
+    is_costly.store(false, Relaxed);
+    drop(costly);
+    let began = Instant::now();
+    let found = [a.gather().await, b.gather().await].map(|receipt| pairs(&receipt.unwrap()));
+    assert_eq!(found, [100, 200]);
+    assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
 }

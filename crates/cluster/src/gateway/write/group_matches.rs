@@ -21,7 +21,7 @@ use skyweave_ledger::{
 use skyweave_query::{Carried, PIECE_BYTES, Plan};
 use skyweave_store::{batch_bytes, nameless};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::together::{Left, Matching};
 use crate::gateway::Gateway;
@@ -39,6 +39,9 @@ const MOST_BYTES_EXPECTED: usize = 4 * PIECE_BYTES;
 
 /// A match that takes no longer than this is not worth stopping.
 pub(super) const BRIEF_MATCH: Duration = Duration::from_secs(1);
+
+/// The longest that a match goes on for a batch whose sender has gone.
+const LONGEST_GRACE: Duration = Duration::from_secs(8);
 
 /// One table of a batch's receipt, if its group finds it.
 pub(super) type SharedPairs = oneshot::Receiver<RecordBatch>;
@@ -134,32 +137,41 @@ fn deal_out(
     Ok(())
 }
 
-/// Ends once a long match has lost the senders of half its `tables`. Any others are then better off
-/// with matches of their own, which end with their calls.
-async fn deserted(tables: &mut [Askers]) {
+/// Ends once a long match has lost all the senders of its `tables`, or lost one of them `grace` ago.
+/// Nothing tells what each table costs, so any that is no longer wanted may be the costly one.
+async fn deserted(tables: &mut [(Match, Askers)], grace: Duration) {
     sleep(BRIEF_MATCH).await;
-    let half = tables.len().div_ceil(2);
-    let each = FuturesUnordered::from_iter(tables.iter_mut().map(all_gone));
-    each.take(half).count().await;
-}
-
-async fn all_gone(askers: &mut Askers) {
-    for asker in askers.values_mut() {
-        asker.closed().await;
+    let mut each = FuturesUnordered::new();
+    for (_, askers) in tables {
+        each.extend(askers.values_mut().map(oneshot::Sender::closed));
     }
+    each.next().await;
+    let _ = timeout(grace, each.count()).await;
 }
 
 impl Gateway {
     /// Finds what it can of a group's pairs. `state` has the group.
-    pub(super) async fn match_group(self: &Arc<Self>, group: GroupMatches, state: &State) {
-        if let Err(error) = self.try_matching_group(group, state).await {
-            tracing::warn!(%error, "the batches of a group are matched one by one");
+    pub(super) async fn match_group(self: &Arc<Self>, mut group: GroupMatches, state: &State) {
+        // This doubles, so that senders who leave one by one do not keep the rest from their pairs.
+        let mut grace = BRIEF_MATCH;
+        while !group.wanted.is_empty() {
+            if let Err(error) = self.try_matching_group(&mut group, state, grace).await {
+                tracing::warn!(%error, "the batches of a group are matched one by one");
+            }
+            grace = LONGEST_GRACE.min(2 * grace);
         }
     }
 
-    async fn try_matching_group(&self, mut group: GroupMatches, state: &State) -> Result<()> {
+    /// Takes the tables that `group` wants, and puts them back only if it is [`deserted`].
+    async fn try_matching_group(
+        &self,
+        group: &mut GroupMatches,
+        state: &State,
+        grace: Duration,
+    ) -> Result<()> {
         let mut all = std::mem::take(&mut group.wanted);
-        all.retain(|(_, askers)| !askers.values().all(oneshot::Sender::is_closed));
+        all.iter_mut().for_each(|(_, askers)| askers.retain(|_, asker| !asker.is_closed()));
+        all.retain(|(_, askers)| !askers.is_empty());
         all.retain(|(wanted, _)| wanted.catalog != group.catalog || !group.has_retraction);
         // Each batch sees another number of rows in its own catalog, and so another density.
         all.retain(|(of, _)| {
@@ -177,7 +189,7 @@ impl Gateway {
         let mut room_bytes = MOST_BYTES_EXPECTED;
         for (wanted, askers) in all {
             let asked = (&wanted, Vec::from_iter(askers.keys().copied()));
-            match self.plan_match(&group, asked, &mut lefts, (state, &ticket)).await {
+            match self.plan_match(group, asked, &mut lefts, (state, &ticket)).await {
                 Ok(None) => {}
                 Ok(Some(matching)) => {
                     // A table that does not fit is found again by each batch, so it is best not begun.
@@ -186,22 +198,24 @@ impl Gateway {
                         && let Some(rest) = room_bytes.checked_sub(matching.expected_bytes())
                     {
                         room_bytes = rest;
-                        planned.push((matching, askers));
+                        planned.push((matching, (wanted, askers)));
                     }
                 }
                 Err(error) => tracing::debug!(%error, "cannot plan a group's match"),
             }
         }
-        drop(group);
-        let (matchings, mut askers): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
+        let (matchings, mut tables): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
         let (answers, _room) = tokio::select! {
             biased;
             answered = self.match_together(matchings) => answered?,
-            () = deserted(&mut askers) => return Ok(()),
+            () = deserted(&mut tables, grace) => {
+                group.wanted = tables;
+                return Ok(());
+            }
         };
         let mut dealt = HashMap::new();
         let mut whole =
-            answers.into_iter().zip(askers).filter_map(|(pairs, of)| Some((pairs?, of)));
+            answers.into_iter().zip(tables).filter_map(|(pairs, (_, of))| Some((pairs?, of)));
         whole.try_for_each(|(pairs, askers)| deal_out(pairs, askers, &mut dealt))
     }
 

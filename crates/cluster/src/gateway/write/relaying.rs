@@ -38,25 +38,30 @@ const LEAST_PATIENCE_AFTER_A_FAILURE: Duration = Duration::from_millis(100);
 pub(super) struct Relaying {
     /// When to try again, if the last relay failed and no node was found to blame.
     rest_ends: Mutex<Option<Instant>>,
-    /// How long the last few groups took to store, each in the attempt that succeeded.
-    usual: Mutex<Option<Duration>>,
+    /// How long the last few groups took to store, each in the attempt that succeeded, and their bytes.
+    usual: Mutex<Option<(Duration, u64)>>,
 }
 
 impl Relaying {
     /// How long a group usually takes to store.
     pub(super) fn usual(&self) -> Duration {
-        self.usual.lock().unwrap_or_default()
+        self.usual.lock().unwrap_or_default().0
     }
 
     fn patience(&self, least: Duration) -> Patience {
-        let Some(usual) = *self.usual.lock() else { return Patience::BRIEF };
-        let to_store = (TIMES_THE_USUAL * usual).clamp(least, MOST_PATIENCE);
-        Patience { to_store, ..Patience::BRIEF }
+        let Some((usual, bytes)) = *self.usual.lock() else { return Patience::BRIEF };
+        let slow = TIMES_THE_USUAL * usual;
+        Patience {
+            to_store: slow.clamp(least, MOST_PATIENCE),
+            per_megabyte: slow.mul_f64(1e6 / bytes.max(1) as f64).min(Patience::BRIEF.per_megabyte),
+            ..Patience::BRIEF
+        }
     }
 
-    fn note(&self, took: Duration) {
-        let mut usual = self.usual.lock();
-        *usual = Some(usual.map_or(took, |usual| (3 * usual + took) / 4));
+    fn note(&self, took: Duration, logs: &[Segment]) {
+        let (mut usual, bytes) = (self.usual.lock(), logs.iter().map(|log| log.bytes).sum());
+        let (usual_time, usual_bytes) = usual.unwrap_or((took, bytes));
+        *usual = Some(((3 * usual_time + took) / 4, (3 * usual_bytes + bytes) / 4));
     }
 }
 
@@ -79,7 +84,7 @@ impl Gateway {
             let (logs, staging, state) = begin();
             match self.relay(&staging, logs, &state, &direct.seal).await {
                 Ok(Some(logs)) => {
-                    relaying.note(began.elapsed());
+                    relaying.note(began.elapsed(), &logs);
                     *rest_ends.lock() = None;
                     return Ok((staging, logs));
                 }
@@ -116,7 +121,7 @@ impl Gateway {
             staged.iter().flat_map(|log| &log.holders).all(|holder| holder.node != node)
         });
         if left_out.is_empty() || began.elapsed() < patience.to_store.min(patience.silence) {
-            relaying.note(began.elapsed());
+            relaying.note(began.elapsed(), &staged);
             return Ok(staged);
         }
         for node in left_out {
