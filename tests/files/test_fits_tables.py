@@ -143,3 +143,10 @@ def test_a_file_with_fewer_extensions_than_it_declares_is_refused(select, tmp_pa
     with pytest.raises(InvalidInput, match="NEXTEND says 2"):
         select(path).to_arrow()
     assert len(skyweave.match(path, {"ra": [0.0], "dec": [0.0]}, 1, hdu=1, keep="left")) == 3
+
+
+def test_booleans_that_are_written_as_bytes_do_not_become_nulls(select, tmp_path):
+    Table({"flag": [True, False, True, True]}).write(path := tmp_path / "a.fits")
+    path.write_bytes(path.read_bytes().replace(b"TFTT", b"\1\0\1\1"))
+    with pytest.raises(InvalidInput, match=r"`flag` of .* has 1 and 0 for T and F"):
+        select(path).to_arrow()

@@ -163,7 +163,14 @@ impl Column {
         Ok(())
     }
 
-    pub(super) fn finish(&self, mut values: Packed) -> Result<ArrayRef> {
+    pub(super) fn finish(&self, mut values: Packed, file: &InputFile) -> Result<ArrayRef> {
+        if self.letter == 'L' && values.bytes.contains(&1) {
+            return Err(invalid!(
+                "the column `{}` of {file} has 1 and 0 for T and F, as astropy once wrote them, but in \
+                 FITS that 0 is a null; read it with astropy, and write it again",
+                self.field.name()
+            ));
+        }
         if let Scaling::OtherSign = self.scaling {
             values.flip_signs(self.shape.element);
         }

@@ -240,7 +240,7 @@ impl Part {
                 })
             })?;
             for (column, values) in chosen {
-                columns.push(column.finish(values)?);
+                columns.push(column.finish(values, &self.file)?);
             }
         }
         assemble(&selection.schema, columns, rows)
