@@ -55,6 +55,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
+- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
 
 ### Fixed, and checked independently
 
@@ -575,12 +576,14 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [Units in comments were passed over](bug-units_in_comments_are_passed_over.md)
+- [A later CSV with the name 1.10 was refused](bug-later_csv_with_name_1_10_is_refused.md)
+- [An export's mark outlived a statement](bug-exports_mark_outlives_a_statement.md)
 - [Booleans that an older astropy wrote became nulls](bug-booleans_as_bytes_become_nulls.md)
 - [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
-- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
 - [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
 - [An id lost its plus sign](bug-signed_id_loses_its_plus.md)
 - [A column of names accounted for VizieR's frame](bug-name_accounts_for_a_frame.md)

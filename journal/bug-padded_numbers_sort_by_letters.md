@@ -15,3 +15,5 @@ That case is still open.
 **Tests.** `test_numbers_of_several_widths_are_not_put_in_order_as_text` and `test_codes_are_compared_only_with_codes_of_their_width`, in [`test_mixed_columns.py`](../tests/files/test_mixed_columns.py).
 
 **Cost.** To order such a column by its characters needs `as_text` or a cast.
+
+**The open case** is shown by [`padded_numbers_sort_by_letters.py`](../tests/known_issues/padded_numbers_sort_by_letters.py), which is expected to fail.

@@ -209,3 +209,10 @@ def test_a_later_folder_without_motions_keeps_its_epochs(sky, name, tmp_path, op
 def test_a_date_in_a_description_is_no_equinox(load):
     (table := star(1))["ra"].description = "Right ascension, from plates taken 1950-1958"
     assert load(table).count() == 1
+
+
+def test_the_marks_of_an_export_do_not_outlive_a_statement(store, tmp_path):
+    store.ingest("stars", {"id": [1], "x": [10.0], "y": [0.0]}, ra="x", dec="y")
+    store.export("stars", path := tmp_path / "a.parquet")
+    moved = store.sql("SELECT *, x + 1 AS ra, y + 0 AS dec FROM t", tables={"t": path})
+    assert store.match(moved.to_arrow(), {"ra": [11.0], "dec": [0.0]}, 1).count() == 1

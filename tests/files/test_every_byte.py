@@ -202,3 +202,45 @@ def test_columns_may_still_be_named_by_numbers(read, select, tmp_path, names):
     select(found).write(tmp_path / "b.csv")
     assert len(found) == 1
     assert select(tmp_path / "b.csv").to_arrow() == found
+
+
+@pytest.mark.parametrize(
+    "comment", ["#,deg,deg,mas", "# units: -, deg, deg, mas", "# errors of ra (mas): err [mas]"]
+)
+def test_the_unit_of_an_error_in_a_comment_is_not_passed_over(read, comment):
+    found = read("a.csv", f"{comment}\nid,ra,dec,err\n1,10.5,0.5,50\n")
+    assert (units_of(found)["err"], found["ra"].to_pylist()) == ("mas", [10.5])
+
+
+@pytest.mark.parametrize(
+    "comment",
+    ["units: rad, rad", "id, ra [rad], dec [rad]", "RA is in hours", "Coordinates in radians"],
+)
+def test_a_remark_that_positions_are_not_in_degrees_is_not_passed_over(load, tmp_path, comment):
+    (tmp_path / "a.csv").write_text(f"# {comment}\nid,ra,dec\n1,1.5,0.5\n")
+    with pytest.raises(InvalidInput, match=r"set unit to|which column each is for"):
+        load(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "# id,ra,dec,rad",
+        "# id,ra,dec,pa[rad]",
+        "# ra converted from hours, exposed for 2 hours\nid,ra,dec,t",
+        "# deg deg mas\nid,ra,dec,plx",
+        "# Converted from RA in hours\nid,ra,dec,t",
+        "#units,J2000,deg,mas\nid,ra,dec,plx",
+    ],
+)
+def test_other_mentions_of_a_unit_leave_the_positions_alone(load, tmp_path, head):
+    (tmp_path / "a.csv").write_text(f"{head}\n007,1.5,0.5,2\n")
+    [row] = load(tmp_path / "a.csv").to_arrow().to_pylist()
+    assert (row["id"], row["ra"]) == ("007", 1.5)
+
+
+def test_names_that_were_read_as_fractions_become_text_for_a_later_one(sky, name, tmp_path):
+    for image in "1.1", "1.10", "1.2":
+        (tmp_path / "a.csv").write_text(f"id,ra,dec,name\n1,1,1,{image}\n")
+        sky.ingest(name, tmp_path / "a.csv", key=image)
+    assert sorted(sky.search(name).to_arrow()["name"].to_pylist()) == ["1.1", "1.10", "1.2"]

@@ -130,8 +130,11 @@ pub(crate) fn joined_type(
     }
     // An extension gives the stored values a meaning that another type would not have.
     let is_plain = [ours, theirs].iter().all(|of| of.field.extension_type_name().is_none());
+    // Names such as `1.1` are read as doubles until one like `1.10` comes.
+    let are_names =
+        || known.is_floating() && ours.is_guessed() && crate::names_an_id(ours.field.name());
     if (known.is_string() && theirs.may_be_text())
-        || (given.is_string() && ours.may_be_text() && is_plain)
+        || (given.is_string() && (ours.may_be_text() || are_names()) && is_plain)
     {
         return Some(DataType::Utf8);
     }

@@ -54,3 +54,10 @@ pub fn is_label(name: &str) -> bool {
     let words = ["name", "designation", "source", "object", "hip", "code", "flag", "flg"];
     name.starts_with("id") || name.ends_with("id") || words.iter().any(|word| name.contains(word))
 }
+
+/// This is stricter than [`is_label`], which would make text of `sep_id` and `source_flux`.
+pub fn names_an_id(name: &str) -> bool {
+    const WORDS: &str = "id ids name designation objid objectid oid sourceid targetid";
+    let name = name.to_lowercase().replace(|mark: char| !mark.is_alphanumeric(), "");
+    WORDS.split(' ').any(|word| word == name)
+}

@@ -1,8 +1,9 @@
 //! The marks with which an exported file says which columns its catalog was declared with.
 //!
 //! A mark is a column's `utype`, which every format but CSV keeps. It is not stored, because a
-//! catalog's layout says the same, and it would be untrue of the columns of a match.
+//! catalog's layout says the same, and it would be untrue of the columns of a match or a statement.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -22,6 +23,15 @@ pub(crate) const MARKED_QUANTITIES: [(Quantity, &str); 3] =
 /// The role that a column is marked as having.
 pub fn marked_role(field: &Field) -> Option<&str> {
     field.metadata().get(MARK_KEY)?.strip_prefix(MARK_START)
+}
+
+/// A column's metadata without any such mark.
+pub fn metadata_without_role(field: &Field) -> HashMap<String, String> {
+    let mut metadata = field.metadata().clone();
+    if marked_role(field).is_some() {
+        metadata.remove(MARK_KEY);
+    }
+    metadata
 }
 
 /// The `columns` of a catalog with this `layout`, with a mark on any that would not be found without.

@@ -6,7 +6,7 @@ use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, Field};
 
-use crate::roles::{MARK_KEY, marked_role};
+use crate::roles::metadata_without_role;
 use crate::stated::{CONVERTED_FROM, SEXAGESIMAL_IN};
 
 /// A longer unit is compared only as text.
@@ -55,14 +55,11 @@ pub fn unrecorded_unit<'a>(given: &'a Field, known: &Field) -> Option<&'a str> {
 /// A column's metadata as it is stored. A stored type has no metadata inside it, so the unit of a
 /// field such as `flux` in a struct moves up to the column, under the key `unit.flux`.
 pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
-    let mut metadata = field.metadata().clone();
+    let mut metadata = metadata_without_role(field);
     // Each batch may have another.
     metadata.remove(crate::EPOCH_OF_FILE);
     metadata.remove(crate::FILLS_SKY_IN);
     metadata.remove(crate::SETTLED_TYPE);
-    if marked_role(field).is_some() {
-        metadata.remove(MARK_KEY);
-    }
     if let Some(unit) = metadata.remove(SEXAGESIMAL_IN).filter(|unit| unit == "deg") {
         metadata.insert(CONVERTED_FROM.into(), unit);
     }

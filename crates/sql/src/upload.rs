@@ -16,7 +16,8 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::stream::{self, BoxStream, TryStreamExt};
 use skyweave_batch::{
-    check_heading, check_rows, check_unpacked, convertible, stored_type, unpacked_bytes,
+    check_heading, check_rows, check_unpacked, convertible, metadata_without_role, stored_type,
+    unpacked_bytes,
 };
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::carry;
@@ -101,7 +102,7 @@ pub(crate) fn stored_schema(given: &Schema) -> Result<SchemaRef> {
         let (name, given) = (field.name(), field.data_type());
         let stored = stored_type(given)
             .ok_or_else(|| invalid!("column '{name}' is {given}; convert it or leave it out"))?;
-        Ok(Field::new(name, stored, true).with_metadata(field.metadata().clone()))
+        Ok(Field::new(name, stored, true).with_metadata(metadata_without_role(field)))
     };
     Ok(Arc::new(Schema::new(given.fields().iter().map(stored).collect::<Result<Vec<_>>>()?)))
 }

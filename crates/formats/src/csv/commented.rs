@@ -118,24 +118,6 @@ fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
     Some((number.parse::<u16>().ok()?.into(), [name, description.trim(), unit]))
 }
 
-/// The fields of a `comment` that is mostly a list of units, if hours, radians or arcsec/yr are among
-/// them. It cannot be passed over, for those would then be taken for degrees or mas/yr.
-pub(super) fn angles_listed_in(comment: &str, delimiter: u8) -> Option<Vec<String>> {
-    let comment = comment.trim_start().strip_prefix('#')?;
-    let units = |mark| {
-        Vec::from_iter(fields_in(comment, mark).iter().map(|it| unit_in(it, false).to_owned()))
-    };
-    [delimiter, b' '].into_iter().map(units).find(|units| {
-        let usual = || units.iter().filter(|unit| is_usual(unit) || *unit == "h");
-        let words = units.iter().filter(|unit| !unit.is_empty() && *unit != "/").count();
-        units.len() > 1
-            && (2 * usual().count() > words
-                || (usual().count() > 1 && !comment.trim().contains(' ')))
-            && (usual().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
-                || units.concat().contains("arcsec/yr"))
-    })
-}
-
 /// The fields of one line, or none if it is not sound.
 pub(super) fn fields_in(line: &str, delimiter: u8) -> Vec<Cow<'_, str>> {
     let mut fields = Vec::new();

@@ -8,9 +8,10 @@ use arrow::datatypes::{DataType, Field};
 use memchr::memchr_iter;
 use skyweave_error::{Error, Result, invalid};
 
-use super::aligned::{UNPLACED_UNITS, align_units, check_units_are_placed};
-use super::commented::{Commented, angles_listed_in, fields_in};
+use super::aligned::{align_units, check_units_are_placed};
+use super::commented::{Commented, fields_in};
 use super::first_line::{is_like_its_rows, may_be_a_row};
+use super::noted_units;
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{Line, Subheading, is_number, lines_after, unit_in};
 use crate::ecsv;
@@ -56,15 +57,18 @@ impl Layout {
             return Ok(layout);
         }
         let lines = zip(1.., head.split(|&byte| byte == b'\n'));
-        let mut above_rows =
-            lines.take_while(|(line, text)| *line < layout.first_line || text.starts_with(b"#"));
-        let listed =
-            |(line, text)| Some((line, angles_listed_in(&as_text(text), layout.delimiter)?));
-        if let Some((line, units)) = above_rows.find_map(listed) {
-            if units.len() != layout.names.len() || units.iter().any(|unit| unit == "/") {
-                return Err(flawed(file, line, UNPLACED_UNITS));
+        for (line, text) in
+            lines.take_while(|(line, text)| *line < layout.first_line || text.starts_with(b"#"))
+        {
+            if let Some(comment) =
+                as_text(text).trim_start_matches(['\u{feff}', ' ', '\t']).strip_prefix('#')
+                && let Some(units) =
+                    noted_units::listed_in(comment, &layout.names, layout.delimiter)
+                        .map_err(|flaw| flawed(file, line, flaw))?
+            {
+                layout.units = units;
+                break;
             }
-            layout.units = units;
         }
         Ok(layout)
     }
@@ -198,10 +202,14 @@ impl Layout {
     /// The columns of a table that is not ECSV, in the file's order, with all that the file says
     /// about them. `data_type` gives the type of the column at each position.
     pub(super) fn fields(&self, data_type: impl Fn(usize) -> DataType) -> Vec<Field> {
-        let field = |(position, name)| {
-            let unit = self.unit(position).map(|unit| ("unit".to_owned(), unit.to_owned()));
+        let remarks = noted_units::with_units(&self.comments, &self.names);
+        let field = |(position, name): (usize, &String)| {
+            let unit = self.unit(position).or_else(|| noted_units::unit_after(name, &remarks));
             let description = self.descriptions.get(position).filter(|text| !text.is_empty());
-            let description = description.map(|text| ("description".to_owned(), text.clone()));
+            let doubt = || unit.map_or_else(|| noted_units::doubt_about(name, &remarks), |_| None);
+            let description = description.cloned().or_else(doubt);
+            let unit = unit.map(|unit| ("unit".to_owned(), unit.to_owned()));
+            let description = description.map(|text| ("description".to_owned(), text));
             let labels = unit.into_iter().chain(description).collect();
             Field::new(name, data_type(position), true).with_metadata(labels)
         };

@@ -9,6 +9,7 @@ mod commented;
 mod first_line;
 mod layout;
 mod memory;
+mod noted_units;
 mod read;
 mod records;
 mod strays;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use skyweave_batch::{NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS};
+use skyweave_batch::{NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS, names_an_id};
 use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
@@ -14,7 +14,7 @@ use super::layout::flawed;
 use super::strays::Census;
 use super::survey::{Rows, Survey};
 use super::totals;
-use super::typing::{Hints, names_an_id, type_of};
+use super::typing::{Hints, type_of};
 use super::values::{Column, Fit, is_label};
 use crate::batch::{Batches, assemble};
 use crate::columns::{self, FileColumns};

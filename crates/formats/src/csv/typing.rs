@@ -1,11 +1,10 @@
 //! The type of a column whose file declares none, from its values and from what it is known to hold.
 
 use arrow::datatypes::{DataType, Field};
-use skyweave_batch::{NUMBERS_AND_WORDS, is_named_as_motion};
+use skyweave_batch::{NUMBERS_AND_WORDS, is_named_as_motion, names_an_id};
 
 use super::strays::Census;
 use super::values::{Fit, is_label};
-use crate::positions::words_in;
 
 /// What a file says of a column, besides its name.
 #[derive(Clone, Copy, Default)]
@@ -29,13 +28,6 @@ pub(super) fn type_of(name: &str, fit: Fit, hints: Hints) -> DataType {
     } else {
         fit.data_type()
     }
-}
-
-/// This is stricter than [`is_label`], which would make text of `sep_id` and `source_flux`.
-pub(super) fn names_an_id(name: &str) -> bool {
-    const WORDS: &str = "id ids name designation objid objectid oid sourceid targetid";
-    let name = words_in(name).concat();
-    WORDS.split(' ').any(|word| word == name)
 }
 
 /// The column `name` as it would be in a CSV that has these `values`.
