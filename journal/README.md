@@ -50,7 +50,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
-- [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
@@ -530,6 +529,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [An old pack that had another's bytes was signed as sound](bug-old_pack_with_anothers_bytes_is_signed.md)
 - [A store that root had served first could not be served by its owner](bug-serve_by_root_locks_the_owner_out.md)
 - [A failed restore multiplied the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
 - [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)

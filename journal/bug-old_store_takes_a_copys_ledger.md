@@ -10,7 +10,7 @@ And if this build had never opened the store, but the copy had gone on under thi
 **Fix.** The segments also remember [the digest of the catalogs](bug-mirror_of_an_old_store_refused.md), and refuse a ledger that had another.
 A pack that the ledger does not name is deleted only if it is signed, as none of that commit's is, and the segments have proof that the ledger is theirs. Any other is moved to `segments/unclaimed`.
 
-**Test.** `test_such_a_copy_is_refused_though_it_ends_in_the_same_entry` in `tests/embedded/test_wrong_ledger.py`, and `test_nor_does_the_ledger_of_a_copy_that_has_gone_on_under_this_build` in `test_evidence.py`, which uses that commit's real files.
+**Test.** `test_such_a_copy_is_refused_though_it_ends_in_the_same_entry` in `tests/embedded/test_wrong_ledger.py`, and `test_a_copy_that_has_gone_on_under_this_build_deletes_no_old_pack_either` in `test_evidence.py`, which uses that commit's real files.
 
 **Cost.** A store whose `segments/last-entry` has been deleted sets its garbage aside once, instead of deleting it.
 

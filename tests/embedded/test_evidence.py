@@ -62,12 +62,30 @@ def test_a_ledger_of_a_build_that_left_no_witness_deletes_no_pack_that_it_never_
     assert os.listdir(ours / "segments/unclaimed") == [later]
 
 
-def test_nor_does_the_ledger_of_a_copy_that_has_gone_on_under_this_build(tmp_path):
+def unpack_stores_of_5aa71dc(folder):
     for name in "written", "folded":
-        with tarfile.open(
-            Path(__file__).parents[1] / f"backup/{name}-by-5aa71dc.tar.xz"
-        ) as archive:
-            archive.extractall(tmp_path)
+        path = Path(__file__).parents[1] / f"backup/{name}-by-5aa71dc.tar.xz"
+        with tarfile.open(path) as archive:
+            archive.extractall(folder)
+
+
+def test_an_old_pack_that_has_anothers_bytes_gives_no_rows_and_is_not_signed(tmp_path):
+    unpack_stores_of_5aa71dc(tmp_path)
+    store = tmp_path / "store"
+    [victim], [donor] = (store.glob(f"segments/{name}*") for name in ("43a2a2", "d8b9f7"))
+    right = victim.read_bytes()
+    shutil.copy(donor, victim)
+    with skyweave.open(store) as sky, pytest.raises(skyweave.Unavailable, match="restore the file"):
+        sky.search("optical").to_arrow()
+    assert subprocess.run([BINARY, "health", "--check", "--store", store]).returncode == 1
+    victim.write_bytes(right)
+    with skyweave.open(store) as sky:
+        assert len(sky.search("optical").to_arrow()) == 3700
+    assert os.listdir(store / "segments/unclaimed") == [victim.name]
+
+
+def test_a_copy_that_has_gone_on_under_this_build_deletes_no_old_pack_either(tmp_path):
+    unpack_stores_of_5aa71dc(tmp_path)
     ours, copy = tmp_path / "store", tmp_path / "copy"
     shutil.copytree(ours, copy)
     # This stands for a batch that the store took under that commit, after it was copied.

@@ -128,7 +128,10 @@ async fn open(
     let is_doubted = is_alone && !recognise(&folder, &log, &store, connect.clone()).await?;
     let ledger = Ledger::new(log.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
-    let strays = strays.get_or_init(|| unclaimed::find(&store, &state, is_doubted)).clone();
+    let (its_store, its_state) = (store.clone(), state.clone());
+    let found =
+        on_disk(&folder, move |_| Ok(unclaimed::find(&its_store, &its_state, is_doubted))).await?;
+    let strays = strays.get_or_init(|| found).clone();
     if is_home {
         on_disk(&folder, move |folder| unclaimed::set_aside(folder, &strays, access)).await?;
     }

@@ -68,7 +68,7 @@ pub use scrub::PackCheck;
 pub use selection::Selection;
 pub use size::{array_bytes, batch_bytes};
 pub use spill::ScratchRows;
-pub use store::{Store, Usage};
+pub use store::{PackFile, Store, Usage};
 pub use strips::STRIP_ROWS;
 pub use sweep::Progress;
 pub use threads::{spawn_detached, wind_up};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -44,6 +45,16 @@ pub struct Usage {
     pub free_bytes: u64,
     /// The size of the packs that no scrub has reached since opening, or since their files changed.
     pub unchecked_bytes: u64,
+}
+
+/// What the name of a pack says of it.
+pub struct PackFile {
+    /// The name.
+    pub name: String,
+    /// The segments that may be in it.
+    pub span: RangeInclusive<SegmentId>,
+    /// Whether its bytes say so too, as those of commit 5aa71dc do not.
+    pub is_signed: bool,
 }
 
 impl Store {
@@ -199,11 +210,16 @@ impl Store {
         }
     }
 
-    /// The staging and the name of each pack, or of only those that commit 5aa71dc left unsigned.
-    pub fn files(&self, only_unsigned: bool) -> Vec<(StagingId, String)> {
+    /// Every pack that is here.
+    pub fn files(&self) -> Vec<PackFile> {
         let names = self.packs.names().into_iter();
-        let names = names.filter(|name| !only_unsigned || name.signer().is_none());
-        names.map(|name| (name.staging, name.to_string())).collect()
+        names
+            .map(|name| PackFile {
+                name: name.to_string(),
+                span: name.span(),
+                is_signed: name.signer().is_some(),
+            })
+            .collect()
     }
 
     /// How much is here, and how much room is left.

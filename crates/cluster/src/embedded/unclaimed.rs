@@ -3,26 +3,39 @@
 //! Commit 5aa71dc did not record who wrote an entry. So in one of its stores, the batches that the
 //! ledger of an older copy lacks look just like those of an ingest that was killed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::State;
-use skyweave_store::{Access, Store};
+use skyweave_store::{Access, PackFile, Store};
 
 use super::{SEGMENTS_FOLDER, kept_by};
 
 const FOLDER: &str = "unclaimed";
 
-/// The names of the packs that `state` does not name. Unless `is_doubted`, the ledger is known to
-/// have all that later builds have committed, and so only that commit's packs are among them.
+/// The names of the packs that `state` does not name, or that are not what it names. Unless it
+/// `is_doubted`, the ledger is known to have all that later builds have committed, and so only that
+/// commit's packs are among them.
 pub(super) fn find(store: &Store, state: &State, is_doubted: bool) -> Vec<String> {
-    let mut files = store.files(!is_doubted);
-    if !files.is_empty() {
-        let known = BTreeSet::from_iter(kept_by(state).into_iter().map(|segment| segment.staging));
-        files.retain(|(staging, _)| !known.contains(staging));
+    let mut files = store.files();
+    files.retain(|file| is_doubted || !file.is_signed);
+    if files.is_empty() {
+        return Vec::new();
     }
-    files.into_iter().map(|(_, name)| name).collect()
+    let known = BTreeSet::from_iter(kept_by(state).into_iter().map(|segment| segment.staging));
+    let rows =
+        BTreeMap::from_iter(state.catalogs.segments().map(|(_, it)| (it.id, it.rows() as usize)));
+    // Only its name says which pack an unsigned one is, and a sweep is about to sign it as that.
+    let has_other_rows = |file: &PackFile| {
+        rows.range(file.span.clone()).any(|(&segment, &expected)| {
+            store.copy(segment, Some(&[0])).is_ok_and(|columns| columns[0].len() != expected)
+        })
+    };
+    files.retain(|file| {
+        !known.contains(&file.span.start().staging) || (!file.is_signed && has_other_rows(file))
+    });
+    files.into_iter().map(|file| file.name).collect()
 }
 
 /// Moves those `files` to where no sweep looks, unless they have gone already.
@@ -39,7 +52,7 @@ pub(super) fn set_aside(folder: &Path, files: &[String], access: Access) -> Resu
     }
     if !files.is_empty() {
         let (files, folder) = (files.len(), aside.display());
-        tracing::warn!(files, %folder, "set aside files that the ledger does not name");
+        tracing::warn!(files, %folder, "set aside files that are not the ledger's");
     }
     Ok(())
 }
