@@ -2,7 +2,7 @@
 
 **Found by** a developer, for a snapshot of an open store. An independent tester of the operator's tools showed it for snapshots of a closed one.
 
-**How it showed.** After `cp -al` of an open store, its next batch went into the snapshot's ledger too, which then named a segment that the snapshot lacked. The same happened about one time in four if snapshots were being read while the store was opened.
+**How it showed.** After `cp -al` of an open store, its next batch went into the snapshot's ledger too, which then named a segment that the snapshot lacked. The same happened about one time in four if snapshots were being read while the store was opened, and always if its ledger was a symbolic link.
 
 **Cause.** A store parted from its snapshots only when it was opened, and only if it then seemed to be alone.
 

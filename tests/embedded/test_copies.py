@@ -254,3 +254,26 @@ def test_whoever_may_read_the_ledger_may_read_where_its_home_is(tmp_path):
     (tmp_path / "ledger.sqlite").chmod(0o664)
     subprocess.run([BINARY, "catalogs", "--store", tmp_path], umask=0o077, check=True)
     assert (tmp_path / "segments/home").stat().st_mode & 0o777 == 0o664
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it plays two other users")
+def test_a_colleagues_query_takes_no_file_from_the_owner_of_a_store_with_a_snapshot(tmp_path):
+    store, owner, colleague = tmp_path / "store", 54321, 54322
+    fill(store, BATCHES)
+    subprocess.run(["chown", "-R", f"{owner}:{colleague}", store], check=True)
+    subprocess.run(["chmod", "-R", "g+rwX", store], check=True)
+    shutil.copytree(store, tmp_path / "snapshot", copy_function=os.link)
+    # The colleague must get through root's folders to the program and the store.
+    who = ["setpriv", f"--reuid={colleague}", f"--regid={colleague}", "--clear-groups"]
+    who += ["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    if subprocess.run([*who, "true"]).returncode:
+        pytest.skip("this process cannot pass on its right to read")
+    subprocess.run([*who, BINARY, "sql", "SELECT sum(id) FROM stars", "--store", store], check=True)
+    assert {path.stat().st_uid for path in store.iterdir()} == {owner}
+
+
+def test_a_snapshot_keeps_its_rows_though_the_stores_ledger_is_a_symbolic_link(tmp_path):
+    store, _ = linked_store(tmp_path, "ledger.sqlite")
+    subprocess.run(["cp", "-alL", store, tmp_path / "snapshot"], check=True)
+    fill(store, 1)
+    assert rows_in(tmp_path / "snapshot") == 100 * BATCHES

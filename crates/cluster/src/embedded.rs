@@ -135,7 +135,12 @@ async fn open(
     if is_home {
         on_disk(&folder, move |folder| unclaimed::set_aside(folder, &strays, access)).await?;
     }
-    let tidies = is_alone && is_home && purpose == Purpose::Use && state.cluster.is_some();
+    let tidies = is_alone
+        && is_home
+        && purpose == Purpose::Use
+        && state.cluster.is_some()
+        && !on_disk(&folder.join(LEDGER_FILE), |path| Ok(hard_links::would_change_hands(path)))
+            .await?;
 
     let settings = Settings {
         name: NODE.to_owned(),
@@ -219,8 +224,9 @@ async fn lock_store(folder: &Path) -> Result<(Anchor, Access, Arc<StoreLock>, bo
         if is_alone {
             lock.end_opening()?;
             // Locks that a snapshot shares only put off tidying, so a store on a full disk goes on.
-            let part = |name| hard_links::part(&folder.join(name));
-            if let Err(error) = ["lock.users", "lock"].into_iter().try_for_each(part) {
+            let locks = ["lock.users", "lock"].map(|name| folder.join(name));
+            let mut locks = locks.iter().filter(|path| !hard_links::would_change_hands(path));
+            if let Err(error) = locks.try_for_each(|path| hard_links::part(path)) {
                 tracing::warn!(%error, "cannot part the store's locks from its snapshots'");
             }
         }

@@ -12,6 +12,14 @@ pub fn is_linked(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|file| file.is_file() && file.nlink() > 1)
 }
 
+/// Whether parting the file at `path` would take it from its owner. Only root can give a copy back,
+/// so another visitor must not part a file merely to read.
+pub fn would_change_hands(path: &Path) -> bool {
+    let ours = rustix::process::geteuid();
+    !ours.is_root()
+        && path.metadata().is_ok_and(|file| file.nlink() > 1 && file.uid() != ours.as_raw())
+}
+
 /// Puts a copy in the place of the file at `path`, if that has another name too.
 pub fn part(path: &Path) -> io::Result<()> {
     if !is_linked(path) {
