@@ -1,6 +1,7 @@
 """Once a retraction has expired, its rows leave the segments that they shared with others."""
 
 import itertools
+import subprocess
 
 import numpy as np
 import pyarrow as pa
@@ -8,6 +9,7 @@ import pytest
 
 import skyweave
 from tests.backup.commands import run
+from tests.embedded.test_disk import mounted
 from tests.local_cluster import Cluster, eventually
 
 ROWS = 20
@@ -92,3 +94,25 @@ def test_a_store_does_so_behind_more_retractions_than_one_round_takes_up(tmp_pat
     assert not segments_with(store, "embargoed")
     with skyweave.open(store) as sky:
         assert sky.search("night").count() == (159 + 11) * ROWS
+
+
+def test_a_merged_segment_that_has_no_other_rows_goes_without_room_to_rewrite_it(tmp_path):
+    def stored_bytes():
+        return sum(pack.stat().st_size for pack in store.glob("segments/*.pack"))
+
+    store, keys = tmp_path / "store", [f"v{number}" for number in range(160)]
+    with mounted(tmp_path, "-t", "tmpfs", "-o", "size=200m", "disk"):
+        with skyweave.open(store) as sky:
+            for key in keys:
+                sky.ingest("night", visit(key, 0), key=key)
+        with skyweave.open(store) as sky:
+            version = sky.ingest("night", visit("last", 0), replaces=keys).version
+            subprocess.run(["mount", "-o", "remount,size=16m", tmp_path], check=True)
+            sky.expire(version - 1)
+        with skyweave.open(store) as sky:
+            assert len(sky.search("night", at=version - 1).to_arrow()) == len(keys) * ROWS
+            before = stored_bytes()
+            sky.expire(version)
+        with skyweave.open(store) as sky:
+            assert len(sky.search("night").to_arrow()) == ROWS
+        assert stored_bytes() < before / 4

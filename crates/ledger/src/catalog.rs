@@ -10,6 +10,7 @@ use skyweave_sky::Cell;
 use crate::digest::Sums;
 use crate::history::{History, Withdrawn};
 use crate::keys::Recalled;
+use crate::old_rules::Rules;
 use crate::sizes::Sizes;
 use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
@@ -301,14 +302,20 @@ impl Catalog {
     }
 
     /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
-    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+    pub(crate) fn expire(&mut self, horizon: Version, rules: Rules) -> Vec<Segment> {
         self.sums.expire(horizon);
         if self.retracted.is_empty() {
             return Vec::new();
         }
-        let is_dead = |segment: &&Segment| {
-            !segment.versions.is_mixed()
-                && self.retracted.get(&segment.versions.oldest).is_some_and(|&at| at <= horizon)
+        let gone = self.stretches_retracted_by(horizon);
+        let is_dead = |Segment { versions, log, .. }: &&Segment| {
+            if !versions.is_mixed() {
+                return self.retracted.get(&versions.oldest).is_some_and(|&at| at <= horizon);
+            }
+            // To rewrite it instead would take room on the disk, which may be full.
+            rules == Rules::Current
+                && log.is_none()
+                && gone.around(versions.oldest).is_some_and(|all| all.contains(versions.newest))
         };
         let dead: Vec<_> = self.segments.iter().filter(is_dead).map(Segment::key).collect();
         dead.into_iter().filter_map(|key| self.segments.remove(key)).collect()

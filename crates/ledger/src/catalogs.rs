@@ -462,7 +462,7 @@ impl Catalogs {
                     Rules::OfFormat11 => freed.extend(catalog.segments.iter().cloned()),
                 }
             } else {
-                freed.extend(catalog.expire(horizon));
+                freed.extend(catalog.expire(horizon, self.rules));
                 self.by_creation.insert(created, catalog);
             }
         }
