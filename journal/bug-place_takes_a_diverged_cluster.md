@@ -13,4 +13,4 @@ Raft's own checksums could not serve, for they go when the log is folded.
 
 **Cost.** Checkpoints of format 12 have one more list, of up to 65,536 starts. No verdict depends on it.
 
-**What remains.** While a place's newest back-up is an earlier release's, it has no mark, and the old checks apply.
+**What remains.** While a place's newest back-up is an earlier release's, it has no mark, and [other checks](bug-place_with_no_mark_goes_by_names.md) apply.

@@ -6,6 +6,7 @@ import pytest
 
 import skyweave
 from tests.backup.commands import CONFLICT, INVALID, NOT_FOUND, refusal, run
+from tests.embedded.test_wrong_ledger import as_of_an_earlier_build
 from tests.web.sites import serve
 
 STARS = {"id": [1, 2], "ra": [10.0, 11.0], "dec": [0.0, 1.0], "a": [9.0, 8.0], "b": [2.0, 3.0]}
@@ -36,6 +37,23 @@ def test_a_place_refuses_a_twin(twins, tmp_path, step):
         with skyweave.open(store) as sky:
             STEPS[step](sky, way)
     run(twins[0], "backup", tmp_path / "vault")
+    refusal(CONFLICT, twins[1], "backup", tmp_path / "vault")
+    run(twins[0], "backup", tmp_path / "vault")
+
+
+@pytest.mark.parametrize("is_all_dropped", [True, False])
+def test_so_does_a_place_whose_back_up_has_no_mark(twins, tmp_path, is_all_dropped):
+    for way, store in enumerate(twins):
+        with skyweave.open(store) as sky:
+            STEPS["new name"](sky, way)
+    as_of_an_earlier_build(twins[0])
+    run(twins[0], "backup", tmp_path / "vault")
+    for store in twins:
+        with skyweave.open(store) as sky:
+            for name in (
+                [catalog.name for catalog in sky.catalogs()] if is_all_dropped else ["stars"]
+            ):
+                sky.drop(name)
     refusal(CONFLICT, twins[1], "backup", tmp_path / "vault")
     run(twins[0], "backup", tmp_path / "vault")
 

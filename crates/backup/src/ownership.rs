@@ -7,6 +7,7 @@ use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Contents, Fingerprint, Version, governing_name};
 use skyweave_protocol::{Cursor, Poll, Service, Start};
+use skyweave_store::fresh_id;
 
 use crate::manifest::Manifest;
 use crate::{Place, manifest};
@@ -115,29 +116,27 @@ async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -
     match (likeness, theirs.mark.filter(|_| source.has_marks && is_reached)) {
         (Likeness::Different, _) => Ok(true),
         (Likeness::Unknown, Some(mark)) => Ok(!source.gateway.clone().has_had(mark).await?),
-        (Likeness::Unknown, None) if is_reached => {
-            Ok(has_other_digest(ours, &theirs.contents, source).await?
-                || lacks_a_last_batch(ours, &theirs.contents, source).await?)
-        }
+        (Likeness::Unknown, None) if is_reached => Ok(has_other_digest(&theirs.contents, source)
+            .await?
+            || lacks_a_last_batch(ours, &theirs.contents, source).await?),
         (Likeness::Unknown, None) | (Likeness::Same, _) => Ok(false),
     }
 }
 
 /// Whether the source had other rows than `theirs` at that version. It cannot tell once that has expired.
-async fn has_other_digest(ours: &Contents, theirs: &Contents, source: Source<'_>) -> Result<bool> {
-    let Some(catalog) = ours.catalogs.iter().find(|catalog| catalog.dropped.is_none()) else {
-        return Ok(false);
-    };
+async fn has_other_digest(theirs: &Contents, source: Source<'_>) -> Result<bool> {
+    // A digest covers all the catalogs. Following one that does not exist is upset by no drop or rename.
+    let nobody = format!("absent_{}", fresh_id().simple());
     let follows = async |digest| {
-        let (version, created) = (theirs.origin.version, Some(catalog.created));
-        let start = Start::After(Cursor { version, created, origin: None, digest });
-        let poll = Poll { most_events: 1, ..Poll::new(&catalog.name, start) };
+        let version = theirs.origin.version;
+        let start = Start::After(Cursor { version, created: None, origin: None, digest });
+        let poll = Poll { most_events: 1, ..Poll::new(&nobody, start) };
         match source.gateway.clone().history(poll).await {
             Err(Error::NotFound(_)) => Ok(false),
             page => page.map(|_| true),
         }
     };
-    // The second question shows that the digest was the cause, and not a drop of that catalog.
+    // The second question shows that the digest was the cause, and not an expiry.
     Ok(!follows(Some(theirs.digest()?)).await? && follows(None).await?)
 }
 
@@ -149,17 +148,16 @@ async fn lacks_a_last_batch(
 ) -> Result<bool> {
     let mut later: Option<Contents> = None;
     for catalog in &theirs.catalogs {
-        let is_same = |of: &Catalog| {
-            (&of.name, of.created, of.dropped) == (&catalog.name, catalog.created, None)
-        };
+        let own = ours.catalogs.iter().find(|own| (own.id(), own.dropped) == (catalog.id(), None));
         let last = catalog.unfiled.iter().max_by_key(|(_, batch)| batch.version);
-        let Some((key, batch)) = last.filter(|_| ours.catalogs.iter().any(is_same)) else {
-            continue;
+        let Some((own, (key, batch))) = own.zip(last) else { continue };
+        let is_same = |now: &Catalog| {
+            (now.id(), now.named_since(), now.dropped) == (own.id(), own.named_since(), None)
         };
         if later.as_ref().is_some_and(|later| !later.catalogs.iter().any(is_same)) {
             continue;
         }
-        let found = source.gateway.clone().receipt(catalog.name.clone(), key.to_string()).await;
+        let found = source.gateway.clone().receipt(own.name.clone(), key.to_string()).await;
         let expected = (batch.version, batch.fingerprint.rows);
         let has_it = found.map(|found| found.is_some_and(|of| (of.version, of.rows) == expected));
         if has_it == Ok(true) {

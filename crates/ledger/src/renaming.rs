@@ -37,7 +37,7 @@ impl Catalog {
     }
 
     /// The first version that has it under its present name.
-    pub(crate) fn named_since(&self) -> Version {
+    pub fn named_since(&self) -> Version {
         self.former_names.last().map_or(self.created, |(_, until)| *until)
     }
 
