@@ -1,5 +1,6 @@
 """A node can be replaced before a cluster has had its first batch."""
 
+import json
 import socket
 import subprocess
 
@@ -25,3 +26,13 @@ def test_a_new_cluster_takes_batches_after_a_node_is_replaced_at_another_address
                     assert sky.ingest("stars", all_sky(1, 10), timeout=60).rows == 10
             finally:
                 node.kill()
+
+
+def test_a_cluster_whose_first_up_was_killed_keeps_the_batches_that_it_took(tmp_path):
+    record = tmp_path / "cluster.json"
+    with Cluster(tmp_path, "--gateways=1") as cluster, cluster.connect() as sky:
+        # This is what an `up` leaves if it is killed after starting the processes.
+        record.write_text(json.dumps(json.loads(record.read_text()) | {"is_founded": False}))
+        sky.ingest("stars", {"id": [1], "ra": [1.0], "dec": [1.0]})
+    with Cluster(tmp_path) as cluster, cluster.connect() as sky:
+        assert len(sky.search("stars").to_arrow()) == 1

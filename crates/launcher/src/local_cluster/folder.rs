@@ -41,6 +41,21 @@ impl Folder {
         self.0.join("data").join(&process.name)
     }
 
+    /// Whether any of `processes` has stored rows.
+    pub(super) fn has_packs(&self, processes: &[Process]) -> Result<bool> {
+        for segments in processes.iter().map(|process| self.data(process).join("segments")) {
+            let files: Vec<fs::DirEntry> = match fs::read_dir(&segments).and_then(Iterator::collect)
+            {
+                Err(cause) if cause.kind() == ErrorKind::NotFound => continue,
+                files => files.map_err(|cause| Error::writing(&segments, &cause))?,
+            };
+            if files.iter().any(|file| file.path().extension().is_some_and(|it| it == "pack")) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn log(&self, process: &Process) -> PathBuf {
         self.0.join(format!("logs/{}.log", process.name))
     }

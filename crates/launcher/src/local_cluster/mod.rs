@@ -57,7 +57,12 @@ impl LocalCluster {
         let _lock = folder.lock()?;
         // It holds the claim to a new cluster's ports until the processes have them.
         let mut ports = Ports::new();
-        let mut cluster = match folder::read::<Record>(&folder.record())? {
+        let mut record = folder::read::<Record>(&folder.record())?;
+        // The processes outlive an `up` that is killed, and may have taken batches since.
+        if let Some(record) = record.as_mut().filter(|record| !record.is_founded) {
+            record.is_founded = folder.has_packs(&record.processes)?;
+        }
+        let mut cluster = match record {
             Some(record) if record.is_founded => {
                 if reshape(record.shape.clone()) != record.shape {
                     return Err(invalid!(
@@ -208,7 +213,7 @@ impl LocalCluster {
         Ok(Self { folder, record })
     }
 
-    /// Clears away a cluster that was never ready, and so was never given any data.
+    /// Clears away a cluster that was never ready, and has no rows.
     fn discard(self) -> Result<()> {
         self.stop(self.processes())?;
         let dirs = self.processes().iter().map(|process| self.dir(process));
