@@ -38,6 +38,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
+- [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
 - [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)

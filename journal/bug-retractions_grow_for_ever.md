@@ -9,3 +9,7 @@
 **Cause.** `expire` trims neither `retracted` nor `withdrawn`, in `ledger/src/catalog.rs`.
 
 **Test.** [`retractions_grow_for_ever.py`](../tests/known_issues/retractions_grow_for_ever.py), which is expected to fail.
+
+**What a fix needs.** They cannot simply be trimmed. A batch that is sent again must be told that it was retracted, and at which version, for as long as its catalog lives, and only `retracted` knows that.
+It would have to move into a third kind of key file, since a batch's record is filed before its retraction comes. The digests, the counts of rows and the comparison of back-ups are made from it too.
+A dropped name is kept so that no late attempt can bring its catalog back, and an attempt has no limit on its age.
