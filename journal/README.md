@@ -581,6 +581,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [The HATS export of an empty catalog was refused](bug-empty_hats_export_is_refused.md)
 - [Units in comments were passed over](bug-units_in_comments_are_passed_over.md)
 - [A later CSV with the name 1.10 was refused](bug-later_csv_with_name_1_10_is_refused.md)
 - [An export's mark outlived a statement](bug-exports_mark_outlives_a_statement.md)

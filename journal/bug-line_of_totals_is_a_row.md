@@ -13,3 +13,6 @@ A row of empty fields stays a row of nulls, because that is just how pandas writ
 **Test.** `test_a_line_of_totals_is_not_read_as_a_row`, in [`test_text_lines.py`](../tests/files/test_text_lines.py).
 
 **Cost.** A file whose last row has such a label is read once more.
+
+**Independent check.** A table whose first column was `good`, `poor` or `average` was refused, because one column was near its mean by chance, and the slack for a mean grew with the rows.
+No other row may now have the label, and half of the numbers must agree. `test_a_last_row_may_be_of_the_class_average` shows it.

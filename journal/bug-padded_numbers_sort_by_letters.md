@@ -17,3 +17,5 @@ That case is still open.
 **Cost.** To order such a column by its characters needs `as_text` or a cast.
 
 **The open case** is shown by [`padded_numbers_sort_by_letters.py`](../tests/known_issues/padded_numbers_sort_by_letters.py), which is expected to fail.
+
+**Independent check.** The cast that the refusal advises did not help if it was selected and then sorted by its name, because a cast keeps its operand's marks. The guard now follows such a column back to its cast.

@@ -15,3 +15,6 @@ Two different words were not made enough, because `vega sat faint` may be a row.
 **Tests.** `test_one_usual_name_does_not_make_a_row_of_words_the_header` and `test_a_title_may_stand_above_names_that_no_row_would_have`, in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **Cost.** `name,kind` above rows with no digits is refused under a title of just two words. Such a table has no positions, so only SQL could use it.
+
+**Independent check.** That cost was too high: a tester met it at once with `# Target list`. A line that starts with a usual name is the header again, unless the comment has the rows' own separators.
+So `# column type` above `id,int` is read as a title and a header, and `# column,type` is refused.

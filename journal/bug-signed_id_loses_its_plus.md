@@ -11,4 +11,6 @@ so a later file's plain ids clashed with that text. Only the column that has the
 
 **Test.** `test_an_id_keeps_its_plus`, in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
-**Cost.** Such ids no longer fit a catalog whose ids were declared as integers, just as `007` does not.
+**Cost.** None is known.
+
+**Independent check.** The next night's file no longer fitted a catalog that the release had begun with such ids. A catalog whose ids must stay integers now takes them as integers, as it did before.

@@ -216,3 +216,10 @@ def test_the_marks_of_an_export_do_not_outlive_a_statement(store, tmp_path):
     store.export("stars", path := tmp_path / "a.parquet")
     moved = store.sql("SELECT *, x + 1 AS ra, y + 0 AS dec FROM t", tables={"t": path})
     assert store.match(moved.to_arrow(), {"ra": [11.0], "dec": [0.0]}, 1).count() == 1
+
+
+def test_the_hats_export_of_an_empty_catalog_is_read_again(store, load, tmp_path):
+    store.ingest("stars", star(1), key="only")
+    store.retract("stars", "only")
+    store.export("stars", tmp_path / "hats")
+    assert load(tmp_path / "hats").to_arrow() == store.search("stars").to_arrow()

@@ -180,6 +180,7 @@ def test_one_usual_name_does_not_make_a_row_of_words_the_header(read, text):
         "# fluxes of Spitzer\nmjd,3.6,4.5\n60000,1,2\n",
         "# my targets\nname,V\nvega,0.0\n",
         "# my targets\nname,kind\nM31,galaxy\n",
+        "# Target list\nname,class\nvega,star\n",
         "# my best targets\nname,kind\nvega,star\n",
     ],
 )
@@ -244,3 +245,13 @@ def test_names_that_were_read_as_fractions_become_text_for_a_later_one(sky, name
         (tmp_path / "a.csv").write_text(f"id,ra,dec,name\n1,1,1,{image}\n")
         sky.ingest(name, tmp_path / "a.csv", key=image)
     assert sorted(sky.search(name).to_arrow()["name"].to_pylist()) == ["1.1", "1.10", "1.2"]
+
+
+def test_signed_ids_still_join_a_catalog_whose_ids_are_declared_integers(sky, name, tmp_path):
+    sky.ingest(name, {"id": [1], "ra": [1.0], "dec": [1.0]})
+    (path := tmp_path / "a.csv").write_text("id,ra,dec\n+3,1,1\n-4,1,1\n")
+    assert sky.ingest(name, path, key="k") == sky.ingest(name, path, key="k")
+    path.write_text("id,ra,dec\n+5,1,1\n007,1,1\n")
+    with pytest.raises(InvalidInput, match="'id' is Utf8, but the catalog's is Int64"):
+        sky.ingest(name, path)
+    assert sorted(sky.search(name).to_arrow()["id"].to_pylist()) == [-4, 1, 3]

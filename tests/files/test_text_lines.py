@@ -308,3 +308,14 @@ def test_a_comment_that_an_earlier_release_stored_still_gets_its_receipt(
     with pytest.raises((skyweave.Conflict, InvalidInput)):
         sky.ingest(name, path, key="visit")
     assert sky.search(name).count() == 2
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "good,1,1,1\naverage,5,5,5\npoor,3,3,3\naverage,2,2,2",
+        "good,1,1,1\npoor,3,2,5\naverage,2,3,9",
+    ],
+)
+def test_a_last_row_may_be_of_the_class_average(read, rows):
+    assert len(read("a.csv", f"seeing,n,id,x\n{rows}\n")) == len(rows.split())

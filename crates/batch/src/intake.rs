@@ -416,6 +416,12 @@ impl Intake {
             None => Err(ArrowError::SchemaError("a batch lacks it".into())),
         };
         let given = chunk.batches.iter().map(given).collect::<Result<Vec<_>>>()?;
+        if column == self.layout.id
+            && let Some(Some(refusal)) = self.refusals.get(column)
+            && !(self.is_guessed && given.iter().flatten().all(are_integers_but_for_a_plus))
+        {
+            return Err(self.refusing(refusal.clone()));
+        }
         let parts = given.into_iter().map(convert).collect::<Result<Vec<_>, _>>();
         let whole =
             parts.and_then(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
@@ -442,6 +448,17 @@ impl Intake {
             ),
             _ => return as_type(&whole, known),
         };
-        Err(if self.is_repeat { Error::Conflict(refusal.to_string()) } else { refusal })
+        Err(self.refusing(refusal))
     }
+
+    fn refusing(&self, refusal: Error) -> Error {
+        if self.is_repeat { Error::Conflict(refusal.to_string()) } else { refusal }
+    }
+}
+
+fn are_integers_but_for_a_plus(values: &ArrayRef) -> bool {
+    let is_plain = |text: &str| text.parse().is_ok_and(|number: i128| number.to_string() == text);
+    values.as_string_opt::<i32>().is_some_and(|texts| {
+        texts.iter().flatten().all(|text| is_plain(text.strip_prefix('+').unwrap_or(text)))
+    })
 }

@@ -123,12 +123,16 @@ pub(crate) fn fitted_layout(
         if is_position || (is_id && known.is_integer() && theirs.field.data_type().is_integer()) {
             continue;
         }
+        let is_settled = field.metadata().contains_key(SETTLED_TYPE);
         match joined_type(ours, theirs, may_evolve).filter(|kind| !is_fixed || kind == known) {
             Some(kind) => fields[column] = joined_field(ours, field, kind, !is_id)?,
-            None if is_id => return Err(other_type(ours, theirs, may_evolve)),
+            // Ids such as `+12` are text in a file, but may still join a catalog's integers.
+            None if is_id && !(is_guessed && known.is_integer() && !is_settled) => {
+                return Err(other_type(ours, theirs, may_evolve));
+            }
             None => refusals[column] = Some(other_type(ours, theirs, may_evolve)),
         }
-        if field.data_type().is_string() && field.metadata().contains_key(SETTLED_TYPE) {
+        if field.data_type().is_string() && is_settled {
             fields[column] = unmarked(&fields[column]);
         }
     }

@@ -70,7 +70,7 @@ impl Table {
         let hats = HatsCatalog::find(path.as_ref())?;
         let (source, files) = match &hats {
             Some(hats) => {
-                let files = watched(hats.partitions()?);
+                let files = watched(hats.files()?);
                 (hats.open(files.clone())?, files)
             }
             None => {

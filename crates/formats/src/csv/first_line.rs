@@ -53,6 +53,7 @@ pub(super) fn may_be_a_row(
         let words = Vec::from_iter(comment.split(is_divider).filter(|word| !word.is_empty()));
         match sign {
             Sign::Names => false,
+            Sign::NameAmongWords if !has_number && is_label(&first[0]) => false,
             Sign::NameAmongWords => words.len() == first.len() && words != first,
             Sign::WordAboveDigits => has_number,
             Sign::Nothing => has_number || (words.len() >= first.len() && words != first),

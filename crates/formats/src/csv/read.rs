@@ -128,8 +128,8 @@ impl Files {
                 Ok(keeps_hashed) => part.keeps_hashed = keeps_hashed,
                 Err(error) => refusal = refusal.or(Some(error)),
             }
-            if survey.ends_in_totals == Some(true) {
-                refusal = refusal.or(totals::refusal(&part.sheet)?);
+            if let Some(label) = survey.ends_in_totals.flatten() {
+                refusal = refusal.or(totals::refusal(&part.sheet, label)?);
             }
             if part.keeps_hashed {
                 part.merge(&survey.hashed, &mut fits);

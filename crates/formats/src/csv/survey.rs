@@ -30,8 +30,8 @@ pub(super) struct Survey {
     doubtful_line: Option<u64>,
     /// The first line that is the same as the header. Its fields are not in the fits.
     pub(super) repeated_header: Option<u64>,
-    /// Whether the last row that has any value is labelled as a line of totals.
-    pub(super) ends_in_totals: Option<bool>,
+    /// The [label](totals::label_of) of the last row that has any value.
+    pub(super) ends_in_totals: Option<Option<&'static str>>,
 }
 
 /// How many lines of each kind a block has.
@@ -71,7 +71,7 @@ impl Survey {
                     survey.repeated_header.get_or_insert_with(line);
                     return Ok(());
                 }
-                survey.ends_in_totals = totals::is_labelled(fields).or(survey.ends_in_totals);
+                survey.ends_in_totals = totals::label_of(fields).or(survey.ends_in_totals);
                 &mut survey.plain
             };
             for ((fit, census), field) in zip(fits, &mut survey.censuses).zip(fields) {

@@ -1,6 +1,7 @@
 //! Notices the line of totals that a spreadsheet may have under its rows.
 //!
-//! A row may be called `total` too, as an eclipse is. So its numbers must show it as well.
+//! A row may be called `total` too, as an eclipse is. So no other row may have its label, and at least
+//! half of its numbers must be the sums or the means.
 
 use std::borrow::Cow;
 use std::iter::zip;
@@ -11,10 +12,10 @@ use super::blocks::Sheet;
 
 const LABELS: [&str; 7] = ["total", "totals", "grand total", "subtotal", "sum", "mean", "average"];
 
-/// Whether the first value of a row is the label of such a line. An empty row has no say.
-pub(super) fn is_labelled(fields: &[Cow<str>]) -> Option<bool> {
+/// The label of such a line that a row starts with, if any. An empty row has no say.
+pub(super) fn label_of(fields: &[Cow<str>]) -> Option<Option<&'static str>> {
     let first = fields.iter().find(|field| !field.is_empty())?.trim_end_matches(':');
-    Some(LABELS.iter().any(|label| label.eq_ignore_ascii_case(first)))
+    Some(LABELS.into_iter().find(|label| label.eq_ignore_ascii_case(first)))
 }
 
 /// The numbers of one column.
@@ -40,19 +41,22 @@ impl Tally {
         let places = field.split_once('.').map_or(0, |(_, digits)| digits.len());
         let result = if is_mean { self.sum / self.count as f64 } else { self.sum };
         // The numbers that were added may have had more digits than they show.
-        let rounding = 0.1_f64.powi(places as i32) * (self.count as f64).sqrt() / 2.0;
+        let steps = if is_mean { 1.0 } else { (self.count as f64).sqrt() };
+        let rounding = 0.1_f64.powi(places as i32) * steps / 2.0;
         let is_near = |value: f64| (value - result).abs() <= rounding + 1e-9 * result.abs();
         field.parse().is_ok_and(is_near) && if is_mean { self.varies } else { self.addends > 1 }
     }
 }
 
-/// Why a `sheet` whose last row [is labelled](is_labelled) cannot be read, if so. This reads it again.
-pub(super) fn refusal(sheet: &Sheet) -> Result<Option<Error>> {
+/// Why a `sheet` whose last row has this `label` cannot be read, if so. This reads it again.
+pub(super) fn refusal(sheet: &Sheet, label: &str) -> Result<Option<Error>> {
     let (mut tallies, mut last) = (vec![Tally::default(); sheet.layout.names.len()], Vec::new());
+    let mut namesakes = 0_u64;
     for block in sheet.blocks() {
         sheet.parse(&block?, &[], |fields, is_hashed, _| {
-            if is_labelled(fields) == Some(true) {
-                last = Vec::from_iter(fields.iter().map(|field| field.to_lowercase()));
+            if let Some(own) = label_of(fields).flatten() {
+                namesakes += u64::from(own == label);
+                last = Vec::from_iter(fields.iter().map(|field| field.to_string()));
             } else if !is_hashed {
                 for (tally, field) in zip(&mut tallies, fields) {
                     field
@@ -65,9 +69,10 @@ pub(super) fn refusal(sheet: &Sheet) -> Result<Option<Error>> {
             Ok(())
         })?;
     }
-    let is_mean =
-        last.iter().any(|field| field.starts_with("mean") || field.starts_with("average"));
-    Ok(zip(&tallies, &last).any(|(tally, field)| tally.gives(field, is_mean)).then(|| {
+    let is_mean = matches!(label, "mean" | "average");
+    let numbers = last.iter().filter(|field| field.parse().is_ok_and(|x: f64| x != 0.0)).count();
+    let results = zip(&tallies, &last).filter(|(tally, field)| tally.gives(field, is_mean)).count();
+    Ok((namesakes == 1 && results > 0 && 2 * results >= numbers).then(|| {
         invalid!(
             "the last row of {} seems to give the totals or the means of the others; \
              delete it or, if it is a row like them, move it further up",

@@ -121,8 +121,20 @@ impl HatsCatalog {
         }
     }
 
+    /// Its partitions. A catalog with no rows has none, and keeps its columns in a file of their own.
+    pub(crate) fn files(&self) -> Result<Vec<InputFile>> {
+        let partitions = self.partitions();
+        if self.properties.get("hats_nrows").is_some_and(|rows| rows == "0")
+            && !partitions.as_ref().is_ok_and(|files| !files.is_empty())
+            && let Some(columns) = InputFile::at(&self.folder.join("dataset/_common_metadata"))?
+        {
+            return Ok(vec![columns]);
+        }
+        partitions
+    }
+
     /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
-    pub(crate) fn partitions(&self) -> Result<Vec<InputFile>> {
+    fn partitions(&self) -> Result<Vec<InputFile>> {
         let dataset = self.folder.join("dataset");
         if is_on_web(&dataset) {
             return listed::partitions(&self.folder, &self.properties);
