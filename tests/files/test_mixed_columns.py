@@ -97,3 +97,12 @@ def test_as_text_settles_a_column_for_good(sky, name, tmp_path, settled):
         sky.ingest(name, path, as_text="grade" if number == settled else None)
     assert sky.search(name, where="grade >= '2'").count() == 3
     assert not sky.search(name).schema.field("grade").metadata
+
+
+@pytest.mark.parametrize("form", ["{} ORDER BY f", "SELECT DISTINCT f FROM ({}) q ORDER BY 1"])
+def test_a_cast_to_text_lifts_the_refusal_wherever_it_stands(sky, name, tmp_path, form):
+    send_as_csv(sky, name, tmp_path / "a.csv", "9", "007", "10")
+    found = sky.sql(form.format(f"SELECT CAST(n AS TEXT) AS f FROM {name}")).to_arrow()
+    assert found["f"].to_pylist() == ["007", "10", "9"]
+    with pytest.raises(skyweave.InvalidInput, match="kept as they were written"):
+        sky.sql(form.format(f"SELECT n AS f FROM {name}")).to_arrow()

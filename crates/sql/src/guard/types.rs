@@ -1,11 +1,12 @@
 //! The forms that are right only for some types, which the syntax does not show.
 
 use std::cell::LazyCell;
+use std::sync::Arc;
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::Result;
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFrame, WindowFrameBound,
@@ -14,6 +15,8 @@ use datafusion::logical_expr::{
 use skyweave_batch::is_numeric_text;
 use skyweave_error::{Error, invalid};
 use skyweave_query::{WIDE_KEY, carry, check_is_no_mixture, check_orders_no_mixture};
+
+use crate::exact::NAMED;
 
 /// Refuses the rest, in a plan that is still as it was written.
 pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
@@ -39,7 +42,22 @@ pub(crate) fn check_mixtures(plan: &LogicalPlan) -> Result<()> {
         if !fields.any(|field| is_numeric_text(field)) {
             return Ok(Continue);
         }
-        let schema = merge_schema(&inputs);
+        let mut schema = DFSchema::empty();
+        for input in &inputs {
+            let unmarked = |(place, (table, field)): (_, (Option<&_>, &FieldRef))| {
+                let bare = || Arc::new(Field::clone(field).with_metadata(Default::default()));
+                (
+                    table.cloned(),
+                    if is_numeric_text(field) && is_cast(input, place) {
+                        bare()
+                    } else {
+                        field.clone()
+                    },
+                )
+            };
+            let fields = input.schema().iter().enumerate().map(unmarked).collect();
+            schema.merge(&DFSchema::new_with_metadata(fields, Default::default())?);
+        }
         let keys = match operator {
             LogicalPlan::Sort(sort) => &sort.expr[..],
             LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.as_deref().unwrap_or_default(),
@@ -50,6 +68,37 @@ pub(crate) fn check_mixtures(plan: &LogicalPlan) -> Result<()> {
         operator.apply_expressions(|whole| whole.apply(|part| check(part).map(|()| Continue)))
     };
     plan.apply_with_subqueries(check).map(drop)
+}
+
+/// Whether the column at this `place` comes from a cast, which keeps its operand's marks.
+fn is_cast(plan: &LogicalPlan, place: usize) -> bool {
+    use LogicalPlan as P;
+    let [input] = plan.inputs()[..] else { return false };
+    let made = match plan {
+        P::Projection(projection) => projection.expr.get(place),
+        P::Aggregate(aggregate) => aggregate.group_expr.get(place),
+        P::SubqueryAlias(_)
+        | P::Filter(_)
+        | P::Sort(_)
+        | P::Limit(_)
+        | P::Distinct(Distinct::All(_)) => return is_cast(input, place),
+        _ => None,
+    };
+    made.is_some_and(|value| is_cast_of(input, value))
+}
+
+fn is_cast_of(input: &LogicalPlan, value: &Expr) -> bool {
+    match value {
+        Expr::Cast(_) | Expr::TryCast(_) => true,
+        Expr::Alias(alias) => is_cast_of(input, &alias.expr),
+        Expr::ScalarFunction(call) if call.name() == NAMED => {
+            call.args.first().is_some_and(|value| is_cast_of(input, value))
+        }
+        Expr::Column(column) => {
+            input.schema().maybe_index_of_column(column).is_some_and(|place| is_cast(input, place))
+        }
+        _ => false,
+    }
 }
 
 fn problem(part: &Expr, type_of: impl Fn(&Expr) -> Option<DataType>) -> Option<Error> {
