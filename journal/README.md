@@ -530,6 +530,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [A local cluster whose nodes all had new disks never came up](bug-local_cluster_with_new_disks_never_comes_up.md)
 - [`cluster up` deleted a cluster that had taken batches](bug-cluster_up_discards_a_cluster_with_rows.md)
 - [A place whose newest back-up had no mark could take a diverged copy](bug-place_with_no_mark_goes_by_names.md)
 - [A full store was not freed by retracting its batches](bug-full_store_is_not_freed_by_retracting.md)

@@ -1,6 +1,7 @@
 """A node can be replaced before a cluster has had its first batch."""
 
 import json
+import shutil
 import socket
 import subprocess
 
@@ -36,3 +37,20 @@ def test_a_cluster_whose_first_up_was_killed_keeps_the_batches_that_it_took(tmp_
         sky.ingest("stars", {"id": [1], "ra": [1.0], "dec": [1.0]})
     with Cluster(tmp_path) as cluster, cluster.connect() as sky:
         assert len(sky.search("stars").to_arrow()) == 1
+
+
+def test_a_local_cluster_takes_its_own_nodes_back_though_all_have_new_disks(tmp_path):
+    def store_and_count(name):
+        with cluster.connect() as sky:
+            sky.ingest(name, all_sky(1, 10), timeout=60)
+            return len(sky.search(name).to_arrow())
+
+    with Cluster(tmp_path, "--gateways=1") as cluster:
+        assert store_and_count("first") == 10
+    for node in cluster.processes(role="node"):
+        shutil.rmtree(node["dir"])
+    with Cluster(tmp_path) as cluster:
+        assert store_and_count("second") == 10
+        cluster.send(nodes := cluster.processes(role="node"))
+        cluster.start(nodes, wiped=True)
+        assert store_and_count("third") == 10

@@ -63,6 +63,21 @@ impl LocalCluster {
             .join(&node.address, Call::default().within(Some(WELCOME_TIMEOUT)))
     }
 
+    /// A cluster that has none of its disks left asks whether an empty one is meant for it, as
+    /// those in its own folder are. One answer is enough, and must not undo a drain.
+    fn join_unclaimed(&self, health: &Health) {
+        let is_asked_about = |process: &&Process| {
+            let request = format!("`skyweave join {}`", process.address);
+            let mut serving = health.nodes.iter().filter(|node| node.status == Status::Serving);
+            serving.any(|node| node.trouble.as_ref().is_some_and(|why| why.contains(&request)))
+                && self.is_alive(process)
+        };
+        if let Some(node) = self.with_role(Role::Node).find(is_asked_about) {
+            // If this fails, the next look at the cluster's health asks again.
+            let _ = self.join(node);
+        }
+    }
+
     /// Waits until the whole ledger votes, and every gateway reaches every node.
     pub(super) fn await_all(&self) -> Result<()> {
         let all = self.processes();
@@ -75,6 +90,7 @@ impl LocalCluster {
         self.with_role(Role::Gateway).try_for_each(|gateway| {
             self.await_that(gateway, all, || {
                 let health = self.health(&self.url_of(&gateway.address))?;
+                self.join_unclaimed(&health);
                 let silent = health.nodes.iter().find(|node| is_awaited(node));
                 silent.map_or(Ok(()), |node| {
                     Err(Error::Unavailable(format!("{} does not answer", node.member.name)))
@@ -121,6 +137,7 @@ impl LocalCluster {
             Role::Node => {
                 // With no gateway to ask, there is none to wait for.
                 let Ok(health) = self.health(&self.url()) else { return Return::Complete };
+                self.join_unclaimed(&health);
                 let is_back =
                     |node: &&NodeHealth| node.member.name == process.name && !is_awaited(node);
                 match health.nodes.iter().find(is_back) {
