@@ -273,8 +273,10 @@ def test_verify_tells_an_empty_id_in_a_csv_from_a_missing_partner(tmp_path):
     stars = pa.table({"id": ["", "vega"], "ra": [1.0, 2.0], "dec": [0.0, 0.0]})
     pq.write_table(stars, tmp_path / "a.parquet")
     pq.write_table(stars[:1], tmp_path / "b.parquet")
-    run("match a.parquet b.parquet -o pairs.csv")
-    assert run("verify a.parquet b.parquet pairs.csv").stdout.startswith("correct: 2 rows")
+    for format in "csv", "fits", "vot", "ecsv", "parquet":
+        run(f"match a.parquet b.parquet -o pairs.{format}")
+        verified = run(f"verify a.parquet b.parquet pairs.{format}")
+        assert verified.stdout.startswith("correct: 2 rows"), verified
     (tmp_path / "pairs.csv").write_text("left_id,right_id,sep_arcsec\n,,0\nvega,,0\n")
     assert run("verify a.parquet b.parquet pairs.csv").returncode == 1
 

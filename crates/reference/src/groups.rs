@@ -14,6 +14,10 @@ use crate::source::{Id, Source};
 /// A report names this many rows of a group.
 const ROWS_SHOWN: usize = 4;
 
+/// The ways to leave out a group's borderline pairs double with each, so the search has these bounds.
+const MOST_PAIRS_IN_DOUBT: usize = 16;
+const MOST_ROWS_TRIED: usize = 1 << 21;
+
 /// Which rows of some catalogs are linked by chains of pairs.
 #[derive(Clone, Copy, Debug)]
 pub struct Grouping<'a> {
@@ -60,6 +64,9 @@ pub struct GroupReport {
 /// A catalog and an id, which is all that an answer tells of a row. Several rows may have the same.
 type Name<'a> = (&'a str, &'a Id);
 
+/// Each row's partners, and whether each is surely within the radius.
+type Links = Vec<Vec<(usize, bool)>>;
+
 impl Membership {
     fn name(&self) -> Name<'_> {
         (&self.catalog, &self.id)
@@ -71,7 +78,7 @@ impl<'a> Grouping<'a> {
     pub fn check(&self, claims: &'a [Membership]) -> GroupReport {
         let (links, borderline) = self.links(claims);
         let mut unclaimed = BTreeMap::<_, usize>::new();
-        for rows in components(&links) {
+        for rows in self.groups_most_like(claims, &links) {
             *unclaimed.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
         }
         let mut report = GroupReport { rows: claims.len(), borderline, ..GroupReport::default() };
@@ -98,8 +105,42 @@ impl<'a> Grouping<'a> {
         (self.catalogs[row], &self.rows[row].id)
     }
 
+    /// The components of the `links`. A claimed group may have had only the names of a borderline
+    /// pair, and not its rows. So a component that is not claimed is split at such pairs, if its parts are.
+    fn groups_most_like(&self, claims: &'a [Membership], links: &Links) -> Vec<Vec<usize>> {
+        let is_sure = |rows: &Vec<usize>| rows.iter().flat_map(|&row| &links[row]).all(|it| it.1);
+        let (mut groups, doubtful): (Vec<_>, Vec<_>) = components(links).partition(is_sure);
+        if doubtful.is_empty() {
+            return groups;
+        }
+        let (mut members, mut claimed) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, usize>::new());
+        for claim in claims {
+            members.entry(&claim.group_id).or_default().push(claim.name());
+        }
+        for names in members.into_values() {
+            *claimed.entry(sorted(names.into_iter())).or_default() += 1;
+        }
+        let mut take_claims = |parts: &[Vec<usize>]| {
+            let mut wanted = HashMap::<_, usize>::new();
+            for rows in parts {
+                *wanted.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
+            }
+            let are_claimed = wanted.iter().all(|(names, count)| claimed.get(names) >= Some(count));
+            for (names, count) in wanted.into_iter().filter(|_| are_claimed) {
+                claimed.entry(names).and_modify(|left| *left -= count);
+            }
+            are_claimed
+        };
+        groups.chunks(1).for_each(|group| _ = take_claims(group));
+        for rows in doubtful {
+            let parts = ways_to_split(&rows, links).find(|parts| take_claims(parts));
+            groups.extend(parts.unwrap_or_else(|| vec![rows]));
+        }
+        groups
+    }
+
     /// Each row's partners, and the number of borderline pairs. Those count if a claimed group has both ends.
-    fn links(&self, claims: &'a [Membership]) -> (Vec<Vec<usize>>, usize) {
+    fn links(&self, claims: &'a [Membership]) -> (Links, usize) {
         let astrometry = self.motion.map(|(year, stars)| Astrometry {
             stars: [stars; 2],
             epoch: Some(Epoch::Year(year)),
@@ -127,22 +168,43 @@ impl<'a> Grouping<'a> {
         let mut links = vec![Vec::new(); self.rows.len()];
         for &([one, other], is_sure) in &pairs {
             if is_sure || !groups_of[&self.name(one)].is_disjoint(&groups_of[&self.name(other)]) {
-                links[one].push(other);
-                links[other].push(one);
+                links[one].push((other, is_sure));
+                links[other].push((one, is_sure));
             }
         }
         (links, doubtful.count())
     }
 }
 
+/// The parts of a component without each choice of its borderline pairs. The first leaves it whole.
+fn ways_to_split(rows: &[usize], links: &Links) -> impl Iterator<Item = Vec<Vec<usize>>> {
+    let places: HashMap<usize, usize> = rows.iter().copied().zip(0..).collect();
+    let pairs = rows.iter().flat_map(|&row| links[row].iter().map(move |&link| (row, link)));
+    let doubtful = pairs.filter(|&(row, (other, is_sure))| !is_sure && row < other);
+    let doubtful = doubtful.map(|(row, (other, _))| (row, other)).take(MOST_PAIRS_IN_DOUBT);
+    let bits: HashMap<_, u32> = doubtful.zip(0..).collect();
+    (0..1_u32 << bits.len()).take((MOST_ROWS_TRIED / rows.len()).max(2)).map(move |left_out| {
+        let kept = |&row: &usize| {
+            let is_kept = |other: usize| {
+                bits.get(&(row.min(other), row.max(other)))
+                    .is_none_or(|bit| left_out >> bit & 1 == 0)
+            };
+            let kept = links[row].iter().filter(|&&(other, _)| is_kept(other));
+            kept.map(|&(other, is_sure)| (places[&other], is_sure)).collect()
+        };
+        let kept: Links = rows.iter().map(kept).collect();
+        components(&kept).map(|part| part.into_iter().map(|place| rows[place]).collect()).collect()
+    })
+}
+
 /// The rows of each connected component, by a search in breadth.
-fn components(links: &[Vec<usize>]) -> impl Iterator<Item = Vec<usize>> {
+fn components(links: &Links) -> impl Iterator<Item = Vec<usize>> {
     let mut is_new = vec![true; links.len()];
     (0..links.len()).filter_map(move |first| {
         let mut visit = |row: usize| std::mem::take(&mut is_new[row]);
         let (mut rows, mut next) = (visit(first).then(|| vec![first])?, 0);
         while let Some(&row) = rows.get(next) {
-            rows.extend(links[row].iter().filter(|&&other| visit(other)));
+            rows.extend(links[row].iter().map(|&(other, _)| other).filter(|&other| visit(other)));
             next += 1;
         }
         Some(rows)

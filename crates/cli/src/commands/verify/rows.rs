@@ -143,17 +143,21 @@ pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> R
             .chain(SCORES)
             .filter(|name| table.schema().index_of(name).is_ok()),
     );
-    let is_csv = table.has_guessed_types();
-    let mend =
-        move |batch: Result<RecordBatch>| if is_csv { with_empty_ids(&batch?) } else { batch };
+    let mend = |batch: Result<RecordBatch>| with_empty_ids(&batch?);
     let read = move || claims(table.select(&columns)?.read()?.map(mend), &answer);
     on_own_thread("reference", watch.call(), read).map_err(|error| error.within(path.display()))
 }
 
-/// CSV writes an empty text as it does a null. Every row has a left id, and one with a separation
-/// has a right id too, so there it can only be the text.
+/// Most formats write an empty text as they do a null. Every row has a left id, and one with a
+/// separation has a right id too, so there it can only be the text.
 fn with_empty_ids(batch: &RecordBatch) -> Result<RecordBatch> {
-    let is_pair = |row| batch.column_by_name("sep_arcsec").is_some_and(|all| all.is_valid(row));
+    let separations = batch.column_by_name("sep_arcsec");
+    let doubles = separations.and_then(|all| all.as_primitive_opt::<Float64Type>());
+    // FITS has a NaN for a missing number.
+    let is_pair = |row| {
+        separations.is_some_and(|all| all.is_valid(row))
+            && doubles.is_none_or(|all| !all.value(row).is_nan())
+    };
     let mend = |(field, values): (&FieldRef, &ArrayRef)| -> ArrayRef {
         let (Some(ids), side @ ("left_id" | "right_id")) =
             (values.as_string_opt::<i32>(), field.name().as_str())

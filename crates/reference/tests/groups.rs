@@ -1,0 +1,27 @@
+//! Claimed groups are judged rightly where a pair lies at the very radius and ids repeat.
+
+use skyweave_reference::{Grouping, Membership, Source};
+
+/// Two rows are close together, and two more with the same ids are just the radius apart.
+fn is_correct(group_ids: [i32; 4]) -> bool {
+    let places = [(1, 10.0, 0.0), (2, 10.0, 1e-5), (1, 20.0, 0.0), (2, 20.0, 1.0 / 3600.0)];
+    let rows = places.map(|(id, ra_deg, dec_deg)| Source::new(id, ra_deg, dec_deg));
+    let claim = |(row, group_id): (&Source, i32)| Membership {
+        catalog: "stars".into(),
+        id: row.id.clone(),
+        group_id: group_id.into(),
+        group_size: None,
+    };
+    let claims = Vec::from_iter(rows.iter().zip(group_ids).map(claim));
+    let grouping =
+        Grouping { rows: &rows, catalogs: &["stars"; 4], radius_arcsec: 1.0, motion: None };
+    grouping.check(&claims).is_correct()
+}
+
+#[test]
+fn a_pair_at_the_radius_may_be_left_out_though_another_group_has_its_ids() {
+    assert!(is_correct([0, 0, 1, 1]) && is_correct([0, 0, 1, 2]));
+    for wrong in [[0, 1, 2, 3], [0, 0, 0, 0], [0, 0, 0, 1], [0, 1, 0, 1]] {
+        assert!(!is_correct(wrong), "{wrong:?}");
+    }
+}
