@@ -24,6 +24,8 @@ pub struct Overview {
     pub nodes: Vec<NodeOverview>,
     /// The catalogs that have positions, by name.
     pub catalogs: Vec<CatalogOverview>,
+    /// The names of the saved results, in order. They are in no cells, but can be matched.
+    pub saved: Vec<String>,
     /// How many cells the tiling has.
     pub cells: u64,
     /// How many segments there are.

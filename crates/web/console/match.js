@@ -35,8 +35,8 @@ export class MatchPanel {
     this.#review();
   }
 
-  show({ catalogs }, [largest, second]) {
-    const names = catalogs.map(({ name }) => name);
+  show({ catalogs, saved }, [largest, second]) {
+    const names = [...catalogs.map(({ name }) => name), ...saved];
     const { left, right } = this.#form.fields;
     const before = [left.value, right.value];
     offer(left, names, largest);

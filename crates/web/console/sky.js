@@ -49,6 +49,8 @@ export class SkyPanel {
     );
     const chosen = this.#chosen();
     if (!this.#loading || chosen?.name !== this.#asked?.name) return void this.#load();
+    // Rows cannot be counted while some are unreachable.
+    if (this.#asked?.unreachable.length && !chosen.unreachable.length) return void this.#load();
     if (chosen?.version !== this.#asked?.version) byId("map-update").hidden = false;
     if (String(this.#lostKeys()) !== String(this.#unreachable)) this.#paint();
   }

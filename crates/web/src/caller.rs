@@ -54,11 +54,16 @@ impl Caller {
         question: impl Into<Question>,
         uploads: Vec<Rows>,
     ) -> Result<Answer> {
-        let question = question.into();
+        self.answer(self.run(question, Want::Rows), uploads).await
+    }
+
+    /// The same, for a [run](Self::run) that has other options.
+    pub(crate) async fn answer(&self, run: Run, uploads: Vec<Rows>) -> Result<Answer> {
         let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let Prepared { schema, version, .. } =
-            self.gateway().prepare(self.run(question.clone(), Want::Rows), headings).await?;
-        let replies = self.gateway().run(self.run(question.pinned(version), Want::Rows), uploads);
+            self.gateway().prepare(run.clone(), headings).await?;
+        let replies =
+            self.gateway().run(Run { question: run.question.pinned(version), ..run }, uploads);
         let batches = replies.await?.map_ok(|reply| stream::iter(reply.batches).map(Ok));
         Ok(Answer { schema, batches: batches.try_flatten().boxed() })
     }

@@ -82,3 +82,26 @@ def test_a_gateway_that_falls_silent_or_is_gone_is_told_of_in_plain_words(consol
     console.run("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))")
     console.start_match("optical", "infrared")
     assert console.outcome() == "The match failed: This gateway does not answer."
+
+
+def test_the_chart_of_waits_has_room_on_a_very_narrow_screen(console, guarded):
+    screen = {"width": 320, "height": 640, "deviceScaleFactor": 1, "mobile": False}
+    console.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    try:
+        console.open(guarded)
+        eventually(lambda: console.figures("#visits-figures"))
+        assert console.texts("#waits", "clientHeight")[0] >= 150
+        assert console.texts("#tonight", "scrollHeight") == console.texts(
+            "#tonight", "clientHeight"
+        )
+    finally:
+        console.browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_a_reload_keeps_the_choice_of_every_column(console, guarded):
+    console.open(guarded)
+    console.start_match("optical", "infrared", radius_arcsec=1)
+    console.outcome()
+    console.find("#every-column").click()
+    console.browser.refresh()
+    eventually(lambda: console.texts("#every-column", "checked") == [True])

@@ -46,6 +46,20 @@ def test_a_rack_goes_then_part_of_the_sky_then_the_ledger_and_then_the_gateway(c
         eventually(lambda: "This gateway does not answer" in console.text("#status"))
 
 
+def test_a_map_that_was_drawn_in_an_outage_is_counted_once_that_is_over(console, tmp_path):
+    options = "--gateways=1", "--nodes=1", "--accept-weaker-promise"
+    with Cluster(tmp_path / "cluster", *options) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", all_sky(1, 400))
+        [gateway], nodes = cluster.processes(role="gateway"), cluster.processes(role="node")
+        console.open(Site(gateway["http"], cluster.token("ada"), sky))
+        cluster.send(nodes)
+        eventually(lambda: "cannot be reached" in console.text("#status"), 60)
+        console.browser.refresh()
+        eventually(lambda: "by cell" in console.text("#map-source"))
+        cluster.start(nodes)
+        eventually(lambda: "400 rows, counted" in console.text("#map-source"), 60)
+
+
 def assert_shows_lost(console, missing):
     square_degrees = sum(end - start for start, end in missing) / (12 * 4**29) * 129600 / np.pi
     assert f" {float(f'{square_degrees:.3g}'):,.0f} deg²" in console.text("#map-unreachable")

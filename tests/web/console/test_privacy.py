@@ -37,3 +37,27 @@ def test_tonight_follows_what_is_shared(console, cluster, guarded, private):
     eventually(lambda: private in console.texts("#visits-catalog option"), 60)
     guarded.sky.unshare(private, "bob")
     eventually(lambda: private not in console.texts("#visits-catalog option"), 60)
+
+
+def test_a_readers_saved_table_is_offered_to_those_who_may_read_it(console, cluster, guarded, name):
+    saved = f"ada~{name}"
+
+    def is_offered():
+        return saved in console.texts("[name=left] option")
+
+    with cluster.connect("ada") as ada:
+        ada.sql("SELECT id, ra, dec FROM optical ORDER BY id LIMIT 7").save(saved)
+        console.open(guarded)
+        eventually(is_offered, 60)
+        console.start_match(saved, "optical", "nearest", radius_arcsec=1)
+        assert console.outcome().startswith("7 pairs")
+        console.find("#sign-out").click()
+        eventually(lambda: console.texts("#sign-in", "hidden") == [False])
+        console.sign_in(cluster.token("bob"))
+        eventually(lambda: console.texts("[name=left] option"))
+        assert not is_offered()
+        ada.share(saved, "bob")
+        eventually(is_offered, 60)
+        ada.unshare(saved, "bob")
+        eventually(lambda: not is_offered(), 60)
+        ada.drop(saved)

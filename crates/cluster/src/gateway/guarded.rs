@@ -61,12 +61,15 @@ impl Guarded {
         let mut overview = Overview::clone(&*self.gateway.overview().await?);
         let keep_only = |overview: &mut Overview, is_shown: &dyn Fn(&str, Version) -> bool| {
             overview.catalogs.retain(|catalog| is_shown(&catalog.name, overview.version));
+            overview.saved.retain(|name| is_shown(name, overview.version));
             overview.tonight.retain(|batch| is_shown(&batch.catalog, batch.version));
         };
         let known = self.gateway.roster.ledger.known();
         keep_only(&mut overview, &|name, version| self.may_read(&known, name, version));
         // Only the latest state may show another user's table. The rest is wanted even without a ledger.
-        if overview.catalogs.iter().any(|catalog| self.who.needs_grant(&catalog.name)) {
+        let mut names =
+            overview.catalogs.iter().map(|catalog| &catalog.name).chain(&overview.saved);
+        if names.any(|name| self.who.needs_grant(name)) {
             match timeout(LEDGER_PATIENCE, self.gateway.latest()).await {
                 Ok(Ok(latest)) => {
                     keep_only(&mut overview, &|name, at| self.may_read(&latest, name, at))

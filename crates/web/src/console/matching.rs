@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Reply, Want};
+use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::{Find, Join, Keep, Query, Source};
 use skyweave_sky::{Angle, Position, Radius, Region};
 use tokio::time::{Duration, Instant, timeout_at};
@@ -40,9 +40,9 @@ struct Tally {
 /// A [`Tally`] on each line. The last is whole, or else is an error.
 pub(super) async fn tallies(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
     let (query, radius_arcsec) = (query(&asked)?, asked.require("radius_arcsec")?);
-    let prepared = caller.gateway().prepare(caller.run(query.clone(), Want::Rows), Vec::new());
+    let prepared = caller.gateway().prepare(run(&caller, query.clone()), Vec::new());
     let version = prepared.await?.version;
-    let run = caller.run(Query { at: Some(version), ..query }, Want::Rows);
+    let run = run(&caller, Query { at: Some(version), ..query });
     let replies = caller.gateway().run(run, Vec::new()).await?;
     let (progress, pairs, is_whole) = Default::default();
     let tally = Tally { version, progress, pairs, bins: vec![0; BINS], radius_arcsec, is_whole };
@@ -59,8 +59,12 @@ pub(super) async fn tallies(caller: Caller, asked: Parameters) -> Result<Respons
 }
 
 pub(super) async fn pairs(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
-    let answer = caller.ask(query(&asked)?, Vec::new()).await?;
+    let answer = caller.answer(run(&caller, query(&asked)?), Vec::new()).await?;
     Ok(Format::Separated(b',').respond(answer, None).await?)
+}
+
+fn run(caller: &Caller, query: Query) -> Run {
+    Run { may_cut_saved: true, ..caller.run(query, Want::Rows) }
 }
 
 impl Tally {

@@ -23,6 +23,7 @@ pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
         "absent_ledger_members": overview.absent_ledger_members,
         "nodes": overview.nodes,
         "catalogs": overview.catalogs,
+        "saved": overview.saved,
         "cells": overview.cells,
         "segments": overview.segments,
         "endangered_segments": overview.endangered_segments,

@@ -99,6 +99,8 @@ fn overview(
     let mut catalogs: Vec<_> =
         state.catalogs.iter().filter_map(|catalog| catalog_overview(catalog, &lost)).collect();
     catalogs.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    let saved = state.catalogs.iter().filter(|catalog| catalog.layout.is_saved());
+    let saved = BTreeSet::from_iter(saved.map(|result| result.name.clone()));
     let is_withdrawn = |arrival: &&Arrival| {
         let catalog = state.catalogs.get(&arrival.catalog);
         catalog.is_none_or(|of| {
@@ -112,6 +114,7 @@ fn overview(
         absent_ledger_members,
         nodes,
         catalogs,
+        saved: saved.into_iter().collect(),
         cells: state.tiling.cells(|_| true).count() as u64,
         segments,
         endangered_segments,
