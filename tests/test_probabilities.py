@@ -35,16 +35,31 @@ def densities(left, right, order, shown):
         inside = np.sort(theirs[is_inside] % size)
         starts, gaps = np.r_[0, inside], np.diff(np.r_[0, inside, size]) * key_area
         wide = np.flatnonzero(gaps > 16 / 3600**2)
-        if order < 8 or len(wide) < 8 or gaps.max() <= 16 * median_high(gaps[wide]):
-            return len(gaps) / gaps.sum()
-        first = np.clip((starts[wide] <= key % size).sum() - 32, 0, max(len(wide) - 64, 0))
-        wide = wide[first : first + 64]
-        near = gaps[wide[0] : wide[-1] + 1]
-        local = 1 / near[near <= 8 * median_high(gaps[wide])].mean()
-        reach = 30 + 3600 * np.sqrt(32 / np.pi / local)
-        is_lone = ((apart >= 15) & (apart < reach) & is_inside).sum() < 3
-        has_holes = near.max() > 8 * median_high(gaps[wide])
-        return len(gaps) / gaps.sum() if has_holes and is_lone else local
+        mean = len(gaps) / gaps.sum()
+        if order < 8 or not len(wide):
+            return mean
+        if 4 <= len(inside) <= 50:
+            few = right.filter(is_inside)
+            square = (separations(few, few, None) ** 2).sum() / (len(few) * (len(few) - 1))
+            if square > 15**2 and (area := np.pi * square / 3600**2) < gaps.sum() / 8:
+                return (len(few) - 1) / area
+
+        def stretch(count):
+            first = (starts[wide] <= key % size).sum() - count // 2
+            own = wide[np.clip(first, 0, max(len(wide) - count, 0)) :][:count]
+            return gaps[own[0] : own[-1] + 1], median_high(gaps[own])
+
+        def is_lone(local, background):
+            reach = 30 + 3600 * np.sqrt(32 / np.pi / local)
+            by_chance = int(2 * background * np.pi * (reach**2 - 15**2) / 3600**2)
+            return ((apart >= 15) & (apart < reach) & is_inside).sum() < 3 + by_chance
+
+        near, median = stretch(64)
+        if len(wide) < 8 or gaps.max() <= 16 * median_high(gaps[wide]):
+            is_cluster = 1 / near.mean() > 2 * mean and not is_lone(1 / near.mean(), mean)
+            return max(mean, 1 / stretch(8)[0].mean()) if is_cluster else mean
+        local = 1 / near[near <= 8 * median].mean()
+        return mean if near.max() > 8 * median and is_lone(local, 0) else local
 
     return np.array(list(map(around, ours, separations(left, right, None))))
 
@@ -258,3 +273,33 @@ def test_a_density_counts_the_partitions_of_hats_that_are_far_from_the_region(sk
     )
     assert 0.1 < of_table["p_match"][0].as_py() < 0.9
     assert of_hats["p_match"].to_pylist() == of_table["p_match"].to_pylist()
+
+
+def test_a_cluster_over_a_rich_field_is_weighed_by_its_own_density(sky):
+    random, error = np.random.default_rng(1), 0.15
+    right = np.r_[random.normal(1800, 20, (5000, 2)), 3600 * random.random((100_000, 2))]
+    left = np.r_[random.normal(right[:2000], error), random.normal(1800, 20, (2000, 2))]
+    left, right = (
+        {"id": np.arange(len(at)), "ra": 40 + at[:, 0] / 3600, "dec": 1 + at[:, 1] / 3600}
+        for at in (left, right)
+    )
+    errors = {"sigma": 5, "error": error, "right_error": 1e-3}
+    pairs = sky.match(left, right, **errors, prior=Prior(0.5), find="best").to_pandas()
+    is_true = (pairs.left_id == pairs.right_id) & (pairs.left_id < 2000)
+    assert pairs.p_match.mean() == pytest.approx(is_true.mean(), abs=0.08)
+
+
+@pytest.mark.parametrize(("rows", "width_arcsec"), [(6, 180), (12, 180), (20, 30), (40, 120)])
+def test_fields_of_a_few_rows_are_weighed_by_their_own_density(rows, width_arcsec):
+    random, error = np.random.default_rng(1), width_arcsec / np.sqrt(rows) / 6
+    corners = np.repeat(3600 * random.uniform(0, 8, (100, 2)) * [40, 1], rows, 0)
+    right = corners + width_arcsec * random.random(corners.shape)
+    is_seen = random.random((len(right), 1)) < 0.5
+    strays = corners + width_arcsec * random.random(corners.shape)
+    sides = (
+        {"id": np.arange(len(at)), "ra": at[:, 0] / 3600, "dec": at[:, 1] / 3600}
+        for at in (np.where(is_seen, random.normal(right, error), strays), right)
+    )
+    errors = {"sigma": 5, "error": error, "right_error": 1e-3}
+    found = skyweave.match(*sides, **errors, prior=Prior(0.5), find="best", keep="left").to_arrow()
+    assert pc.mean(found["p_any"]).as_py() == pytest.approx(is_seen.mean(), abs=0.05)

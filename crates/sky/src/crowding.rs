@@ -6,9 +6,10 @@
 //! journal/0532-the-density-of-a-small-field.md has the other ways that were considered.
 
 use std::f64::consts::PI;
+use std::ops::RangeInclusive;
 
 use crate::probability::{SQUARE_ARCSEC_PER_SQUARE_DEGREE, square_degrees};
-use crate::{Angle, Cell, Key};
+use crate::{Angle, Cell, Key, Position};
 
 /// Narrower gaps, as between the detections of one star, say nothing of how far apart stars usually are.
 const LEAST_WIDE_GAP_ARCSEC2: f64 = 16.0;
@@ -33,12 +34,29 @@ const NEAREST_NEIGHBOUR_ARCSEC: f64 = 15.0;
 /// Neighbours are looked for to twice that distance, and on by the radius that holds so many of the crowd.
 const ROWS_WITHIN_REACH: f64 = 32.0;
 
+/// In a pixel with no holes, a cluster is over this many times as dense as the pixel. By chance, hardly
+/// any stretch of wide gaps is.
+const LEAST_CONTRAST: f64 = 2.0;
+
+/// Most of a cluster's gaps are narrow, so a longer stretch would be mostly the field around it.
+const WIDE_GAPS_IN_A_CLUSTER: usize = 8;
+
+/// So few rows have too few gaps to tell holes by, but enough to show how far they are spread.
+const ROWS_OF_A_HUDDLE: RangeInclusive<usize> = 4..=50;
+
+/// They are a field of their own if they cover under this part of the pixel. By chance, four rows do so
+/// in one pixel of about 150, and more rows far more seldom.
+const LARGEST_HUDDLE: f64 = 1.0 / 8.0;
+
 /// How the rows of one pixel are spread.
 pub struct Crowding {
     /// The pixel's first key, those of its rows in order, and its end.
     edges: Vec<Key>,
-    /// The edges at which wide gaps begin. There are none if the pixel has no hole.
+    /// The edges at which wide gaps begin.
     wide: Vec<usize>,
+    has_holes: bool,
+    /// The density of the rows, if they are few and all close together.
+    huddle: Option<f64>,
 }
 
 impl Crowding {
@@ -51,39 +69,50 @@ impl Crowding {
         let least = (LEAST_WIDE_GAP_ARCSEC2 / key_arcsec2) as u64;
         let wide =
             (0..edges.len() - 1).filter(|&gap| edges[gap + 1] - edges[gap] > least).collect();
-        let mut crowding = Self { edges, wide };
-        if crowding.holes(&crowding.wide, MEDIANS_PER_SURE_HOLE).is_empty() {
-            crowding.wide.clear();
-        }
+        let huddle = density_of_huddle(pixel, &edges[1..edges.len() - 1]);
+        let mut crowding = Self { edges, wide, has_holes: false, huddle };
+        crowding.has_holes = !crowding.holes(&crowding.wide, MEDIANS_PER_SURE_HOLE).is_empty();
         crowding
     }
 
     /// The rows per square degree around `key`.
     pub fn density_at(&self, key: Key) -> f64 {
-        let before = self.wide.partition_point(|&gap| self.edges[gap] <= key);
-        let end = (before + WIDE_GAPS_AROUND / 2).max(WIDE_GAPS_AROUND).min(self.wide.len());
-        let around = &self.wide[end.saturating_sub(WIDE_GAPS_AROUND)..end];
-        let first = around.first().map_or(0, |&gap| gap);
-        let last = around.last().map_or(self.edges.len() - 1, |gap| gap + 1);
-        let holes = self.holes(around, MEDIANS_PER_HOLE);
-        let keys = self.edges[last] - self.edges[first] - holes.iter().sum::<u64>();
-        let local = density(last - first - holes.len(), keys);
-        if holes.is_empty() || self.is_in_a_crowd(key, local) {
-            return local;
+        if let Some(density) = self.huddle {
+            return density;
         }
-        // A lone star shows that the sky around it is sparse, and not unobserved.
         let gaps = self.edges.len() - 1;
-        density(gaps, self.edges[gaps] - self.edges[0])
+        let mean = density(gaps, self.edges[gaps] - self.edges[0]);
+        let (local, is_near_holes) = self.around(key, WIDE_GAPS_AROUND);
+        if self.has_holes {
+            // A lone star shows that the sky around it is sparse, and not unobserved.
+            if !is_near_holes || self.is_in_a_crowd(key, local, 0.0) { local } else { mean }
+        } else if local > LEAST_CONTRAST * mean && self.is_in_a_crowd(key, local, mean) {
+            self.around(key, WIDE_GAPS_IN_A_CLUSTER).0.max(mean)
+        } else {
+            mean
+        }
     }
 
-    /// Whether `key` has neighbours on the sky, as it would even in a corner of a field of this `density`.
-    fn is_in_a_crowd(&self, key: Key, density: f64) -> bool {
+    /// The density in the stretch of so many `wide_gaps` around `key`, and whether that has holes.
+    fn around(&self, key: Key, wide_gaps: usize) -> (f64, bool) {
+        let before = self.wide.partition_point(|&gap| self.edges[gap] <= key);
+        let end = (before + wide_gaps / 2).max(wide_gaps).min(self.wide.len());
+        let around = &self.wide[end.saturating_sub(wide_gaps)..end];
+        let first = around.first().map_or(0, |&gap| gap);
+        let last = around.last().map_or(self.edges.len() - 1, |gap| gap + 1);
+        let holes = self.holes(if self.has_holes { around } else { &[] }, MEDIANS_PER_HOLE);
+        let keys = self.edges[last] - self.edges[first] - holes.iter().sum::<u64>();
+        (density(last - first - holes.len(), keys), !holes.is_empty())
+    }
+
+    /// Whether `key` has neighbours on the sky, as it would even in a corner of a field of this
+    /// `density`, and far more than a `background` of that density would give it.
+    fn is_in_a_crowd(&self, key: Key, density: f64, background: f64) -> bool {
         let reach_arcsec =
             (ROWS_WITHIN_REACH * SQUARE_ARCSEC_PER_SQUARE_DEGREE / (PI * density)).sqrt();
         let [nearest, farthest] =
             [NEAREST_NEIGHBOUR_ARCSEC, 2.0 * NEAREST_NEIGHBOUR_ARCSEC + reach_arcsec]
                 .map(Angle::from_arcsec);
-        let place = |key| Cell::containing(key, Cell::DEEPEST_ORDER).centre();
         let (here, rows) = (place(key), &self.edges[1..self.edges.len() - 1]);
         // Those whose keys are near are likeliest, so the search goes outwards.
         let (before, after) = rows.split_at(rows.partition_point(|&other| other < key));
@@ -92,7 +121,10 @@ impl Crowding {
             steps.flat_map(|step| [before.iter().nth_back(step), after.get(step)]).flatten();
         let mut neighbours =
             outwards.filter(|&&other| (nearest..farthest).contains(&place(other).separation(here)));
-        neighbours.nth(FEWEST_NEIGHBOURS - 1).is_some()
+        let ring_arcsec2 = PI * (farthest.arcsec().powi(2) - nearest.arcsec().powi(2));
+        let by_chance =
+            LEAST_CONTRAST * background * ring_arcsec2 / SQUARE_ARCSEC_PER_SQUARE_DEGREE;
+        neighbours.nth(by_chance as usize + FEWEST_NEIGHBOURS - 1).is_some()
     }
 
     /// The sizes of those `wide` gaps that are over so many `medians` of them.
@@ -111,4 +143,21 @@ impl Crowding {
 /// So many `gaps` per square degree of so many `keys`.
 fn density(gaps: usize, keys: u64) -> f64 {
     gaps as f64 / (keys as f64 * square_degrees(Cell::DEEPEST_ORDER))
+}
+
+/// A disc's area is π times the mean square of the distances between its points.
+fn density_of_huddle(pixel: Cell, keys: &[Key]) -> Option<f64> {
+    let rows = Some(keys.len()).filter(|rows| ROWS_OF_A_HUDDLE.contains(rows))?;
+    let places = Vec::from_iter(keys.iter().map(|&key| place(key)));
+    let pairs = (0..rows).flat_map(|one| (0..one).map(move |other| (one, other)));
+    let squares = pairs.map(|(one, other)| places[one].separation(places[other]).arcsec().powi(2));
+    let mean_square = squares.sum::<f64>() / (rows * (rows - 1) / 2) as f64;
+    let area = PI * mean_square / SQUARE_ARCSEC_PER_SQUARE_DEGREE;
+    let is_huddle = mean_square > NEAREST_NEIGHBOUR_ARCSEC.powi(2)
+        && area < LARGEST_HUDDLE * square_degrees(pixel.order());
+    is_huddle.then(|| (rows - 1) as f64 / area)
+}
+
+fn place(key: Key) -> Position {
+    Cell::containing(key, Cell::DEEPEST_ORDER).centre()
 }
