@@ -4,6 +4,7 @@
 //! Whatever is handed back is changed again, for another node has other excerpts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use quick_cache::Weighter;
@@ -208,10 +209,7 @@ impl Tail {
     /// Parts of [narrowed](Self::narrowed) units, as any node can answer them.
     pub(super) fn restored(&self, units: &[Unit]) -> Vec<Unit> {
         self.renumbered(units, |slice, numbers| {
-            let numbers = &numbers[slice.rows.start as usize..slice.rows.end as usize];
-            // A slice that begins later is taken for the rest of one that had too many pairs.
-            let is_first = slice.rows.start == 0 && !self.is_divided;
-            let rows = if is_first { 0 } else { *numbers.first()? }..numbers.last()? + 1;
+            let rows = in_segment(&slice.rows, numbers, self.is_divided)?;
             Some(Slice { rows, ..slice.clone() })
         })
     }
@@ -239,5 +237,27 @@ impl Tail {
             }));
         }
         changed
+    }
+}
+
+/// The rows of a segment that stand for these `rows` of its excerpt, which has those `numbers`.
+fn in_segment(rows: &Range<u32>, numbers: &[u32], is_divided: bool) -> Option<Range<u32>> {
+    let numbers = &numbers[rows.start as usize..rows.end as usize];
+    // A slice that begins later is taken for the rest of one that had too many pairs. But a single
+    // row may be a chosen neighbour, which no farther rows may join.
+    let is_first = rows.start == 0 && !is_divided && numbers.len() > 1;
+    Some(if is_first { 0 } else { *numbers.first()? }..numbers.last()? + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_neighbour_that_was_chosen_from_an_excerpt_is_one_row_on_any_node() {
+        let nearest = [40, 41, 70];
+        let each = [0..1, 1..2, 2..3].map(|row| in_segment(&row, &nearest, false));
+        assert_eq!(each, [40..41, 41..42, 70..71].map(Some));
+        assert_eq!(in_segment(&(0..3), &nearest, false), Some(0..71));
     }
 }
