@@ -81,3 +81,29 @@ def test_the_workers_of_a_dask_cluster_read_and_shuffle_a_result(sky, wide):
         joined = mags.merge(places, on="id").compute().sort_values("id")
     assert joined["mag"].tolist() == WIDE["mag"][:-1].to_pylist()
     assert joined["ra"].tolist() == WIDE["ra"][1:].to_pylist()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT id, ra FROM {} LIMIT 7000",
+        "SELECT id, ra FROM {} ORDER BY id % 2 LIMIT 7000",
+        "SELECT id % 500 AS k, sum(exp(dec / 9)) AS total, stddev(ra) AS spread FROM {} GROUP BY k",
+        "SELECT id, row_number() OVER (ORDER BY id % 2) AS place FROM {}",
+    ],
+)
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_a_statement_with_several_right_answers_keeps_to_one(sky, wide, name, text, is_streamed):
+    result = sky.sql(text.format(wide))
+    first = pa.table(result) if is_streamed else result.to_arrow()
+    for _ in range(5):
+        assert result.to_arrow() == first and pa.table(result) == first
+    assert result.count() == len(first) and result.head() == first[:5]
+    result.save(name)
+    saved = sky.sql(f"SELECT * FROM {name}").to_arrow()
+    assert rows(saved) == rows(first) and saved.schema.equals(first.schema, check_metadata=True)
+
+
+def test_a_reading_that_is_broken_off_is_not_taken_for_the_whole(sky, wide):
+    result = sky.sql(f"SELECT id FROM {wide} LIMIT 50000")
+    assert len(result.head()) == 5 and len(result.to_arrow()) == 50_000

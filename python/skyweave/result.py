@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 class Result:
     """Exactly the answer at one version, in no particular order unless its SQL gives one.
 
-    Nothing is computed until it is read, and each reading computes it again. A method's `timeout`
+    Nothing is computed until it is read, and a reading may compute it again. A method's `timeout`
     is by default the one given to `match`, `search` or `sql`, counted afresh.
 
     If it was made from a table in memory, it has its own copy, so you may go on to edit the table.

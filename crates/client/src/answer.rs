@@ -1,5 +1,6 @@
 //! The lazy answer to a query, which can be read any number of times with the same result.
 
+mod held;
 mod partition;
 
 use std::cell::RefCell;
@@ -16,14 +17,15 @@ use futures::stream::{
     self, BoxStream, FuturesUnordered, SelectAll, StreamExt, TryStreamExt, select_all,
 };
 use skyweave_error::{Error, Result};
-use skyweave_formats::write_file_while;
+use skyweave_formats::{Table, write_file_while};
 use skyweave_ledger::{Digest, Origin, Version};
 use skyweave_protocol::{Reply, Run, Want};
-use skyweave_query::Question;
+use skyweave_query::{Question, Statement};
 use skyweave_sky::Key;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::held::{Held, Recording};
 use crate::call::{SharedProgress, time_left};
 use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
@@ -57,6 +59,7 @@ pub struct Answer {
     /// Tells a gateway that a table is this very answer, saved already.
     key: String,
     saved_as: Names,
+    held: Held,
 }
 
 impl Answer {
@@ -145,6 +148,7 @@ impl Answer {
             id: None,
             key,
             saved_as: Names::default(),
+            held: Held::new(prepared.may_vary),
         })
     }
 
@@ -207,18 +211,33 @@ impl Answer {
 
     /// Counts the rows, without building or sending them.
     pub fn count(&self, mut call: Call) -> Result<u64> {
-        Ok(self.whole(Want::Count, &mut call)?.rows)
+        match self.held.rows() {
+            Some(batches) => Ok(batches.iter().map(|batch| batch.num_rows() as u64).sum()),
+            None => Ok(self.whole(Want::Count, &mut call)?.rows),
+        }
     }
 
     /// All the rows, in memory. If a gateway fails half-way, this begins again on another.
     pub fn collect(&self, mut call: Call) -> Result<Vec<RecordBatch>> {
-        Ok(contiguous(self.whole(Want::Rows, &mut call)?.batches))
+        if let Some(batches) = self.held.rows() {
+            return Ok(batches.clone());
+        }
+        let batches = contiguous(self.whole(Want::Rows, &mut call)?.batches);
+        let mut recording = self.held.record();
+        recording.add(&batches);
+        recording.finish();
+        // Another thread's reading may have ended first.
+        Ok(self.held.rows().cloned().unwrap_or(batches))
     }
 
     /// The rows, computed only as fast as they are read. Once some have come, a failure is final.
     pub fn rows(&self, call: Call) -> Rows {
         let (answer, pulse) = (self.for_one_reading(), Pulse::new());
-        Rows { flow: Flow::NotBegun, batches: VecDeque::new(), call, answer, pulse }
+        let (flow, batches) = match self.held.rows() {
+            Some(batches) => (Flow::Over, batches.clone().into()),
+            None => (Flow::NotBegun, VecDeque::new()),
+        };
+        Rows { flow, batches, recording: self.held.record(), call, answer, pulse }
     }
 
     /// Writes the rows to a file of any format, which appears only if it is whole, and counts them.
@@ -238,7 +257,18 @@ impl Answer {
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
     pub fn save(&self, name: &str, call: Call) -> Result<Version> {
-        self.saved_as.save(name, |doubt, earlier| self.try_to_save(name, (doubt, earlier), call))
+        let answer = self.of_held_rows().unwrap_or_else(|| self.clone());
+        self.saved_as.save(name, |doubt, earlier| answer.try_to_save(name, (doubt, earlier), call))
+    }
+
+    /// The same answer, as a statement that is sent the rows that have been read already.
+    fn of_held_rows(&self) -> Option<Self> {
+        let table = Table::from_batches(self.schema(), self.held.rows()?.clone());
+        let statement =
+            Statement { uploads: vec!["t".into()], ..Statement::new("SELECT * FROM t") };
+        let question = Question::from(statement).pinned(self.version);
+        let can_be_sent = self.schema.fields().len() <= Statement::MOST_UPLOADED_COLUMNS;
+        can_be_sent.then(|| Self { question, uploads: vec![table.into()], ..self.clone() })
     }
 
     fn try_to_save(
@@ -368,6 +398,7 @@ impl Answer {
 pub struct Rows {
     flow: Flow,
     batches: VecDeque<RecordBatch>,
+    recording: Recording,
     call: Call,
     answer: Answer,
     pulse: Pulse,
@@ -394,8 +425,12 @@ impl Rows {
             Flow::Over => return Ok(None),
         };
         let reply = self.answer.sky.0.runtime.wait(&mut self.call, replies.try_next())?;
-        if reply.is_some() {
-            self.flow = Flow::From(replies);
+        match &reply {
+            Some(reply) => {
+                self.recording.add(&reply.batches);
+                self.flow = Flow::From(replies);
+            }
+            None => std::mem::take(&mut self.recording).finish(),
         }
         Ok(reply)
     }
@@ -428,7 +463,6 @@ mod tests {
     use std::sync::Arc;
 
     use skyweave_cluster::{Gateway, Limits, Settings, Upkeep, Workers};
-    use skyweave_formats::Table;
     use skyweave_ledger::{EmbeddedLog, Ledger};
     use skyweave_protocol::{Peer, Service};
     use skyweave_query::{Query, Source};

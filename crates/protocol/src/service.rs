@@ -285,6 +285,8 @@ pub struct Prepared {
     pub origin: Option<Origin>,
     /// What the catalogs held in that snapshot.
     pub digest: Option<Digest>,
+    /// Whether two runs could give different rows, both right, as those of a bare `LIMIT` can.
+    pub may_vary: bool,
 }
 
 /// One run of a query.

@@ -43,6 +43,9 @@ pub enum Language {
 }
 
 impl Statement {
+    /// DataFusion finds columns by name, which takes time in the square of their number.
+    pub const MOST_UPLOADED_COLUMNS: usize = 1000;
+
     /// A statement about the latest version of what is stored.
     pub fn new(text: impl Into<String>) -> Self {
         Self { text: text.into(), uploads: Vec::new(), at: None, language: Language::Sql }

@@ -78,6 +78,11 @@ fn count_copies(
     plan.apply_with_subqueries(count).map(drop)
 }
 
+pub(crate) fn has_part_that_may_vary(plan: &LogicalPlan) -> Result<bool> {
+    use TreeNodeRecursion::{Continue, Stop};
+    Ok(plan.apply_with_subqueries(|part| Ok(if may_vary(part) { Stop } else { Continue }))? == Stop)
+}
+
 /// The columns and filters just above an operator count as part of it, so that less is kept.
 fn may_vary(part: &LogicalPlan) -> bool {
     use LogicalPlan as P;

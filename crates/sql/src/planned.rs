@@ -27,7 +27,7 @@ use skyweave_sky::Key;
 use crate::cells::{CellsExec, physical_plan};
 use crate::fractions::keep_fractions;
 use crate::joins::place_joins;
-use crate::kept::{KeptExec, optimise_in_parts};
+use crate::kept::{KeptExec, has_part_that_may_vary, optimise_in_parts};
 use crate::session::session;
 use crate::tables::Tables;
 use crate::{Checkpoint, Context, adql, exact, guard, subqueries};
@@ -47,6 +47,7 @@ pub struct Planned {
     plan: Arc<dyn ExecutionPlan>,
     /// Whether the plan has one row, with the number of the statement's rows.
     is_count: bool,
+    may_vary: bool,
     want: Want,
 }
 
@@ -79,6 +80,7 @@ impl Planned {
         let _for_terms =
             hold(PLANNING_BYTES_PER_TERM * guard::count_terms(&syntax).map_err(carry)?)?;
         let (mut plan, mut schema) = analyse(syntax, *language, &tables, &session, &checkpoint)?;
+        let may_vary = has_part_that_may_vary(&plan)? && !is_explain;
         let is_count = want == Want::Count && !is_explain;
         if is_count {
             plan =
@@ -96,12 +98,17 @@ impl Planned {
             let rows = RecordBatch::try_new(schema.clone(), vec![lines])?;
             plan = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None)?;
         }
-        Ok(Self { context, session, schema, plan, is_count, want })
+        Ok(Self { context, session, schema, plan, is_count, may_vary, want })
     }
 
     /// The columns of the answer. All are nullable, and no two have one name.
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// Whether the rows depend on the order in which the nodes answer.
+    pub fn may_vary(&self) -> bool {
+        self.may_vary
     }
 
     /// The task whose pieces are the whole answer, if there is one that reads only catalogs.

@@ -20,11 +20,10 @@ use skyweave_batch::{
     unpacked_bytes,
 };
 use skyweave_error::{Error, Result, invalid};
-use skyweave_query::carry;
+use skyweave_query::{Statement, carry};
 use skyweave_store::{Scratch, ScratchRows, batch_bytes, detach};
 
-/// DataFusion finds columns by name, which takes time in the square of their number.
-const MOST_COLUMNS: usize = 1000;
+const MOST_COLUMNS: usize = Statement::MOST_UPLOADED_COLUMNS;
 
 /// Operators work on a whole batch at once, and count all of its memory against each slice of it.
 const BATCH_ROWS: usize = 8192;

@@ -54,7 +54,7 @@ impl Answer {
             postcard::from_bytes(partition).map_err(|_| {
                 invalid!("this partition is from another release; install the same one everywhere")
             })?;
-        let (uploads, cuts, id, saved_as) = Default::default();
+        let (uploads, cuts, id, saved_as, held) = Default::default();
         let key = uuid::Uuid::new_v4().to_string();
         Ok(Self {
             sky,
@@ -69,6 +69,7 @@ impl Answer {
             id,
             key,
             saved_as,
+            held,
         })
     }
 }

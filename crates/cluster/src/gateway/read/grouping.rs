@@ -55,6 +55,7 @@ impl Gateway {
             schema,
             upload_columns: Vec::new(),
             cuts: Vec::new(),
+            may_vary: false,
         })
     }
 

@@ -74,6 +74,7 @@ impl Gateway {
             version,
             origin: state.origin_at(version),
             digest: Some(state.digest_at(version)?),
+            may_vary: false,
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
             cuts: if headings.is_empty() {
@@ -150,7 +151,7 @@ impl Gateway {
                 Source::Upload(number) => uploaded[*number].clone(),
             });
         }
-        Box::pin(self.scout(&mut job)).await?;
+        Box::pin(self.scout(&mut job, want, missing)).await?;
         cut_around(missing, &mut job.plan.tiling)?;
         job.plan.check_size()?;
         let mut parts = Vec::new();

@@ -31,7 +31,8 @@ impl Gateway {
         carried: HashMap<SegmentId, RecordBatch>,
     ) -> Result<Piece> {
         let chosen = assignment.as_ref().and_then(|assignment| assignment.node);
-        let sky = units.first().map_or(0..0, Unit::keys);
+        let (sky, cell) =
+            units.first().map_or((0..0, Cell::point(0)), |unit| (unit.keys(), unit.cell()));
         let (work, holders) = self.address(job, units, chosen, carried)?;
         let (first, first_peer) = holders.first().ok_or_else(|| Error::internal("no holders"))?;
         let call = async |peer: NodePeer| {
@@ -60,10 +61,16 @@ impl Gateway {
         }
         let peers = holders.iter().take(MOST_ATTEMPTS).map(|(_, peer)| peer.clone()).collect();
         race(peers, patience, &call).await.map_err(|error| match error {
-            Error::Unavailable(_) => error.within(format_args!(
-                "the sky at keys [{}, {}) is unreachable",
-                sky.start, sky.end
-            )),
+            Error::Unavailable(_) => {
+                let place = cell.centre();
+                error.within(format_args!(
+                    "the sky at keys [{}, {}), near RA {:.2} and Dec {:.2}, is unreachable",
+                    sky.start,
+                    sky.end,
+                    place.ra_deg(),
+                    place.dec_deg()
+                ))
+            }
             other => other,
         })
     }
