@@ -849,6 +849,8 @@ SELECT b.n, count(*) FROM a JOIN b USING (n) GROUP BY n HAVING -n < -3
 -- A part of a sort key may be a key of the groups that has a subquery.
 SELECT * EXCLUDE (mag), floor(mag - (SELECT min(mag) FROM a)) FROM (SELECT id % 2 AS odd, mag FROM a) GROUP BY 1, 2 ORDER BY -floor(mag - (SELECT min(mag) FROM a)), odd
   -- SELECT odd, k FROM (SELECT id % 2 AS odd, floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY odd, k ORDER BY -k, odd
+SELECT DISTINCT * EXCLUDE (mag), floor(mag - (SELECT min(mag) FROM a)) FROM (SELECT id % 2 AS odd, mag FROM a) GROUP BY 1, 2 ORDER BY -abs(floor(mag - (SELECT min(mag) FROM a))), odd
+  -- SELECT odd, k FROM (SELECT id % 2 AS odd, floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY odd, k ORDER BY -abs(k), odd
 SELECT * FROM (SELECT * EXCLUDE (mag), floor(mag - (SELECT min(mag) FROM a)) AS k FROM (SELECT id % 2 AS odd, mag FROM a) GROUP BY 1, 2 ORDER BY floor(mag - (SELECT min(mag) FROM a)) * (SELECT -min(mag) FROM b), odd LIMIT 3) ORDER BY 1, 2
   -- SELECT * FROM (SELECT odd, k FROM (SELECT id % 2 AS odd, floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY odd, k ORDER BY -k, odd LIMIT 3) ORDER BY 1, 2
 SELECT count(*) FROM a GROUP BY floor(mag - (SELECT min(mag) FROM a)) ORDER BY -floor(mag - (SELECT min(mag) FROM a))

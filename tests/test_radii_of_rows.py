@@ -64,3 +64,16 @@ def test_each_kind_of_join_has_the_rows_of_brute_force(sky, catalogs, condition)
         assert "within each row's radius" in sky.explain(text, tables=tables)
         rows = sky.sql(text, tables=tables).to_arrow().to_pydict().values()
         assert sorted(zip(*rows, strict=True)) == sorted(wanted)
+
+
+@pytest.mark.parametrize(
+    "square", ["a.v + b.v", "2 * (b.v + a.v) + 1", "a.v - b.v", "abs(a.v + b.v)"]
+)
+def test_the_root_of_a_negative_variance_pairs_rows_as_it_does_anywhere_else(sky, stored, square):
+    rows = {"id": [0, 1, 2], "ra": [10.0, 100.0, 200.0], "dec": [0.0] * 3, "v": [1.0, -999.0, 4.0]}
+    table, limit = stored(pa.table(rows)), f"3 * power({square}, 0.5)"
+    tested = sky.sql(f"SELECT a.id, b.id, {APART} < {limit} AS ok FROM {table} a, {table} b")
+    expected = {(row["a_id"], row["b_id"]) for row in tested.to_arrow().to_pylist() if row["ok"]}
+    found = sky.sql(f"SELECT a.id, b.id FROM {table} a JOIN {table} b ON {APART} < {limit}")
+    assert {(row["a_id"], row["b_id"]) for row in found.to_arrow().to_pylist()} == expected
+    assert ((1, 2) in expected) == ("abs" not in square)

@@ -41,6 +41,7 @@ STATEMENTS = [
     "SELECT flag, substr(coalesce(name, 'a survey'), 1, 8) AS s FROM a ORDER BY flag NULLS FIRST",
     "SELECT id FROM a QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 3 ORDER BY id",
     "SELECT count(DISTINCT x) AS n FROM a",
+    f"SELECT id % 300 g, count(DISTINCT k) AS d, count(*) AS n FROM {MANY} GROUP BY g ORDER BY g",
     "SELECT count(*) AS n FROM (SELECT DISTINCT x, flag FROM a)",
     "SELECT DISTINCT name FROM a ORDER BY name NULLS LAST",
     "SELECT skewed, count(*) AS n, max(name) AS m FROM a GROUP BY skewed ORDER BY skewed",

@@ -1,5 +1,6 @@
 """A column that a VOTable declares as a timestamp is compared as one."""
 
+import pyarrow as pa
 import pytest
 
 from tests.web.test_tap_formats import ask
@@ -51,3 +52,25 @@ def test_a_catalog_that_came_from_a_votable_compares_its_times_too(sky, name, tm
     cut = "t < '2024-01-02 12:00:00'"
     assert sky.search(name, where=cut).count() == 1
     assert sky.sql(f"SELECT 1 FROM (SELECT t FROM {name}) WHERE {cut}").count() == 1
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "GROUP BY id HAVING min(t) < '2024-01-02 12:00:00'",
+        "QUALIFY max(t) OVER (PARTITION BY id) < '2024-01-02 12:00:00'",
+        "WHERE t <= (SELECT max(t) FROM y)",
+        "JOIN y USING (t)",
+        "WHERE t IN (SELECT t FROM y)",
+        "WHERE NOT (t NOT IN (SELECT t FROM y))",
+        "WHERE t >= ALL (SELECT t FROM y) AND id = 0",
+    ],
+)
+def test_times_are_compared_as_times_in_aggregates_subqueries_and_joins(sky, rest):
+    schema = pa.schema(
+        [("id", pa.int64()), pa.field("t", pa.string(), metadata={"xtype": "timestamp"})]
+    )
+    x = pa.table([[0, 1], ["2024-01-02T06:00:00", "2024-01-02T18:00:00"]], schema=schema)
+    y = pa.table([[0], ["2024-01-02T06:00:00.000"]], schema=schema)
+    found = sky.sql(f"SELECT x.id FROM x {rest}", tables={"x": x, "y": y})
+    assert found.to_arrow()["id"].to_pylist() == [0]

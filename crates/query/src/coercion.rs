@@ -23,7 +23,10 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::choices::keep_chosen_digits;
 use crate::numbers::TIME_BESIDE_DATE;
-use crate::times::{compare_far_times, make_room_for_far_constant, read_texts_as_times};
+use crate::times::{
+    compare_far_times, make_room_for_far_constant, read_as_declared, read_texts_as_times,
+    type_of_declared,
+};
 use crate::whole::exact_remainder;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
@@ -249,10 +252,10 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             as_doubles([&mut **left, right], schema)
         }
         Expr::AggregateFunction(call) => {
-            keep_fraction_of_mean(call.func.name(), &mut call.params.args, schema)
+            prepare_aggregated(call.func.name(), &mut call.params.args, schema)
         }
         Expr::WindowFunction(call) => {
-            keep_fraction_of_mean(call.fun.name(), &mut call.params.args, schema)
+            prepare_aggregated(call.fun.name(), &mut call.params.args, schema)
         }
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
         Expr::BinaryExpr(BinaryExpr { op, right, .. })
@@ -289,7 +292,8 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         },
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-            let theirs = subquery.subquery.schema().field(0).data_type().clone();
+            read_as_declared(expr, schema)?;
+            let theirs = type_of_declared(subquery.subquery.schema().field(0));
             let wanted = types_to_compare_in(&[expr.get_type(schema)?, theirs])?;
             **expr = take(&mut **expr).cast_to(&wanted[0], schema)?;
             *subquery = cast_subquery(subquery.clone(), &wanted[1])?;
@@ -305,8 +309,9 @@ fn has_fraction(number: &Expr, schema: &DFSchema) -> Result<bool> {
     Ok(matches!(number.get_type(schema)?, Decimal128(_, 1..) | Decimal256(_, 1..)))
 }
 
-fn keep_fraction_of_mean(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+fn prepare_aggregated(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     match (function, arguments) {
+        ("min" | "max", [value]) => read_as_declared(value, schema),
         ("avg" | "median", [number]) if has_fraction(number, schema)? => {
             as_doubles([number], schema)
         }

@@ -37,7 +37,7 @@ pub fn explain(failure: DataFusionError) -> Error {
 /// What [`explain`] makes of a pool's refusal. Only the pool knows whether others were to blame.
 pub fn needs_more_memory() -> Error {
     invalid!(
-        "the statement needs more memory than it may have (a third of a gateway's --working-memory), for a step that cannot use the disk, such as a window or one huge group; add a LIMIT, a region or a filter, or choose fewer columns"
+        "the statement needs more memory than it may have (a third of a gateway's --working-memory), for a step that cannot use the disk, such as a window, one huge group or a sort with a large LIMIT; ask for fewer rows, with a region, a filter or a small LIMIT, or choose fewer columns"
     )
 }
 

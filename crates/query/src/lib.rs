@@ -87,5 +87,6 @@ pub use sort_keys::needs_sort_key;
 pub use tail::Need;
 pub use task::{Binding, Output, Task};
 pub use task_cache::TaskCache;
+pub use times::read_as_declared;
 pub use unit::{Piece, Segments, Shown, Slice, Unit, Usage, slices_of, units_in_a_turn};
 pub use whole::{is_long, round_exactly};

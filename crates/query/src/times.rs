@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result};
@@ -16,6 +16,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable};
 
 use crate::NumberFunction;
 use crate::coercion::constant_text;
+use crate::numbers::TIME_BESIDE_DATE;
 
 /// Makes [instants](NumberFunction::Instant) of `values`, if they are times that would be compared
 /// in nanoseconds, and one of them may lie beyond the years that those hold.
@@ -116,15 +117,30 @@ pub(crate) fn read_texts_as_times(values: &mut [&mut Expr], schema: &DFSchema) -
     Ok(())
 }
 
+/// The type as which a column is compared, where no constant says how fine its times must be.
+pub(crate) fn type_of_declared(field: &Field) -> DataType {
+    let xtype = field.metadata().get("xtype").map(|xtype| xtype.to_lowercase());
+    match (field.data_type(), xtype.as_deref()) {
+        (text, Some("timestamp" | "adql:timestamp")) if text.is_string() => TIME_BESIDE_DATE,
+        (other, _) => other.clone(),
+    }
+}
+
+/// Casts `value` to a time, if it is text that is declared as one.
+pub fn read_as_declared(value: &mut Expr, schema: &DFSchema) -> Result<()> {
+    if is_declared_as_time(value, schema)? {
+        *value = take(value).cast_to(&TIME_BESIDE_DATE, schema)?;
+    }
+    Ok(())
+}
+
 fn is_declared_as_time(value: &Expr, schema: &DFSchema) -> Result<bool> {
     if !matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_))
     {
         return Ok(false);
     }
     let (_, field) = value.to_field(schema)?;
-    let xtype = field.metadata().get("xtype").map(|xtype| xtype.to_lowercase());
-    Ok(field.data_type().is_string()
-        && matches!(xtype.as_deref(), Some("timestamp" | "adql:timestamp")))
+    Ok(type_of_declared(&field) != *field.data_type())
 }
 
 /// Microseconds, which hold any year, unless the `time` has more digits.

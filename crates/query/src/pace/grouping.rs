@@ -15,14 +15,14 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::buckets::{
     Bucket, MOST_DIVISIONS, divide_by_hash, hashes, hold_if_spare, may_divide, most_buckets,
 };
-use super::cores::{chunk_bytes, held_bytes, in_turn};
+use super::cores::{chunk_bytes, chunks, held_bytes, in_turn};
 use super::source::{Batches, begun, source};
 use super::{Plan, over};
 
@@ -60,6 +60,35 @@ pub(super) fn in_buckets(
     Some(source(merge.properties().clone(), move |partition| {
         let rows = merger.input.execute(partition, merger.context.clone())?;
         Ok(merger.clone().merged(rows.boxed(), 0))
+    }))
+}
+
+/// What gives the rows of `half`, if it is the first half of groups that have a `DISTINCT` aggregate.
+///
+/// Such an operator passes its states on when memory runs out, but keeps its emptied table of values,
+/// and then fails. So each chunk of `input` gets an operator of its own.
+pub(super) fn in_chunks(
+    half: &AggregateExec,
+    input: &Plan,
+    context: &Arc<TaskContext>,
+) -> Option<Plan> {
+    let has_table_of_values = *half.mode() == AggregateMode::Partial
+        && !half.group_expr().is_empty()
+        && half.properties().output_ordering().is_none()
+        && half.aggr_expr().iter().any(|aggregate| aggregate.is_distinct());
+    if !may_divide(context) || !has_table_of_values {
+        return None;
+    }
+    let (operator, input, context) = (Arc::new(half.clone()), input.clone(), context.clone());
+    Some(source(half.properties().clone(), move |partition| {
+        let rows =
+            chunks(input.execute(partition, context.clone())?.boxed(), chunk_bytes(&context));
+        let (operator, input, context) = (operator.clone(), input.clone(), context.clone());
+        let states = move |chunk: Result<Vec<_>>| {
+            let chunk = begun(&input, stream::iter(chunk?).map(Ok).boxed());
+            over(operator.clone(), vec![chunk])?.execute(0, context.clone())
+        };
+        Ok(rows.map(states).try_flatten().boxed())
     }))
 }
 

@@ -115,6 +115,9 @@ fn pace(operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     {
         return Ok(merged);
     }
+    if let Some(states) = aggregate.and_then(|half| grouping::in_chunks(half, &input, context)) {
+        return Ok(states);
+    }
     let operator = over(operator, vec![input])?;
     // A filter would gather the slices into large batches again.
     if let Some(filter) = operator.downcast_ref::<FilterExec>() {

@@ -40,7 +40,7 @@ pub(super) fn of<'a>(
         }
         _ => return None,
     };
-    let bound = Bound::of(&limit, inputs, DEEPEST)
+    let bound = Bound::of(&limit, inputs, DEEPEST, false)
         .filter(|_| arcsec_per_unit.is_normal() && !limit.is_volatile())?;
     let Bound { mut radii, constant } = bound.times(arcsec_per_unit);
     let first = radii.iter_mut().flatten().next()?;
@@ -52,16 +52,22 @@ pub(super) fn of<'a>(
 /// `distance / error < k` as `distance < k * error`. Any other comparison stays as it is.
 fn undivided<'a>(measured: &'a Expr, limit: &Expr) -> Option<(&'a Expr, Expr)> {
     let (Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }), Some(k)) =
-        (measured, factor(limit))
+        (measured, signed_factor(limit).map(f64::abs))
     else {
         return Some((measured, limit.clone()));
     };
-    let mut error = cast(Expr::clone(right), DataType::Float64);
-    if under_root(right).is_none() {
+    let error = match under_root(right) {
+        // No distance passes if it is divided by a NaN.
+        Some(square) => sqrt(abs(cast(square.clone(), DataType::Float64))),
         // Every distance passes if it is divided by a negative number.
-        error = when(error.clone().lt(lit(0.0)), lit(f64::INFINITY)).otherwise(error).ok()?;
-    }
+        None => infinite_if_negative(right).ok()?,
+    };
     right.any_column_refs().then(|| (&**left, error * lit(k)))
+}
+
+fn infinite_if_negative(value: &Expr) -> Result<Expr> {
+    let value = cast(value.clone(), DataType::Float64);
+    when(value.clone().lt(lit(0.0)), lit(f64::INFINITY)).otherwise(value)
 }
 
 /// What `value` is the square root of, if it is one.
@@ -87,28 +93,38 @@ struct Bound {
 }
 
 impl Bound {
-    fn of(value: &Expr, inputs: [&LogicalPlan; 2], depth: usize) -> Option<Self> {
+    /// `power(x, 0.5)` of a negative number is a NaN, which every distance is below. So a `value` that
+    /// `is_under_power` has no bound wherever one of its terms is negative.
+    fn of(
+        value: &Expr,
+        inputs: [&LogicalPlan; 2],
+        depth: usize,
+        is_under_power: bool,
+    ) -> Option<Self> {
         let value = as_written(value);
         if let Some(constant) = number(value) {
-            return Some(Self { constant: constant.abs(), ..Self::default() });
+            let is_bounded = !is_under_power || constant >= 0.0;
+            return is_bounded.then(|| Self { constant: constant.abs(), ..Self::default() });
         }
         let columns = value.column_refs();
         let has_all =
             |input: &&LogicalPlan| columns.iter().all(|column| input.schema().has_column(column));
         if let Some(input) = inputs.iter().position(has_all) {
+            let value =
+                if is_under_power { infinite_if_negative(value).ok()? } else { value.clone() };
             let mut bound = Self::default();
-            bound.radii[input] = Some(size_of(value).ok()?);
+            bound.radii[input] = Some(size_of(&value).ok()?);
             return Some(bound);
         }
-        let part = |value: &Expr| Self::of(value, inputs, depth.checked_sub(1)?);
-        // The root of a sum is at most the sum of the roots.
-        if let Some(square) = under_root(value) {
-            let Self { radii, constant } = part(square)?;
-            return Some(Self {
-                radii: radii.map(|radius| radius.map(sqrt)),
-                constant: constant.sqrt(),
-            });
-        }
+        let depth = depth.checked_sub(1)?;
+        let part = |value: &Expr| Self::of(value, inputs, depth, is_under_power);
+        let factor =
+            |value| signed_factor(value).filter(|it| !is_under_power || *it >= 0.0).map(f64::abs);
+        let sum = |values: &[Expr], is_under_power| {
+            values.iter().try_fold(Self::default(), |sum, value| {
+                Some(sum.plus(Self::of(value, inputs, depth, is_under_power)?))
+            })
+        };
         match value {
             Expr::Alias(alias) => part(&alias.expr),
             Expr::Cast(converted) if converted.field.data_type().is_floating() => {
@@ -116,6 +132,7 @@ impl Bound {
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 match (op, factor(left), factor(right)) {
+                    (Operator::Minus, ..) if is_under_power => None,
                     (Operator::Plus | Operator::Minus, ..) => Some(part(left)?.plus(part(right)?)),
                     (Operator::Multiply, Some(factor), _) => Some(part(right)?.times(factor)),
                     (Operator::Multiply, _, Some(factor)) => Some(part(left)?.times(factor)),
@@ -125,10 +142,19 @@ impl Bound {
                     _ => None,
                 }
             }
-            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                ("abs" | "add" | "subtract" | "greatest" | "least", values) => values
-                    .iter()
-                    .try_fold(Self::default(), |sum, value| Some(sum.plus(part(value)?))),
+            // The root of a sum is at most the sum of the roots.
+            Expr::ScalarFunction(call) if let Some(square) = under_root(value) => {
+                let Self { radii, constant } =
+                    Self::of(square, inputs, depth, call.name() == "power")?;
+                Some(Self {
+                    radii: radii.map(|radius| radius.map(sqrt)),
+                    constant: constant.sqrt(),
+                })
+            }
+            Expr::ScalarFunction(call) => match call.name() {
+                "abs" => sum(&call.args, false),
+                "subtract" if is_under_power => None,
+                "add" | "subtract" | "greatest" | "least" => sum(&call.args, is_under_power),
                 _ => None,
             },
             _ => None,
@@ -150,9 +176,9 @@ impl Bound {
     }
 }
 
-/// The size of a finite constant, of any type of number.
-fn factor(value: &Expr) -> Option<f64> {
-    number(&lit(value.as_literal()?.cast_to(&DataType::Float64).ok()?)).map(f64::abs)
+/// A finite constant, of any type of number.
+fn signed_factor(value: &Expr) -> Option<f64> {
+    number(&lit(value.as_literal()?.cast_to(&DataType::Float64).ok()?))
 }
 
 /// The absolute value of `value`, or 0 if that is null.

@@ -191,25 +191,43 @@ fn select_if_beside_a_star(key: &mut Expr, select: &mut Select) {
         _ => None,
     };
     let GroupByExpr::Expressions(groups, _) = &select.group_by else { return };
-    // One more column would change which rows are distinct.
-    let is_distinct = matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
     let has_places = groups.iter().any(|group| place_of(group).is_some());
-    if is_distinct
-        || !has_places
-        || !has_subquery(key)
-        || selects(select, key)
-        || uses_alias(key, select)
-    {
+    if !has_places || !has_subquery(key) || selects(select, key) || uses_alias(key, select) {
         return;
     }
     let after_star = select.projection.iter().map(value_of).skip_while(Option::is_some).flatten();
     let unknown = Vec::from_iter(after_star.filter(has_subquery));
     let find = |part: &Expr| if unknown.contains(part) { Break(()) } else { Continue(()) };
-    if visit_expressions(key, find).is_break() {
+    let changes_no_row = || match select.distinct {
+        Some(Distinct::On(_)) => false,
+        Some(Distinct::Distinct) => {
+            follows_from(key, &Vec::from_iter(select.projection.iter().filter_map(value_of)))
+        }
+        _ => true,
+    };
+    if visit_expressions(key, find).is_break() && changes_no_row() {
         let alias = Ident::new(format!("{SORT_KEY}at {})", select.projection.len()));
         let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
         select.projection.push(SelectItem::ExprWithAlias { expr, alias });
     }
+}
+
+/// Whether rows that agree in all these `values` must agree in `key` too.
+fn follows_from(key: &Expr, values: &[Expr]) -> bool {
+    let follows = |part: &Expr| follows_from(part, values);
+    values.contains(key)
+        || match key {
+            Expr::Value(_) => true,
+            Expr::Nested(expr) | Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => follows(expr),
+            Expr::BinaryOp { left, right, .. } => follows(left) && follows(right),
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
+                matches!(find_function(&name.to_string(), false), Ok((name, Kind::Scalar)) if name != "random")
+                    && list.args.iter().all(|argument| {
+                        matches!(argument, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if follows(it))
+                    })
+            }
+            _ => false,
+        }
 }
 
 /// The keys of the `GROUP BY` that have a subquery, and that mean the same in an `ORDER BY`.

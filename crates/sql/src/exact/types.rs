@@ -17,8 +17,8 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
     Language, coerce, coerce_with, give_comparable_types, is_short_constant, needs_sort_key,
-    take_constants_for_dates, types_to_compare_in, types_to_mix_in, with_its_digits,
-    would_be_rounded,
+    read_as_declared, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
+    with_its_digits, would_be_rounded,
 };
 
 use super::defaults::make_room_for_default;
@@ -123,6 +123,8 @@ fn frame_structs_by_groups(value: &mut Expr, schema: &DFSchema) {
 fn prepare_keys(Join { left, right, on, .. }: &mut Join) -> Result<()> {
     let (left, right) = (left.schema(), right.schema());
     for (ours, theirs) in on {
+        read_as_declared(ours, left)?;
+        read_as_declared(theirs, right)?;
         let wanted = types_to_compare_in(&[ours.get_type(left)?, theirs.get_type(right)?])?;
         *ours = take(ours).cast_to(&wanted[0], left)?;
         *theirs = take(theirs).cast_to(&wanted[1], right)?;
