@@ -51,6 +51,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
+- [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
+- [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
@@ -511,6 +513,15 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
 - [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
 - [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
+- [A prior misjudged a cluster over a rich field, and a field of a few rows](bug-prior_misjudges_clusters_and_tiny_fields.md)
+- [A join whose radius is a column gave no partial answer](bug-partial_join_with_a_radius_from_a_column_is_refused.md)
+- [Some comparisons still took a VOTable's times for text](bug-first_time_of_a_votable_is_compared_as_text.md)
+- [The console showed no saved table, and had three small flaws](bug-console_lacks_saved_tables.md)
+- [`verify` could call a right answer wrong](bug-verify_calls_right_groups_wrong.md)
+- [The root of a negative variance paired a row with its neighbours only](bug-negative_variance_loses_far_pairs.md)
+- [A result could differ when it was read again](bug-result_differs_when_read_again.md)
+- [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
+- [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A folder that had gained a file was stored twice](bug-grown_folder_is_stored_twice.md)
 - [ADBC could miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
 - [A far date could not be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
@@ -888,6 +899,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Old rows are weighed before they are converted](0530-old-rows-are-weighed-before-they-are-converted.md)
 - [A condition's names are bound first, and its terms guard each other](0531-names-are-bound-before-terms-are-placed.md)
 - [A prior leaves out the sky that was not observed](0532-the-density-of-a-small-field.md)
+- [A result reads the same twice](0600-a-result-reads-the-same-twice.md)
 - [Reading a table as its writer meant it](0540-reading-a-table-as-it-was-meant.md)
 - [Real files, against astropy's reading](0590-real-files-against-astropy.md)
 - [When the steward gives way](0550-when-the-steward-gives-way.md)

@@ -12,6 +12,6 @@ It was a refusal, and nothing was lost.
 For the second, `verify` now reads an empty field of a CSV as the empty text wherever a null makes no sense: as any left id, and as the right id of a row that has a separation.
 Reading `""` as text in every CSV would have changed what stored keys and documented nulls mean, so that was not tried.
 
-**What remains.** In a CSV with no `sep_arcsec`, an empty right id still means that there is no partner. It does in FITS, VOTable and ECSV too.
+**What remains.** In a CSV with no `sep_arcsec`, an empty right id still means that there is no partner. [Other formats](bug-verify_calls_right_groups_wrong.md) now follow the same rule.
 
 **Tests.** Both halves are in `tests/files/test_meanings.py`. The test of `verify` was seen to fail without the fix.

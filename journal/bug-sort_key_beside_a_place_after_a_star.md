@@ -1,6 +1,4 @@
-# One rare sort key beside a GROUP BY is refused
-
-**This is open** for a `SELECT DISTINCT`, and fixed otherwise. It is a refusal, and nothing is lost.
+# One rare sort key beside a GROUP BY was refused
 
 **Found by** a developer, while mending [a wider bug](bug-sort_beside_group_key_with_subquery.md).
 
@@ -12,7 +10,6 @@
 
 **What was not chosen.** Counting the columns of the `*` could miscount those of a subquery, and would then group by the wrong value. Taking every such value for a key could let DataFusion confuse its subquery with a selected column of the same name.
 
-**What remains.** A hidden column would change a `SELECT DISTINCT`, so that is left as it was. There, give the key an `AS`, and sort by that.
+**With `DISTINCT`.** At first that was left as it was, for a hidden column could change which rows are distinct. It cannot if it is computed only from what is selected, so such a key is now selected too.
 
-**Test.** The first two statements under "A part of a sort key may be a key of the groups" in `tests/test_forms.sql`.
-What remains is shown by [`sort_key_beside_a_place_after_a_star.py`](../tests/known_issues/sort_key_beside_a_place_after_a_star.py), which is expected to fail.
+**Test.** The statements under "A part of a sort key may be a key of the groups" in `tests/test_forms.sql`. Those with a `*` fail without the fix.
