@@ -32,6 +32,8 @@ pub(crate) struct World {
     pub(crate) has_revisions: bool,
     /// Whether the batches of "night" and "scratch" ask for objects.
     has_objects: bool,
+    /// Whether a visit's handover is sometimes late. It is not where visits' waits are measured.
+    pub(crate) has_late_handovers: bool,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -75,6 +77,7 @@ impl World {
             has_revisions: bug.map_or(seed % 4 >= 2, |bug| of_revisions.contains(&bug)),
             has_objects: SEEDS_WITH_OBJECTS.contains(&seed)
                 || bug.is_some_and(|bug| of_objects.contains(&bug)),
+            has_late_handovers: true,
             ..Self::plain(setup, dice, bug, trace)
         })
     }
@@ -102,6 +105,7 @@ impl World {
             has_followers: false,
             has_revisions: false,
             has_objects: false,
+            has_late_handovers: false,
             dice,
             trace,
         }

@@ -1,6 +1,7 @@
 //! A gateway, as a client reaches it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -179,6 +180,10 @@ impl Service for Link {
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
         let (world, host) = (self.world.clone(), Host::Gateway(self.number));
         let serve = move |gateway: Arc<Gateway>| async move {
+            // Otherwise few commits come between a visit's route and its handover.
+            if world.has_late_handovers && world.dice.one_in(6) {
+                tokio::time::sleep(Duration::from_millis(world.dice.within(50..500))).await;
+            }
             world.spring("hand over", host);
             let is_planted = world.bug == Some(Bug::TrustsOldPairs);
             let handover = if is_planted { postdate(&world, handover)? } else { handover };
