@@ -16,7 +16,7 @@ use skyweave_query::{Query, Source};
 use skyweave_sky::Radius;
 use tokio::time::sleep;
 
-use crate::site::Site;
+use crate::site::{LANDING, Site};
 
 /// One to three rows at one position. No two numbers give the same rows.
 fn rows(number: u64) -> Rows {
@@ -75,10 +75,14 @@ fn told(receipt: Receipt) -> String {
 }
 
 /// Makes the call that the `dice` choose, when the keys before `step` may have been used.
-async fn call(site: &Site, step: u64, dice: [u64; 4]) -> Result<String> {
+/// The versions after `restored` follow a leap.
+async fn call(site: &Site, step: u64, dice: [u64; 4], restored: u64) -> Result<String> {
     let (gateway, name) = (site.gateway(), ["stars", "stars", "night"][dice[0] as usize % 3]);
     let now = gateway.clone().now().await?;
-    let (old, then) = (dice[1] % (step + 1), Version(dice[2] % (now.version.0 + 1)));
+    let count = now.version.0.checked_sub(LANDING).map_or(now.version.0, |later| restored + later);
+    let nth = |place| Version(if place > restored { LANDING + place - restored } else { place });
+    let (old, place) = (dice[1] % (step + 1), dice[2] % (count + 1));
+    let then = nth(place);
     let matches = [Match::all_pairs(name, Radius::from_arcsec((1 + step / 9 % 2) as f64)?)].into();
     let new = Ingest { matches, ..Ingest::new(name, key(step)) };
     let replacing = Ingest { replaces: vec![key(old)], ..Ingest::new(name, key(step)) };
@@ -113,7 +117,7 @@ async fn call(site: &Site, step: u64, dice: [u64; 4]) -> Result<String> {
             format!("{digest:?} {}", replies.iter().map(|reply| reply.rows).sum::<u64>())
         }
         10 => {
-            gateway.clone().change(Change::Expire(Version(then.0 / 4)), now).await?;
+            gateway.clone().change(Change::Expire(nth(place / 4)), now).await?;
             let catalogs = gateway.catalogs().await?.into_iter();
             format!("{:?}", Vec::from_iter(catalogs.map(|of| (of.version, of.batches, of.rows))))
         }
@@ -123,23 +127,34 @@ async fn call(site: &Site, step: u64, dice: [u64; 4]) -> Result<String> {
 
 #[tokio::test(start_paused = true)]
 async fn every_call_gets_the_answer_that_it_would_if_nothing_were_filed_even_after_a_restore() {
-    let (mut filing, plain, mut seed) = (site(3, 1), site(3, 10_000), 7_u64);
+    let (mut filing, mut plain, mut seed) = (site(3, 1), site(3, 10_000), 7_u64);
     tokio::spawn(filing.gateway().keep_watch());
-    let mut all = String::new();
+    let (mut all, mut restored) = (String::new(), u64::MAX);
     for step in 0..500 {
         let dice = [(); 4].map(|()| {
             seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             seed >> 33
         });
-        let expected = call(&plain, step, dice).await;
-        assert_eq!(call(&filing, step, dice).await, expected, "step {step}");
+        let expected = call(&plain, step, dice, restored).await;
+        assert_eq!(call(&filing, step, dice, restored).await, expected, "step {step}");
         all += &format!("{expected:?}");
         sleep(Duration::from_millis(300)).await;
         if step == 250 {
-            let restored = site(3, 2);
-            restored.gateway().restore(filing.back_up().await).await.unwrap();
-            tokio::spawn(restored.gateway().keep_watch());
-            filing = restored;
+            restored = plain.state().await.version().0;
+            let (new_filing, new_plain) = (site(3, 2), site(3, 10_000));
+            new_filing.gateway().restore(filing.back_up().await).await.unwrap();
+            new_plain.gateway().restore(plain.back_up().await).await.unwrap();
+            tokio::spawn(new_filing.gateway().keep_watch());
+            // Both must leap, so only now can every key and version be held against a site that has not.
+            for (name, kind) in
+                [0, 2].into_iter().flat_map(|name| (6..10).map(move |kind| (name, kind)))
+            {
+                for dice in (0..=step).map(|each| [name, each, each, kind]) {
+                    let expected = call(&plain, step, dice, restored).await;
+                    assert_eq!(call(&new_filing, step, dice, restored).await, expected, "{dice:?}");
+                }
+            }
+            (filing, plain) = (new_filing, new_plain);
         }
     }
     for met in ["with other data", "already replaced by", "has had these rows", "has no batch"] {

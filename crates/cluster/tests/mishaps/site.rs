@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Ledger, Log, NodeId,
-    Position, Segment, State, Stretch, Target, WriteError,
+    Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Leaps, Ledger, Log,
+    NodeId, Position, Segment, State, Stretch, Target, WriteError,
 };
 use skyweave_protocol::{
     Connect, Heading, Ingest, Node, Receipt, Reply, Rows, Run, Save, Service, Shipment, Want,
@@ -39,6 +39,21 @@ pub(crate) enum Mishap {
     Delay,
 }
 
+/// The number that every restored site goes on from, so that two of them can be compared.
+pub(crate) const LANDING: u64 = 1 << 48;
+
+fn with_fixed_leap(entry: Entry) -> Entry {
+    match entry {
+        Entry::Since(position, entry) => Entry::Since(position, with_fixed_leap(*entry).into()),
+        Entry::Restore(contents, epoch, _) => {
+            let unix_time = Duration::from_secs(1_577_836_800) + Duration::from_micros(LANDING);
+            let leaps = Leaps::default().with_restore(contents.origin.version, unix_time, 0);
+            Entry::Restore(contents, epoch, leaps)
+        }
+        other => other,
+    }
+}
+
 struct UnreliableLog {
     log: EmbeddedLog,
     next_mishap: Mutex<Option<Mishap>>,
@@ -52,6 +67,7 @@ struct UnreliableLog {
 #[async_trait]
 impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        let entry = with_fixed_leap(Entry::decode(Position(0), &entry)?).encode()?;
         if matches!(
             Entry::decode(Position(0), &entry)?.bare(),
             Entry::Decide(_, Decision::Replace(..)) | Entry::Flush(..)
