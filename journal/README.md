@@ -910,4 +910,5 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)
 - [A store parts from its snapshots at each write](0580-parting-at-each-write.md)
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
+- [Some handovers in the simulation are late](0626-late-handovers-in-the-simulation.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
