@@ -27,3 +27,6 @@ With a delay of a second, [repair was the next limit](bug-slow_syncs_shrink_repa
 A night that waits in vain now prints what `health` said.
 
 **Cost.** One sync for each file that a node finds at its start, and 32 requests in the disk's queue until they are checked.
+
+**Independent check.** A tester found two faults in the first form of this fix, which synced each file after reading it. A node whose syncs failed read its whole disk again and again, and every `health` of an embedded store synced each file in turn.
+A file is now synced first and only once, and an embedded store's scrub syncs nothing. `a_found_pack_is_synced_only_once_and_is_not_read_while_that_fails` shows the first of these.

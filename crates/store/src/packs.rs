@@ -110,6 +110,8 @@ pub(crate) struct Notes {
     pub(crate) is_being_scrubbed: bool,
     /// It has an earlier format.
     pub(crate) is_outdated: bool,
+    /// This process has neither written nor synced the file as it now is.
+    may_be_unsynced: bool,
     /// Its writer may yet fail and remove it, so nothing may rely on it.
     is_draft: bool,
 }
@@ -117,7 +119,7 @@ pub(crate) struct Notes {
 impl Notes {
     /// All that is known of a file that has turned up, or has changed.
     fn found(stamp: Stamp) -> Self {
-        Self { stamp, is_unchecked: true, ..Self::default() }
+        Self { stamp, is_unchecked: true, may_be_unsynced: true, ..Self::default() }
     }
 
     /// The segments that are not known to be damaged.
@@ -175,12 +177,13 @@ impl Packs {
 
     /// Makes a pack durable, unless it is known to be. A process that was killed may have left it
     /// whole without syncing it, and nobody must rely on it as it is.
-    pub(crate) fn sync_if_unchecked(&self, name: PackName) -> io::Result<()> {
-        if self.note(name, |notes| notes.is_unchecked) == Some(false) {
-            return Ok(());
-        }
+    pub(crate) fn sync_if_found(&self, name: PackName) -> io::Result<()> {
+        let known = self.note(name, |notes| (notes.may_be_unsynced, notes.stamp));
+        let (true, stamp) = known.ok_or(ErrorKind::NotFound)? else { return Ok(()) };
         self.disk.open(&name.to_string())?.sync()?;
-        self.sync_names(self.last_found.load(SeqCst))
+        self.sync_names(self.last_found.load(SeqCst))?;
+        self.note(name, |notes| notes.may_be_unsynced &= notes.stamp != stamp);
+        Ok(())
     }
 
     /// Makes the names durable of the first `count` packs that were created or found.

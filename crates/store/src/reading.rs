@@ -222,7 +222,7 @@ impl Store {
     pub fn check(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
         let name = self.verify(segment, columns)?;
         if columns.is_none() {
-            self.packs.sync_if_unchecked(name).map_err(|cause| {
+            self.packs.sync_if_found(name).map_err(|cause| {
                 let path = self.packs.disk.path().display();
                 Error::Unavailable(format!("cannot sync {path} ({cause}); check the disk"))
             })?;

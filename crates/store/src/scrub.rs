@@ -91,6 +91,10 @@ impl PackCheck {
             Some(rest) if packs.note(name, |notes| notes.is_being_scrubbed) == Some(true) => rest,
             Some(_) => return Ok(0),
             None => {
+                // An embedded store makes no repairs, and so relies only on packs that their writers synced.
+                if !packs.disk.is_shared() {
+                    packs.sync_if_found(name)?;
+                }
                 packs.note(name, |notes| notes.is_being_scrubbed = true);
                 let directory = Directory::read(&mut reader, name.signer())
                     .inspect_err(|cause| give_up(packs, name, cause))?;
@@ -116,7 +120,6 @@ impl PackCheck {
             rest.column += 1;
             bytes += column.entry.bytes;
         }
-        packs.sync_if_unchecked(name)?;
         packs.note(name, |notes| {
             notes.is_unchecked &= !std::mem::take(&mut notes.is_being_scrubbed);
             notes.is_on_trust = false;

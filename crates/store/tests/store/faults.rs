@@ -184,6 +184,30 @@ fn what_a_killed_process_left_unsynced_is_durable_once_it_has_been_checked() {
 }
 
 #[test]
+fn a_found_pack_is_synced_only_once_and_is_not_read_while_that_fails() {
+    let disk = Memory::default();
+    stage(&open(&disk), 1, [0, 1, 2]).unwrap();
+    let store = open(&disk);
+    let operations = |act: &dyn Fn()| {
+        disk.state().log = Some(Vec::new());
+        act();
+        disk.state().log.take().unwrap()
+    };
+    let rehearsal = disk.fork();
+    let twin = open(&rehearsal);
+    rehearsal.state().log = Some(Vec::new());
+    scrub_all(&twin);
+    let steps = rehearsal.state().log.take().unwrap();
+    let sync = disk.state().operations + steps.iter().position(|&step| step == "sync").unwrap();
+    disk.state().failing = sync..sync + 1;
+    assert!(steps.contains(&"read") && !operations(&|| _ = scrub_all(&store)).contains(&"read"));
+    assert!(store.usage().unchecked_bytes > 0);
+
+    let checks = operations(&|| (0..3).for_each(|number| store.check(id(number), None).unwrap()));
+    assert_eq!(checks.iter().filter(|&&step| step == "sync").count(), 1);
+}
+
+#[test]
 fn a_pack_that_the_scrub_could_not_open_is_unchecked_once_it_can_be_read() {
     let disk = Memory::default();
     stage(&open(&disk), 1, [0]).unwrap();
