@@ -11,3 +11,5 @@
 **Test.** `test_times_are_compared_as_times_in_aggregates_subqueries_and_joins`, in `tests/web/test_uploaded_times.py`. It fails without the fix.
 
 **Cost.** The `min` or `max` of such a column is a time in microseconds, and no longer text.
+
+**A regression.** The earlier fix had refused `t >= '2024-01'` and `t <> ''`. Such constants are compared as text again.

@@ -11,3 +11,5 @@
 **Test.** `test_a_mean_of_positions_is_doubted_as_they_are`, in `tests/files/test_positions.py`. It fails without the fix.
 
 **Cost.** An `AS` no longer hides a name such as `ra_rad`. If that holds degrees, write `1 * ra_rad`.
+
+**Independent check.** A key that was twice in a `GROUP BY` shifted the labels to other columns, which is mended. Two means of Galactic columns were refused as a mix of frames, so a frame that only a name implies is no longer followed.

@@ -16,3 +16,5 @@ Arithmetic and comparisons with a float, `power`, `avg` and `median` still work 
 **Test.** `test_nanvl_and_a_remainder_keep_every_digit_of_a_long_id` and `test_an_integer_that_is_chosen_among_floats_is_never_changed`, in `tests/test_whole_values.py`. Both fail without the fix.
 
 **Cost.** A statement that rounded such values is now refused, with a remedy. A choice between a column of integers and a 32-bit float gives a double.
+
+**Independent check.** `abs(nanvl(n, 0)) / 2` lost its fraction, and so did `round(floor(n)) / 2`. `abs` and `round` now pass on that their argument stands for a double.

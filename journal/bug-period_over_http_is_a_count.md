@@ -11,3 +11,5 @@
 **Test.** `test_a_period_of_pandas_comes_as_its_date`, in `tests/web/test_tap_formats.py`. It fails without the fix.
 
 **Cost.** As in a file, a period of an unusual frequency is refused in any format but Parquet.
+
+**Independent check.** `season = '2024'` silently found no row, for SQL still sees the count. A text beside a period is now refused with the remedy. Its `max` is still a count.

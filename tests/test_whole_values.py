@@ -160,3 +160,8 @@ def test_nanoseconds_are_compared_with_times_of_any_year(sky, condition, ids):
         f"SELECT id FROM t WHERE {condition} ORDER BY id", tables={"t": pa.table(table)}
     )
     assert found.to_arrow()["id"].to_pylist() == ids
+
+
+def test_a_function_of_what_stands_for_a_double_keeps_the_fraction_of_its_quotient(sky):
+    text = "SELECT abs(nanvl(n, 0)) / 2, round(floor(n)) / 2, abs(n) / 2, round(n) / 2 FROM t"
+    assert first_row(sky, text, t={"n": [-7]}) == [3.5, -3.5, 3, -3]

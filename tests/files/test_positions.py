@@ -480,3 +480,16 @@ def test_hours_that_a_statement_has_returned_are_not_doubted_once_converted(sky,
     rows = rows.set_column(rows.schema.get_field_index("ra"), rows.field("ra"), degrees)
     assert sky.ingest(name, rows).rows == 1000
     assert sky.sql("SELECT separation_arcsec(1 * ra, dec, 0, 0) FROM t", tables={"t": rows}).count()
+
+
+def test_means_of_sound_positions_are_not_doubted(sky):
+    table = pa.table({"ra": [10.0], "dec": [1.0], "l": [5.0], "b": [3.0]})
+    table = table.append_column(
+        pa.field("size", pa.float64(), metadata={"unit": "arcsec"}), [[2.0]]
+    )
+    means = "SELECT avg(l) p, avg(b) q, sum(l * 2) / 2 x, sum(b * 2) / 2 y FROM t"
+    for text in (
+        "SELECT size, distance(avg(ra), avg(dec), 10, 1) AS d FROM t GROUP BY 1, size",
+        f"SELECT distance(p, q, x, y) AS d FROM ({means})",
+    ):
+        assert sky.sql(text, tables={"t": table}).to_arrow()["d"].to_pylist() == [0]

@@ -63,6 +63,7 @@ def test_a_period_of_pandas_comes_as_its_date(site, name):
     for format in "csv", "tsv", "json", "fits":
         assert b"2024-06" in ask(site, format, query).content
     assert pd.read_parquet(io.BytesIO(ask(site, "parquet", query).content)).equals(months[["seen"]])
+    assert "cannot be compared with a text" in ask(site, "csv", f"{query} WHERE seen > '2024'").text
     cone = site.session().get(f"{site.http}/scs/{name}", params={"RA": 1, "DEC": 1, "SR": 1})
     assert "2024-06" in cone.text
     described = "SELECT datatype FROM TAP_SCHEMA.columns WHERE column_name = 'seen' AND table_name"

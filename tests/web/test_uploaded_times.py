@@ -25,6 +25,8 @@ def select(site, times, rest):
         ("t >= '2024-01-02T06:00:00Z'", 2),
         ("t = '2024-01-02T06:00:00.000'", 1),
         ("t IS NOT NULL", 3),
+        ("t <> ''", 3),
+        ("t BETWEEN '2024-01' AND '2025'", 2),
     ],
 )
 def test_any_spelling_of_a_time_selects_the_same_rows(anonymous, condition, count):

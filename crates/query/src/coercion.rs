@@ -24,8 +24,8 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use crate::choices::keep_chosen_digits;
 use crate::numbers::TIME_BESIDE_DATE;
 use crate::times::{
-    compare_far_times, make_room_for_far_constant, read_as_declared, read_texts_as_times,
-    type_of_declared,
+    check_no_text_meets_a_period, compare_far_times, make_room_for_far_constant, read_as_declared,
+    read_texts_as_times, type_of_declared,
 };
 use crate::whole::exact_remainder;
 
@@ -362,6 +362,7 @@ fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -
 /// Prepares `values` that are only compared, so that the type in which they meet is never seen.
 fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     let mut values = Vec::from_iter(values);
+    check_no_text_meets_a_period(&values, schema)?;
     compare_far_times(&mut values, schema)?;
     give_comparable_types(values, schema)
 }

@@ -11,7 +11,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
 use crate::NumberFunction;
@@ -42,6 +42,22 @@ pub(crate) fn compare_far_times(values: &mut [&mut Expr], schema: &DFSchema) -> 
             **value = take(*value).cast_to(&Timestamp(unit, None), schema)?;
         }
         **value = NumberFunction::Instant.call([take(*value)]);
+    }
+    Ok(())
+}
+
+/// Refuses a text beside a period of pandas. It would be read as the count that the column holds.
+pub(crate) fn check_no_text_meets_a_period(values: &[&mut Expr], schema: &DFSchema) -> Result<()> {
+    let is_period = |value: &&mut Expr| {
+        matches!(value, Expr::Column(_))
+            && value
+                .to_field(schema)
+                .is_ok_and(|(_, it)| it.extension_type_name() == Some("pandas.period"))
+    };
+    if values.iter().any(|value| constant_text(value).is_some()) && values.iter().any(is_period) {
+        return plan_err!(
+            "a period of pandas is a count of years, months or days since 1970, and cannot be compared with a text; write that number, such as 54 for the year 2024, or store the column's to_timestamp()"
+        );
     }
     Ok(())
 }
@@ -89,8 +105,11 @@ pub(crate) fn read_texts_as_times(values: &mut [&mut Expr], schema: &DFSchema) -
         Ok(DataType::Timestamp(unit, _)) => Some(unit),
         _ => constant_text(value).map(unit_for),
     };
+    // The start of a date, such as '2024-01', is no time, but is in the right order as text.
+    let is_start = |text: &str| text.len() <= "2024-01".len();
+    let has_start = values.iter().filter_map(|value| constant_text(value)).any(is_start);
     for place in 0..values.len() {
-        if is_declared_as_time(values[place], schema)? {
+        if !has_start && is_declared_as_time(values[place], schema)? {
             let unit = values.iter().filter_map(unit_of).fold(TimeUnit::Microsecond, Ord::max);
             *values[place] =
                 take(values[place]).cast_to(&DataType::Timestamp(unit, None), schema)?;

@@ -1,8 +1,10 @@
 //! Follows a column of a plan back to the table from which it comes.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::Field;
 use datafusion::common::Column;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, TableScan};
 
 use crate::cells::Scan;
 use crate::exact::NAMED;
@@ -107,7 +109,7 @@ fn labels_behind_place(plan: &LogicalPlan, place: usize) -> Option<Field> {
             return plan.inputs().into_iter().find_map(|input| labels_behind_place(input, place));
         }
         LogicalPlan::Projection(rows) => rows.expr.get(place),
-        LogicalPlan::Aggregate(rows) => rows.group_expr.iter().chain(&rows.aggr_expr).nth(place),
+        LogicalPlan::Aggregate(rows) => columns_of(rows).nth(place).map(|(_, value)| value),
         LogicalPlan::Distinct(Distinct::On(rows)) => rows.select_expr.get(place),
         LogicalPlan::Window(rows) => (place.checked_sub(rows.input.schema().fields().len()))
             .and_then(|number| rows.window_expr.get(number)),
@@ -115,4 +117,12 @@ fn labels_behind_place(plan: &LogicalPlan, place: usize) -> Option<Field> {
     };
     let passed_on = Expr::Column(Column::from(plan.schema().qualified_field(place)));
     labels_behind(computed.unwrap_or(&passed_on), plan)
+}
+
+/// What gives each column of `groups`, with its place among their expressions. A key that is written
+/// twice is one column.
+pub(crate) fn columns_of(groups: &Aggregate) -> impl Iterator<Item = (usize, &Expr)> {
+    let (mut seen, keys) = (HashSet::new(), groups.group_expr.len());
+    let values = groups.group_expr.iter().chain(&groups.aggr_expr).enumerate();
+    values.filter(move |&(place, value)| place >= keys || seen.insert(value))
 }

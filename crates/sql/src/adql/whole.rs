@@ -17,6 +17,7 @@ use skyweave_error::invalid;
 use skyweave_query::{Language, NumberFunction, carry, coerce, is_long, round_exactly};
 
 use crate::exact::NAMED;
+use crate::lineage::columns_of;
 
 /// The arithmetic of one operator's expressions.
 pub(crate) struct Arithmetic<'a> {
@@ -104,7 +105,8 @@ impl<'a> Arithmetic<'a> {
             Expr::ScalarSubquery(inner) => self.places_in(&inner.subquery).contains(&0),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
                 ("round_whole" | "truncate_whole", _) => true,
-                (name @ "abs", _) => self.gives_doubles(name),
+                (name @ "abs", values) => self.gives_doubles(name) || any(values),
+                ("round", [number, ..]) => self.stands_for_double(number),
                 // The statement's own cast, unlike one that was put in, settles the type.
                 (NAMED, [Expr::Cast(_) | Expr::TryCast(_)]) => false,
                 (NAMED | "coalesce" | "nullif" | "greatest" | "least", values) => any(values),
@@ -147,7 +149,7 @@ impl<'a> Arithmetic<'a> {
                 return own.inputs.iter().flat_map(|input| self.places_in(input)).collect();
             }
             LogicalPlan::Projection(of) => of.expr.iter().collect(),
-            LogicalPlan::Aggregate(of) => of.group_expr.iter().chain(&of.aggr_expr).collect(),
+            LogicalPlan::Aggregate(of) => columns_of(of).map(|(_, value)| value).collect(),
             LogicalPlan::Window(of) => of.window_expr.iter().collect(),
             LogicalPlan::Distinct(Distinct::On(of)) => of.select_expr.iter().collect(),
             _ => Vec::new(),

@@ -30,7 +30,10 @@ pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
                 behind.map(|(it, own)| labels_behind(it, operator).or_else(|| own.clone()));
             let behind = Vec::from_iter(behind);
             behind.iter().flatten().try_for_each(check_frame).map_err(carry)?;
-            check_labels(&own).and(check_labels(&behind)).map_err(carry).map(|()| Continue)
+            check_labels(&own, true)
+                .and(check_labels(&behind, false))
+                .map_err(carry)
+                .map(|()| Continue)
         };
         operator.apply_expressions(|whole| whole.apply(check))
     };
@@ -39,7 +42,8 @@ pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
 
 /// Judges the halves of positions by their units, names and UCDs. Galactic columns may be
 /// compared with constants or with each other, for the geometry is the same in every frame.
-fn check_labels(fields: &[Option<Field>]) -> skyweave_error::Result<()> {
+/// Frames are compared only if the labels `are_own`, for that of a computed column is not known.
+fn check_labels(fields: &[Option<Field>], are_own: bool) -> skyweave_error::Result<()> {
     let computed = Field::new("", DataType::Float64, true);
     let pairs = fields.as_chunks::<2>().0.iter().filter(|pair| pair.iter().any(Option::is_some));
     let pairs: Vec<_> =
@@ -52,7 +56,7 @@ fn check_labels(fields: &[Option<Field>]) -> skyweave_error::Result<()> {
         })?;
     }
     match pairs[..] {
-        [[one, _], [other, _]] if implied_frame(one) != implied_frame(other) => {
+        [[one, _], [other, _]] if are_own && implied_frame(one) != implied_frame(other) => {
             check_implied_frame(one).and(check_implied_frame(other))
         }
         _ => Ok(()),

@@ -20,7 +20,7 @@ use skyweave_query::{Language, SkyFunction, carry};
 
 use super::units::{Unit, check_units, units_after};
 use crate::exact::NAMED;
-use crate::lineage::is_stored_position;
+use crate::lineage::{columns_of, is_stored_position};
 
 /// The types in `plan` must have been settled.
 pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<()> {
@@ -59,7 +59,14 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
     let (made, width) = (plan.schema(), plan.schema().fields().len());
     let column = |place: usize| Column::from(made.qualified_field(place));
     let computed = match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Values(_) => {
+        LogicalPlan::Aggregate(groups) => {
+            known.clear();
+            (0..width)
+                .map(column)
+                .zip(columns_of(groups).map(|(at, _)| origins[at].clone()))
+                .collect()
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::Values(_) => {
             known.clear();
             origins.into_iter().enumerate().map(|(place, it)| (column(place % width), it)).collect()
         }
