@@ -18,6 +18,7 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
 - [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
