@@ -21,7 +21,7 @@ use crate::ledger_member::present;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ONE_AT_A_TIME: &str = "Copies of a cluster's folder have the same ports, so only one can run \
-    at a time; run `skyweave cluster down` on the other";
+    at a time; run `skyweave cluster down` on the other (or on this one, if the other is deleted)";
 
 impl LocalCluster {
     /// Fails if anything answers where `processes` are to listen. No copy of the cluster starts

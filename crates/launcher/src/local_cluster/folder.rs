@@ -70,6 +70,13 @@ impl Folder {
         (!life.runs_outside(&self.0)).then_some(life)
     }
 
+    /// The same, or the original's process if its folder is gone, as after a move to another file
+    /// system. That one does not use this folder's data, but no other folder can stop it.
+    pub(super) fn life_to_end(&self, process: &Process) -> Option<Life> {
+        let life: Life = read(&self.life_file(process)).ok()??;
+        (!life.runs_outside(&self.0) || life.has_lost_its_folder()).then_some(life)
+    }
+
     pub(super) fn is_alive(&self, process: &Process) -> bool {
         self.life(process).is_some_and(|life| life.is_alive())
     }

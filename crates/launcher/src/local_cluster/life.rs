@@ -40,6 +40,11 @@ impl Life {
         own.is_some() && own != identity(folder) && self.is_alive()
     }
 
+    /// Whether the folder in which it was started has been deleted.
+    pub(super) fn has_lost_its_folder(&self) -> bool {
+        fs::metadata(format!("/proc/{}/cwd", self.pid)).is_ok_and(|folder| folder.nlink() == 0)
+    }
+
     /// Whether it is alive and not paused.
     pub(super) fn is_running(&self) -> bool {
         observe(self.pid).is_some_and(|(life, stage)| life == *self && stage == Stage::Running)

@@ -231,7 +231,7 @@ impl LocalCluster {
     }
 
     fn stop(&self, processes: &[Process]) -> Result<()> {
-        let lives: Vec<_> = processes.iter().filter_map(|it| self.folder.life(it)).collect();
+        let lives: Vec<_> = processes.iter().filter_map(|it| self.folder.life_to_end(it)).collect();
         lives.iter().for_each(life::Life::kill);
         match lives.iter().find(|life| !wait_until(STOP_TIMEOUT, || !life.is_alive())) {
             Some(life) => Err(Error::Unavailable(format!(
