@@ -158,9 +158,7 @@ def test_a_served_store_mends_the_name_of_its_last_writer_too(tmp_path):
 def test_a_ledger_that_cannot_be_mended_takes_no_batch_and_can_still_be_backed_up(tmp_path):
     store, vault = tmp_path / "store", tmp_path / "vault"
     fill(store, 2)
-    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
-        fails = "BEGIN SELECT RAISE(FAIL, 'bad sector'); END"
-        ledger.execute(f"CREATE TRIGGER fault BEFORE INSERT ON chunks {fails}")
+    (store / "ledger.damaged").touch()  # It is in the way of the mending's last step.
     with serve(store, "--listen=127.0.0.1:0") as served:
         rot(store, "log", "entry")
         health = check_health(served)
