@@ -538,6 +538,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The name `ra_hmsdms` turned hours into degrees](bug-hmsdms_name_turns_hours_into_degrees.md)
 - [Idle forked workers kept a store from freeing anything](bug-idle_pool_keeps_expired_space.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](bug-idle_senders_refusal_becomes_outcome_unknown.md)
+- [A mending that failed stopped the back-up that would have saved the store](bug-failed_mending_stops_the_rescuing_back_up.md)
+- [A mended ledger could never finish a checkpoint](bug-mended_ledger_never_folds_again.md)
+- [`cluster down` left a moved cluster running](bug-down_leaves_a_moved_cluster_running.md)
 - [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
@@ -908,6 +911,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A long turn for a batch that comes back](0610-a-long-turn-for-a-batch-that-comes-back.md)
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
 - [Checking the members again](0501-checking-the-members-again.md)
+- [A damaged ledger is mended into a new file](0620-mending-into-a-new-file.md)
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)
 - [A store parts from its snapshots at each write](0580-parting-at-each-write.md)
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)

@@ -4,6 +4,8 @@ mod checking;
 mod database;
 #[cfg(target_os = "linux")]
 mod locks;
+mod mending;
+mod tail;
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -21,6 +23,7 @@ use skyweave_store::{Access, Anchor, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use self::database::{Database, real_paths};
+use self::tail::{Tail, is_damage};
 use crate::log::check_reached;
 use crate::witness::{Mark, Note, Seen, Witness};
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
@@ -80,6 +83,8 @@ pub struct EmbeddedLog {
     guard: Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>,
     /// What the last [check](Self::check) found.
     damage: Mutex<Option<Error>>,
+    /// How the log ended when it was last pinned or appended to. It is locked only with the connection.
+    tail: Arc<Mutex<Option<Tail>>>,
 }
 
 impl EmbeddedLog {
@@ -103,8 +108,8 @@ impl EmbeddedLog {
         }
         let (path, database) = (path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1 & !1;
-        let (lock, witness, synced, is_tidying, guard, damage) = Default::default();
-        Ok(Self { path, database, lock, witness, writer, synced, is_tidying, guard, damage })
+        let (lock, witness, synced, is_tidying, guard, damage, tail) = Default::default();
+        Ok(Self { path, database, lock, witness, writer, synced, is_tidying, guard, damage, tail })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -201,11 +206,9 @@ impl EmbeddedLog {
     }
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
-        let is_damaged = self.is_damaged();
         let begin = self.writing(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
-            let newest = newest(&transaction)?.position;
-            if newest > position || (newest == position && !is_damaged) {
+            if newest(&transaction)?.position >= position {
                 return Ok(None);
             }
             transaction
@@ -214,6 +217,15 @@ impl EmbeddedLog {
             transaction.commit().map(|()| Some(id))
         });
         let Some(id) = begin.await? else { return Ok(()) };
+        let finished = self.finish_checkpoint(id, position, &state).await;
+        if finished.is_err() {
+            let abandon = "DELETE FROM checkpoints WHERE id = ? AND checksum IS NULL";
+            let _ = self.writing(move |connection| connection.execute(abandon, [id])).await;
+        }
+        finished
+    }
+
+    async fn finish_checkpoint(&self, id: i64, position: Position, state: &[u8]) -> Result<()> {
         let mut checksum = Xxh3::new();
         for chunk in state.chunks(CHUNK_BYTES).map(<[u8]>::to_vec) {
             checksum.update(&chunk);
@@ -223,8 +235,7 @@ impl EmbeddedLog {
         let checksum = checksum.digest() as i64;
         let finish = self.writing(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;
-            // One that takes the place of a damaged twin must not trim the newest entry.
-            let previous = (newest(&transaction)?.position.0 as i64).min(position.0 as i64 - 1);
+            let previous = newest(&transaction)?.position.0 as i64;
             // A rival as new that finished first has deleted our row.
             let publish = "UPDATE checkpoints SET trimmed = ?, checksum = ? WHERE id = ?";
             if transaction.execute(publish, (previous, checksum, id))? > 0 {
@@ -269,11 +280,15 @@ impl EmbeddedLog {
 
     /// The inner error says that the file or the folder of segments has been deleted or replaced, so
     /// `work` was not begun. The old ones would vouch for batches that the store no longer has.
+    /// Nor is any work begun that `writes` to a file which is known to be damaged.
     async fn with_own_file<T: Send + 'static>(
         &self,
         writes: bool,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<Result<T>> {
+        if writes && let Some(damage) = self.damage.lock().clone() {
+            return Ok(Err(damage));
+        }
         let database = self.database.clone();
         let segments = self.witness.as_ref().map(|witness| witness.segments.clone());
         let checked = move || {
@@ -298,16 +313,16 @@ impl Log for EmbeddedLog {
 
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         let (lock, path) = (self.held_lock().map_err(WriteError::Refused)?, self.path.clone());
-        self.damage.lock().clone().map_or(Ok(()), |damage| Err(WriteError::Refused(damage)))?;
         let (witness, synced) = (self.witness.clone(), self.synced.clone());
         let writer = self.writer + u64::from(self.is_tidying.load(Ordering::Relaxed));
-        let guard = self.guard.clone();
+        let (guard, tail) = (self.guard.clone(), self.tail.clone());
         let appended = self.with_own_file(true, move |connection| {
             let _held = lock;
             if let Some(Err(refusal)) = guard.map(|guard| guard()) {
                 return Ok(Err(WriteError::Refused(refusal)));
             }
             let inserted = insert_entry(connection, &entry, writer, &path, witness.as_ref());
+            let inserted = inserted.map(|new| tail.lock().insert(new).note.last.position);
             Ok(inserted.inspect(|position| _ = synced.fetch_max(position.0, Ordering::Relaxed)))
         });
         appended.await?.map_err(WriteError::Refused)?
@@ -315,14 +330,13 @@ impl Log for EmbeddedLog {
 
     async fn pin(&self) -> Result<Position> {
         let (path, witness) = (self.path.clone(), self.witness.clone());
-        let synced = self.synced.clone();
+        let (synced, tail) = (self.synced.clone(), self.tail.clone());
         let pinned = self.with(move |connection| {
             // Other threads may have committed, and so synced, while this waited for the connection.
             let synced = synced.load(Ordering::Relaxed);
             let sync = |head: Position| if head.0 > synced { sync_journal(&path) } else { Ok(()) };
-            // One transaction locks the file once, where each statement would lock it again.
-            let head = witnessed_head(&*connection.transaction()?, &path, witness.as_ref())?;
-            Ok(head.and_then(|(head, _)| sync(head.position).map(|()| head.position)))
+            let head = find_head(connection, &path, witness.as_ref(), &mut tail.lock())?;
+            Ok(head.and_then(|head| sync(head).map(|()| head)))
         });
         let head = pinned.await??;
         self.synced.fetch_max(head.0, Ordering::Relaxed);
@@ -355,17 +369,9 @@ impl Log for EmbeddedLog {
     }
 
     async fn last_mark(&self) -> Result<Option<Mark>> {
-        let position = self.pin().await?;
-        let found = self.with(move |connection| {
-            // The hash that stands for an earlier build's writer may be trimmed, and so is no use.
-            let recorded = |position| {
-                let writer = recorded_writer(connection, position);
-                writer.map(|writer| writer.map(|writer| Mark { position, writer }))
-            };
-            let Some(last) = recorded(position)? else { return Ok(None) };
-            recorded(note_of(connection, last)?.asked_for.position)
-        });
-        found.await
+        self.pin().await?;
+        let tail = self.tail.clone();
+        self.with(move |_| Ok(tail.lock().as_ref().and_then(Tail::lasting_mark))).await
     }
 
     async fn has_had(&self, Mark { position, writer }: Mark) -> Result<bool> {
@@ -376,12 +382,37 @@ impl Log for EmbeddedLog {
 
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
         check_reached(checkpoint.position, self.pin().await?)?;
-        self.store(checkpoint).await?;
+        let stored = self.store(checkpoint).await;
         let one_orphan = "DELETE FROM chunks WHERE rowid =
             (SELECT rowid FROM chunks WHERE checkpoint NOT IN (SELECT id FROM checkpoints))";
         while self.giving_way(|connection| connection.execute(one_orphan, [])).await? > 0 {}
-        Ok(())
+        stored
     }
+}
+
+/// The last position. It is kept in `tail`, which answers instead if the file is damaged.
+fn find_head(
+    connection: &mut Connection,
+    path: &Path,
+    witness: Option<&Witness>,
+    tail: &mut Option<Tail>,
+) -> rusqlite::Result<Result<Position>> {
+    // One transaction locks the file once, where each statement would lock it again.
+    let read = connection.transaction().and_then(|transaction| {
+        let found = witnessed_head(&transaction, path, witness)?;
+        if let Ok((head, seen)) = &found
+            && tail.as_ref().is_none_or(|tail| tail.note.last != *head)
+        {
+            *tail = Some(Tail::of(&transaction, *head, seen)?);
+        }
+        Ok(found.map(|(head, _)| head.position))
+    });
+    read.or_else(|cause| match tail {
+        Some(tail) if is_damage(&cause) && tail.is_current(path, witness) => {
+            Ok(Ok(tail.note.last.position))
+        }
+        _ => Err(cause),
+    })
 }
 
 /// Appends `entry` to the log in the file at `path`, in a transaction of its own.
@@ -391,7 +422,7 @@ fn insert_entry(
     writer: u64,
     path: &Path,
     witness: Option<&Witness>,
-) -> Result<Position, WriteError> {
+) -> Result<Tail, WriteError> {
     let refused = |cause| WriteError::Refused(unavailable(path, &cause));
     let transaction = connection.transaction_with_behavior(Immediate).map_err(refused)?;
     let head = witnessed_head(&transaction, path, witness).map_err(refused)?;
@@ -403,14 +434,14 @@ fn insert_entry(
         let row = [position.0 as i64, writer as i64];
         transaction.execute("REPLACE INTO writers VALUES (?, ?)", row).map_err(refused)?;
     }
-    let note = note_of(&transaction, Mark { position, writer }).map_err(refused)?;
+    let tail = Tail::of(&transaction, Mark { position, writer }, &seen).map_err(refused)?;
     match transaction.commit() {
         Ok(()) => {
             if let Some(witness) = witness {
-                *witness.last_head.lock() = Some(note.last);
-                witness.note(note, &seen);
+                *witness.last_head.lock() = Some(tail.note.last);
+                witness.note(tail.note, &seen);
             }
-            Ok(position)
+            Ok(tail)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
         Err(cause) => Err(WriteError::InDoubt(unavailable(path, &cause))),
@@ -424,7 +455,8 @@ fn writer_at(connection: &Connection, position: Position) -> rusqlite::Result<Op
         return Ok(Some(writer));
     }
     let hash = |row: &Row| Ok(xxh3_64(row.get_ref(0)?.as_blob()?));
-    let (entry, position) = ("SELECT entry FROM log WHERE position = ?", [position.0 as i64]);
+    let entry = "SELECT entry FROM log WHERE position = ? AND length(entry) > 0";
+    let position = [position.0 as i64];
     let hash = connection.prepare_cached(entry)?.query_row(position, hash).optional()?;
     if hash.is_some() || !has_table(connection, "hashes")? {
         return Ok(hash);
@@ -527,8 +559,7 @@ fn checked_head(
     path: &Path,
     seen: &Seen,
 ) -> rusqlite::Result<Result<Mark>> {
-    let head = "SELECT coalesce(max(position), 0) FROM log";
-    let position = connection.prepare_cached(head)?.query_row([], position_in)?;
+    let position = last_position(connection)?;
     let head = Mark { position, writer: writer_at(connection, position)?.unwrap_or_default() };
     let mut own = vec![head];
     for mark in seen.notes.iter().map(|note| note.last).filter(|mark| mark.position < position) {
@@ -538,6 +569,11 @@ fn checked_head(
         }
     }
     Ok(seen.check(path, position, &own).map(|()| head))
+}
+
+fn last_position(connection: &Connection) -> rusqlite::Result<Position> {
+    let last = "SELECT coalesce(max(position), 0) FROM log";
+    connection.prepare_cached(last)?.query_row([], position_in)
 }
 
 /// Makes others' commits durable. A commit is the cutting of the journal, and everyone sees it at

@@ -34,6 +34,15 @@ pub fn replace(
     model: &Path,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
+    replace_by_name(path, model, |file, _| fill(file))
+}
+
+/// As [`replace`], for a `fill` that needs the name which the new file has meanwhile.
+pub fn replace_by_name(
+    path: &Path,
+    model: &Path,
+    fill: impl FnOnce(&mut File, &Path) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = path.with_extension(format!("draft-{}", fresh_id()));
     let write = || {
         let mut file = Access::like(model).open(File::options().write(true), &draft)?;
@@ -41,7 +50,7 @@ pub fn replace(
             let _ = fchown(&file, None, Some(model.gid()));
             let _ = file.set_permissions(model.permissions());
         }
-        fill(&mut file)?;
+        fill(&mut file, &draft)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         File::open(path.parent().unwrap_or(path))?.sync_all()

@@ -14,6 +14,9 @@ const TIME_BETWEEN_CHECKS: Duration = Duration::from_secs(10);
 /// A check reads the whole log, so a long one is checked less often.
 const REST_PER_CHECK: u32 = 500;
 
+/// A mending begins again if another process has added an entry meanwhile.
+const MOST_TRIES: u32 = 10;
+
 pub(crate) struct LedgerCheck {
     log: Arc<EmbeddedLog>,
     ledger: Arc<Ledger>,
@@ -57,21 +60,27 @@ impl LedgerCheck {
         let checked = self.log.check().await;
         *next = began + TIME_BETWEEN_CHECKS.max(began.elapsed() * REST_PER_CHECK);
         match checked {
-            Err(damage) if self.log.is_damaged() => self.mend(&damage).await.map_err(|_| {
+            Err(damage) if self.log.is_damaged() => self.mend(&damage).await.map_err(|cause| {
                 Error::Unavailable(format!(
-                    "{damage}. It cannot be mended, so take a back-up before this process ends"
+                    "{damage}. It cannot be mended ({cause}), so take a back-up before this process ends"
                 ))
             }),
             checked => checked,
         }
     }
 
-    /// An opening begins from the newest checkpoint, and never reads what came before it.
     async fn mend(&self, damage: &Error) -> Result<()> {
-        let state = self.ledger.known();
-        let checkpoint = spawn_blocking(move || Checkpoint::of(&state));
-        self.ledger.fold(checkpoint.await.map_err(Error::internal)??).await?;
-        self.log.rewrite_last_writer().await?;
+        for tries in 1.. {
+            let state = self.ledger.latest().await?;
+            let position = state.position;
+            let checkpoint = spawn_blocking(move || Checkpoint::of(&state));
+            match self.log.mend(checkpoint.await.map_err(Error::internal)??).await {
+                Ok(()) => break,
+                Err(_) if tries < MOST_TRIES && self.ledger.latest().await?.position > position => {
+                }
+                Err(error) => return Err(error),
+            }
+        }
         self.log.check().await?;
         tracing::warn!(%damage, "the ledger was written again from memory; check the disk");
         Ok(())

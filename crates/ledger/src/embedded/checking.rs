@@ -1,13 +1,12 @@
 //! Reading the embedded log as its next opening will have to. A follower reads each entry only once.
 
-use rusqlite::TransactionBehavior::Immediate;
 use skyweave_error::{Error, Result};
 use tokio::task::spawn_blocking;
 
-use super::{EmbeddedLog, has_table};
+use super::EmbeddedLog;
 use crate::codec::decode;
 use crate::sizes::Checkpointed;
-use crate::{Entry, Log, Position, Stretch};
+use crate::{Checkpoint, Entry, Log, Position, Stretch};
 
 /// Commits wait while so many are read.
 const ENTRIES_PER_READ: u64 = 1024;
@@ -26,23 +25,6 @@ impl EmbeddedLog {
     /// Whether the last check found damage.
     pub fn is_damaged(&self) -> bool {
         self.damage.lock().is_some()
-    }
-
-    /// Writes again who wrote the last entry, which is all that an opening needs besides a checkpoint.
-    /// Every call reads that page, so SQLite still has it as it was before it rotted.
-    pub async fn rewrite_last_writer(&self) -> Result<()> {
-        let rewrite = self.writing(|connection| {
-            let transaction = connection.transaction_with_behavior(Immediate)?;
-            if has_table(&transaction, "writers")? {
-                let last =
-                    "DELETE FROM writers WHERE position = (SELECT max(position) FROM writers)
-                    RETURNING position, writer";
-                let row: (i64, i64) = transaction.query_row(last, [], |row| row.try_into())?;
-                transaction.execute("INSERT INTO writers VALUES (?, ?)", row)?;
-            }
-            transaction.commit()
-        });
-        rewrite.await
     }
 
     async fn read_afresh(&self, head: Position) -> Result<()> {
@@ -65,18 +47,25 @@ impl EmbeddedLog {
             reached = stretch.checkpoint.as_ref().map_or(through, |of| of.position.max(through));
             spawn_blocking(move || check_stretch(&stretch)).await.map_err(Error::internal)??;
         }
-        Ok(())
+        // An opening skips the older entries and the free pages, but a fold has to use them.
+        let structure = "PRAGMA quick_check(1)";
+        let verdict: String =
+            fresh.with(|connection| connection.query_row(structure, [], |row| row.get(0))).await?;
+        if verdict == "ok" { Ok(()) } else { Err(self.damaged("a damaged page")) }
     }
 }
 
-fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
-    if let Some(checkpoint) = checkpoint {
-        let (state, ..): Checkpointed = decode(&checkpoint.state, "the ledger's checkpoint")?;
-        if state.position != checkpoint.position {
-            return Err(Error::Unavailable(
-                "the ledger's checkpoint has the wrong position; restore it from a copy".into(),
-            ));
-        }
+pub(super) fn check_checkpoint(checkpoint: &Checkpoint) -> Result<()> {
+    let (state, ..): Checkpointed = decode(&checkpoint.state, "the ledger's checkpoint")?;
+    if state.position != checkpoint.position {
+        return Err(Error::Unavailable(
+            "the ledger's checkpoint has the wrong position; restore it from a copy".into(),
+        ));
     }
+    Ok(())
+}
+
+fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
+    checkpoint.iter().try_for_each(check_checkpoint)?;
     entries.iter().try_for_each(|(position, bytes)| Entry::decode(*position, bytes).map(drop))
 }

@@ -2,7 +2,8 @@
 //!
 //! SQLite writes in place, and `cp -al` may link the file at any moment. So whoever is about to write
 //! to a linked file first puts a copy in its place. The copy has its own inode's number in its header,
-//! by which other processes tell it from a ledger that a person has put there.
+//! by which other processes tell it from a ledger that a person has put there. A mended ledger takes
+//! the place of a damaged one in the same way.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -11,12 +12,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rusqlite::Connection;
 use rusqlite::TransactionBehavior::Immediate;
+use rusqlite::{Connection, Transaction};
 use skyweave_error::{Error, Result};
 use skyweave_store::hard_links::{self, is_linked};
 use skyweave_store::{NoFork, byte_locks};
 
+use super::tail::is_damage;
 use super::{SETTINGS, replaced, unavailable};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -97,15 +99,29 @@ impl Database {
         if !is_linked(&ledger) {
             return Ok(());
         }
-        // Nobody may commit to the copy until its name is durable.
-        let mut gate_of_copy = None;
-        let copied = hard_links::replace(&ledger, &ledger, |copy| {
-            byte_locks::try_lock(gate_of_copy.insert(copy.try_clone()?), GATE_OFFSET, true)?;
-            io::copy(&mut File::open(&ledger)?, copy)?;
-            copy.write_all_at(&stamp_for(copy)?, STAMP_OFFSET)
-        });
-        copied
+        let copy = |copy: &mut File, _: &Path| io::copy(&mut File::open(&ledger)?, copy).map(drop);
+        put_successor(&ledger, copy)
             .map_err(|cause| Error::writing(&ledger, &cause).within("a snapshot shares the ledger"))
+    }
+
+    /// Has `write` make a new ledger at the path that it is given, while nobody uses the damaged one.
+    pub(super) fn replace_damaged(
+        &self,
+        write: impl FnOnce(&Connection, &Path) -> Result<(), Box<dyn std::error::Error + Send + Sync>>,
+    ) -> Result<()> {
+        let [ledger, journal] = real_paths(&self.path);
+        let _no_fork = NoFork::begin();
+        let mut opened = self.opened.lock();
+        let _gate = self.enter(&mut opened, true)?;
+        // The journal of a commit that was cut short must never be played back into the new file.
+        let has_journal = || journal.metadata().is_ok_and(|file| file.len() > 0);
+        let _unchanging = match Transaction::new_unchecked(&opened.connection, Immediate) {
+            Err(cause) if is_damage(&cause) && !has_journal() => None,
+            begun => Some(begun.map_err(|cause| unavailable(&self.path, &cause))?),
+        };
+        let fill =
+            |_: &mut File, draft: &Path| write(&opened.connection, draft).map_err(io::Error::other);
+        put_successor(&ledger, fill).map_err(|cause| Error::Unavailable(cause.to_string()))
     }
 
     /// Connects to the file that is now the ledger. Nobody parts it until the result is dropped.
@@ -142,6 +158,20 @@ impl Drop for Database {
     }
 }
 
+/// Replaces the `ledger` with a file that `fill` writes, and that other processes will follow.
+fn put_successor(
+    ledger: &Path,
+    fill: impl FnOnce(&mut File, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    // Nobody may commit to it until its name is durable.
+    let mut gate = None;
+    hard_links::replace_by_name(ledger, ledger, |file, draft| {
+        byte_locks::try_lock(gate.insert(file.try_clone()?), GATE_OFFSET, true)?;
+        fill(file, draft)?;
+        file.write_all_at(&stamp_for(file)?, STAMP_OFFSET)
+    })
+}
+
 fn take_gate(path: &Path, is_alone: bool) -> io::Result<Option<File>> {
     // Elsewhere, to close any descriptor of the file would end SQLite's locks on it.
     if !cfg!(target_os = "linux") {
@@ -161,7 +191,7 @@ fn stamp_for(file: &File) -> io::Result<[u8; 4]> {
     Ok((file.metadata()?.ino() as u32).to_be_bytes())
 }
 
-/// Whether [`Database::part`] made the file at `path`.
+/// Whether [`put_successor`] made the file at `path`.
 fn has_parted(path: &Path) -> io::Result<bool> {
     let (file, mut stamp) = (File::open(path)?, [0; 4]);
     Ok(file.read_at(&mut stamp, STAMP_OFFSET)? == stamp.len() && stamp == stamp_for(&file)?)

@@ -1,0 +1,100 @@
+"""A ledger that loses a whole page is written anew, and a mending that fails does no harm."""
+
+import os
+import sqlite3
+import subprocess
+from contextlib import closing
+
+import pytest
+
+import skyweave
+from tests.embedded.test_copies import rows_in
+from tests.embedded.test_evidence import check_health
+from tests.embedded.test_wrong_ledger import as_of_an_earlier_build, described, fill
+from tests.local_cluster import BINARY, eventually
+from tests.skies import all_sky
+from tests.web.sites import serve
+
+PAGE_BYTES = 4096
+
+
+def ask(store, question):
+    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
+        return ledger.execute(question).fetchone()
+
+
+def lose_page(store, table):
+    """Zeroes the table's first page. A new count of changes makes SQLite drop its cached pages."""
+    (page,) = ask(store, f"SELECT rootpage FROM sqlite_master WHERE name = '{table}'") or (1,)
+    with (store / "ledger.sqlite").open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(PAGE_BYTES), (page - 1) * PAGE_BYTES)
+        os.pwrite(file.fileno(), bytes(4), 24)
+
+
+def make_a_checkpoint_due(store):
+    with skyweave.open(store) as sky:
+        for number in range(4):
+            sky.ingest(f"wide{number}", described(300_000))
+
+
+@pytest.mark.parametrize("table", ["sqlite_master", "log", "writers", "checkpoints", "chunks"])
+def test_a_ledger_that_loses_a_page_is_as_good_as_new_for_all_its_users(tmp_path, table):
+    fill(tmp_path, 2)
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served, skyweave.open(tmp_path) as other:
+        lose_page(tmp_path, table)
+        eventually(lambda: check_health(served).returncode == 0)
+        other.ingest("stars", all_sky(9, 100), key="later")
+    assert ask(tmp_path, "PRAGMA integrity_check") == ("ok",)
+    assert len(os.listdir(tmp_path / "ledger.damaged")) == 1
+    mended_at = ask(tmp_path, newest := "SELECT position FROM checkpoints WHERE checksum NOT NULL")
+    make_a_checkpoint_due(tmp_path)
+    assert rows_in(tmp_path) == 300
+    assert ask(tmp_path, newest) > mended_at
+
+
+def test_a_ledger_whose_last_entry_is_an_earlier_builds_is_mended_too(tmp_path):
+    fill(tmp_path, 2)
+    for _ in range(2):
+        skyweave.open(tmp_path).close()
+    as_of_an_earlier_build(tmp_path)
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        lose_page(tmp_path, "log")
+        eventually(lambda: check_health(served).returncode == 0)
+    fill(tmp_path, 1)
+    assert rows_in(tmp_path) == 300
+
+
+@pytest.mark.parametrize("table", ["log", "writers"])
+def test_a_mending_that_fails_changes_nothing_and_the_store_is_backed_up(tmp_path, table):
+    store, vault = tmp_path / "store", tmp_path / "vault"
+    fill(store, 2)
+    (store / "ledger.damaged").touch()  # It is in the way of the mending's last step.
+    with serve(store, "--listen=127.0.0.1:0") as served:
+        lose_page(store, table)
+        damaged = (store / "ledger.sqlite").read_bytes()
+        assert "take a back-up" in check_health(served).stdout
+        access = "--url", served["url"], "--token", served["token"]
+        subprocess.run([BINARY, "backup", vault, *access], check=True)
+    assert (store / "ledger.sqlite").read_bytes() == damaged
+    subprocess.run([BINARY, "restore", vault, "--store", tmp_path / "new"], check=True)
+    assert rows_in(tmp_path / "new") == 200
+
+
+def test_memory_answers_for_a_lost_page_only_if_it_has_every_entry(tmp_path):
+    fill(tmp_path, 2)
+    with skyweave.open(tmp_path) as behind, skyweave.open(tmp_path) as writer:
+        writer.ingest("stars", all_sky(9, 100), key="later")
+        lose_page(tmp_path, "log")
+        assert writer.search("stars").count() == 300
+        with pytest.raises(skyweave.Unavailable, match="malformed"):
+            behind.search("stars").count()
+
+
+def test_a_checkpoint_that_cannot_be_finished_leaves_nothing_behind(tmp_path):
+    fill(tmp_path, 1)
+    fails = "BEGIN SELECT RAISE(FAIL, 'bad sector'); END"
+    ask(tmp_path, f"CREATE TRIGGER fault BEFORE UPDATE ON checkpoints {fails}")
+    make_a_checkpoint_due(tmp_path)
+    assert rows_in(tmp_path) == 100
+    assert ask(tmp_path, "SELECT seq > 0 FROM sqlite_sequence") == (1,)
+    assert ask(tmp_path, "SELECT count(*) FROM chunks") == (0,)
