@@ -83,6 +83,7 @@ SEED ?= 1
 audit: test-tools build
 	$(PYTHON) -m tests.audit.replaced_machine
 	$(PYTHON) -m tests.audit.whole --seed $(SEED)
+	$(PYTHON) -m tests.audit.lasting.whole --seed $(SEED)
 
 # Clippy has a folder of its own, so that it neither waits for a build nor holds one up.
 lint: tools .venv/installed

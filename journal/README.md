@@ -908,6 +908,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Real files, against astropy's reading](0590-real-files-against-astropy.md)
 - [When the steward gives way](0550-when-the-steward-gives-way.md)
 - [A slow node in the steward's rounds](0551-a-slow-node-in-the-stewards-rounds.md)
+- [Every role with every lasting fault](0611-every-role-with-every-lasting-fault.md)
 - [A long turn for a batch that comes back](0610-a-long-turn-for-a-batch-that-comes-back.md)
 - [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
 - [Checking the members again](0501-checking-the-members-again.md)

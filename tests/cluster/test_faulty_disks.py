@@ -31,11 +31,16 @@ def rows(count):
 TWO_SMALL_GATEWAYS, UPLOAD = ["--gateways=2", "--working-memory=30"], rows(600_000)
 
 
+def build_faulty_disk(folder):
+    source, library = Path(__file__).with_name("faulty_disk.c"), folder / "faulty_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return library
+
+
 @pytest.fixture
 def cluster(tmp_path, request):
     """A cluster whose nodes and gateways heed `disk_fault`. A test may give other options."""
-    source, library = Path(__file__).with_name("faulty_disk.c"), tmp_path / "faulty_disk.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    library = build_faulty_disk(tmp_path)
     options = "--nodes=5", *getattr(request, "param", ["--gateways=1"])
     with ExitStack() as stack:
         with mock.patch.dict(os.environ, LD_PRELOAD=str(library)):

@@ -27,6 +27,8 @@ class RemoteConsole(Console):
 class Machines(Deployment):
     """`newcomer` is a spare machine here, on which nothing runs at first."""
 
+    ROLES_WITH_FAULTY_DISKS = ("node", "gateway")
+
     def __init__(self, folder, node_count, options, binary):
         super().__init__(folder, node_count, options, binary)
         self.network = Network([*(each["name"] for each in self._processes), OPERATOR])
@@ -69,7 +71,8 @@ class Machines(Deployment):
     def _start(self, process):
         line = [word for word in self._line(process) if "pid" not in process or word != "--found"]
         line += [f"--http={process['host']}:{HTTP_PORT}"] * (process["role"] == "gateway")
-        preload = {} if process["role"] == "ledger" else {"LD_PRELOAD": str(self._library)}
+        may_fail = process["role"] in self.ROLES_WITH_FAULTY_DISKS
+        preload = {"LD_PRELOAD": str(self._library)} if may_fail else {}
         # Linux shares the cores among sessions first, so one machine's visits do not starve
         # another's queries.
         with (self.folder / "logs" / f"{process['name']}.log").open("ab") as log:

@@ -1,0 +1,1 @@
+"""Writes, queries and healing go on while one machine is alive and useless, whatever its role."""
