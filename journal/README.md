@@ -423,6 +423,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
+- [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)

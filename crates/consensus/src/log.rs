@@ -82,6 +82,17 @@ impl Log {
         if self.lacks_its_checkpoint() { End::default() } else { self.end() }
     }
 
+    /// Goes back from `end` past the slots that only begin epochs, and so hold nobody's entry.
+    pub(crate) fn before_epochs(&self, mut end: End) -> End {
+        while let Some(slot) = self.slot(end.index).filter(|slot| slot.term == end.term)
+            && matches!(self.changes.get(&slot.mark.index), Some(Record::Epoch { .. }))
+        {
+            let index = end.index - 1;
+            end = End { term: self.slot(index).map_or(self.base.term, |slot| slot.term), index };
+        }
+        end
+    }
+
     pub(crate) fn lacks_its_checkpoint(&self) -> bool {
         self.last().index < self.base.needs
     }

@@ -341,6 +341,8 @@ pub(crate) struct DiskStatus {
     pub(crate) ledger: Option<u64>,
     /// Where its log ends. There is none if the disk is empty or damaged, or is still being filled.
     pub(crate) end: Option<End>,
+    /// The same, without any beginnings of epochs that nothing follows. Old files have none.
+    pub(crate) end_before_epochs: Option<End>,
     /// Whether it shows that the ledger has ever had a leader, or may have shown that.
     pub(crate) has_history: bool,
     pub(crate) is_damaged: bool,

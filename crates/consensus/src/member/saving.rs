@@ -66,8 +66,12 @@ pub(super) struct Saved {
 
 impl DiskState {
     pub(super) fn is_writable(&self) -> bool {
+        !self.is_failing && !self.is_stuck()
+    }
+
+    fn is_stuck(&self) -> bool {
         let stalled_since = self.busy_since.map(|at| self.progress.lock().unwrap_or(at).max(at));
-        !self.is_failing && stalled_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
+        stalled_since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
     }
 
     /// How long a save would take. One that was slow and is over does not show the disk to be slow.
@@ -92,6 +96,7 @@ impl DiskState {
         DiskStatus {
             ledger: heritage.map(|old| old.ledger).or(log.ledger).or(labelled),
             end: self.saved.end.or(heritage.map(|old| old.end)),
+            end_before_epochs: self.saved.end.map(|end| log.before_epochs(end)),
             has_history: self.damaged.is_some() || heritage.is_some() || log.has_history(),
             is_damaged: self.damaged.is_some(),
             is_writable: self.is_writable(),
@@ -141,7 +146,12 @@ impl Member {
             }
             inherited = label.inherited;
         }
-        let (probed, _) = self.timed(files.probe()).await;
+        // A cold start waits to hear what this disk has, even if nothing can be written to it.
+        let takes_writes = tokio::select! {
+            biased;
+            (probed, _) = self.timed(files.probe()) => probed.is_ok(),
+            () = self.until_stuck() => false,
+        };
 
         let core = &mut *self.core.lock();
         if core.log().ledger.is_some() {
@@ -149,7 +159,7 @@ impl Member {
             return Ok(());
         }
         let had_said = core.disk.damaged.take().is_some();
-        (core.disk.heritage, core.disk.is_failing) = (heritage, probed.is_err());
+        (core.disk.heritage, core.disk.is_failing) = (heritage, !takes_writes);
         core.disk.inherited = inherited;
         match found {
             Found::Nothing => {}
@@ -241,6 +251,12 @@ impl Member {
         let outcome = work.await;
         self.core.lock().disk.busy_since = None;
         (outcome, began.elapsed())
+    }
+
+    async fn until_stuck(&self) {
+        while !self.core.lock().disk.is_stuck() {
+            sleep(STUCK_AFTER / 4).await;
+        }
     }
 
     fn take_changes(&self, core: &mut Core) -> Option<(Changes, Saved)> {

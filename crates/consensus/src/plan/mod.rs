@@ -216,6 +216,10 @@ impl<'a> Census<'a> {
             self.places().filter_map(|place| Some((end_of(place)?, is_writable(place), place)));
         let newest =
             if planted!(BeginsFromAnyDisk) { disks.max_by_key(|of| of.2) } else { disks.max() };
+        let newest = newest.map(|newest| match newest {
+            (_, false, _) => self.deputy().map_or(newest, |(end, place)| (end, true, place)),
+            _ => newest,
+        });
         match newest.filter(|(end, ..)| is_enough && *end > End::default()) {
             None => Err("a quorum of sound disks. If they are gone, restore from a back-up. Or, to \
                  accept that acknowledged writes may have gone with them, restart the waiting members \
@@ -240,6 +244,19 @@ impl<'a> Census<'a> {
                 )),
             },
         }
+    }
+
+    /// The newest writable disk that has all the entries of any other. A founder whose disk has
+    /// failed may be ahead of it by just the beginning of an epoch, which nobody needs.
+    fn deputy(&self) -> Option<(End, usize)> {
+        let entries_end = |status: &Status| {
+            status.disk.end.map(|end| status.disk.end_before_epochs.unwrap_or(end))
+        };
+        let newest = self.present().filter_map(|(_, status)| entries_end(status)).max()?;
+        let is_fit =
+            |status: &Status| status.disk.is_writable && entries_end(status) == Some(newest);
+        let fit = self.present().filter(|(_, status)| is_fit(status));
+        fit.filter_map(|(place, status)| Some((status.disk.end?, place))).max()
     }
 
     /// A member whose old files contradict those at `place`, though neither has been outvoted.

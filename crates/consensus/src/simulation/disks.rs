@@ -67,6 +67,48 @@ async fn a_cold_start_ends_though_every_sync_takes_nearly_two_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cold_start_ends_though_one_members_syncs_hang() {
+    let (world, mut nemesis, follower) = founded(2).await;
+    append(&follower, 5).await;
+    let machines = Vec::from_iter((0..PLACES).map(|place| nemesis.machine(place)));
+    machines.iter().for_each(|machine| world.kill(*machine, false));
+    world.disk(machines[4]).set_stuck(true);
+    machines.iter().for_each(|machine| world.start(*machine, false));
+    until("the others vote", || (0..4).all(|place| nemesis.is_voting(place))).await;
+    append(&follower, 5).await;
+    world.disk(machines[4]).set_stuck(false);
+    until("it votes too", || nemesis.is_voting(4)).await;
+    heal_and_check(&mut nemesis).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_start_waits_for_a_founder_whose_disk_fails_only_if_no_other_has_its_entries() {
+    for is_last_copy in [false, true] {
+        let (world, mut nemesis, follower) = founded(2).await;
+        let machines = Vec::from_iter((0..PLACES).map(|place| nemesis.machine(place)));
+        let missing = if is_last_copy { &machines[..2] } else { &[] };
+        missing.iter().for_each(|machine| world.kill(*machine, false));
+        append(&follower, 5).await;
+        sleep(ms(1000)).await;
+        let last = member_at(&nemesis, 4).status().unwrap().disk.end;
+        machines.iter().for_each(|machine| world.kill(*machine, false));
+        (2..2 + missing.len()).for_each(|place| nemesis.set_disk(place, MemoryDisk::default()));
+        let disk = world.disk(machines[4]);
+        disk.set_delay(ms(50));
+        (0..PLACES).for_each(|place| world.start(nemesis.machine(place), false));
+        let has_begun = || member_at(&nemesis, 4).status().is_some_and(|of| of.disk.end > last);
+        until("it has saved the beginning of its epoch", has_begun).await;
+        disk.set_full(true);
+        sleep(ms(20_000)).await;
+        assert!((0..4).all(|place| nemesis.is_voting(place) != is_last_copy), "{is_last_copy}");
+        disk.set_full(false);
+        heal_and_check(&mut nemesis).await;
+        start_cold_on_the_first_three_disks(&mut nemesis).await;
+        (0..PLACES).for_each(|place| world.kill(nemesis.machine(place), false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mending_that_lacks_room_gives_back_what_it_took() {
     let (world, mut nemesis, follower) = founded(3).await;
     append(&follower, 400).await;

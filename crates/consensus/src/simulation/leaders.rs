@@ -189,3 +189,24 @@ async fn one_round_trip_that_was_held_up_does_not_slow_the_next_election() {
         machines.into_iter().for_each(|machine| world.kill(machine, false));
     }
 }
+
+/// Each look at the others waits for the silent member, so there are few looks to forget it by.
+#[tokio::test(start_paused = true)]
+async fn a_slow_spell_is_soon_forgotten_though_a_member_is_silent() {
+    for offset_ms in (0..2500).step_by(500) {
+        let (world, nemesis, follower) = founded(9).await;
+        let machines = Vec::from_iter((0..PLACES).map(|place| nemesis.machine(place)));
+        let silent = machines[(nemesis.leader().unwrap() + 1) % PLACES];
+        let delay_of = |machine| if machine == silent { ms(600_000) } else { ms(150) };
+        world.state.lock().delays.extend(machines.iter().map(|of| (*of, delay_of(*of))));
+        sleep(ms(10_000 + offset_ms)).await;
+        world.state.lock().delays.retain(|machine, _| *machine == silent);
+        sleep(ms(5000)).await;
+        follower.append().await.unwrap();
+        let old = nemesis.leader().unwrap();
+        world.kill(nemesis.machine(old), false);
+        sleep(ms(500)).await;
+        assert!(nemesis.leader().is_some_and(|new| new != old), "{offset_ms}");
+        machines.into_iter().for_each(|machine| world.kill(machine, false));
+    }
+}
