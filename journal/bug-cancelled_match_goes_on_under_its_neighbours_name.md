@@ -9,6 +9,6 @@
 **Fix.** The count of tables was a guess at their cost, and is gone. Once any sender has left, the match has a second to end. It is then begun again for those who remain, without the rows and tables of the others.
 That second doubles each time, up to eight. We did not fall back on matching each batch alone, because in an overload one lost sender would then multiply the calls of a whole group.
 
-**Test.** `a_groups_long_match_is_begun_again_without_any_one_batch_whose_sender_has_gone` in `crates/cluster/tests/mishaps/groups.rs`. In the tester's scene, the nodes now fall idle and the cheap batches get their receipts.
+**Test.** `test_a_cancelled_batchs_matches_end_though_its_group_wants_more_tables_than_it` in `tests/sharing/test_stopping_batches.py` is the tester's scene. A first test, with simulated delays, passed without the fix too, and was taken out.
 
 **Cost.** A gateway keeps a group's rows until its match has ended. If that match takes over two seconds and a sender leaves, the work done for the others is done again.

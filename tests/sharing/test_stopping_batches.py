@@ -51,3 +51,21 @@ def test_a_batchs_long_match_is_listed_and_can_be_cancelled(cluster):
             receipt = sending.result(30)
             assert (receipt.rows, len(receipt.unread)) == (rows, len(TABLES))
             eventually(lambda: not sky.queries() and are_nodes_idle(cluster), 60)
+
+
+def test_a_cancelled_batchs_matches_end_though_its_group_wants_more_tables_than_it(cluster):
+    costly = dict(list(TABLES.items())[:50])
+    cheap = {f"cheap{number}": Match(1 + number / 10, catalog="tiny") for number in range(60)}
+    with cluster.connect() as sky:
+        sky.ingest("tiny", pile(1))
+        sky.ingest("night", pile(1))
+        # After a crowd, the gateway gathers the next batches into one group.
+        for sent in [sky.submit("night", pile(1), key=f"early{number}") for number in range(40)]:
+            sent.result()
+        sky.submit("night", pile(900), key="costly", match=costly, timeout=300)
+        others = [sky.submit("night", pile(2), key=key, match=cheap, timeout=300) for key in "abc"]
+        [listed] = eventually(lambda: [each for each in sky.queries() if "costly" in each.question])
+        sky.cancel(listed.id)
+        for sent in others:
+            assert [len(pairs) for pairs in sent.result(30).matches.values()] == 60 * [2]
+    eventually(lambda: are_nodes_idle(cluster), 60)

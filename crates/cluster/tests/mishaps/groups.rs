@@ -1,7 +1,6 @@
 //! Small batches share a file and an entry, and each is still answered by itself.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
@@ -243,32 +242,4 @@ async fn a_large_group_soon_leaves_a_slow_holder_if_such_groups_are_usually_quic
         assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
         sleep(Duration::from_secs(20)).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_groups_long_match_is_begun_again_without_any_one_batch_whose_sender_has_gone() {
-    let (site, is_costly) = (site(|_| {}).await, Arc::new(AtomicBool::new(true)));
-    let takes_long = is_costly.clone();
-    let gateway = site.gateway_with_delays(move |_, call| match call {
-        "stage" => 5,
-        "answer" if takes_long.load(Relaxed) => 600_000,
-        _ => 0,
-    });
-    let begin = async |key: &str, rows: usize| {
-        sleep(Duration::from_millis(1)).await;
-        let matches = [Match::all_pairs("stars", Radius::from_arcsec(1.0).unwrap())].into();
-        let ingest = Ingest { matches, as_of: Version(2), ..Ingest::new("night", key) };
-        gateway.clone().ingest(ingest, pile(rows, 1.0)).await.unwrap()
-    };
-    let lead = |key| gateway.clone().ingest(Ingest::new("night", key), pile(1, 1.0));
-    lead("first").await.unwrap();
-    let (_, costly, a, b) =
-        tokio::join!(lead("ahead"), begin("costly", 9), begin("a", 1), begin("b", 2));
-    sleep(Duration::from_millis(100)).await;
-    is_costly.store(false, Relaxed);
-    drop(costly);
-    let began = Instant::now();
-    let found = [a.gather().await, b.gather().await].map(|receipt| pairs(&receipt.unwrap()));
-    assert_eq!(found, [100, 200]);
-    assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
 }
