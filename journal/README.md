@@ -423,6 +423,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
 - [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)

@@ -30,6 +30,9 @@ const LEAST_BYTES_PER_SEGMENT: u64 = 16 << 10;
 /// third of its size, that is too long, so the steward looks this often for such a loss.
 const WEIGH_STATE_EVERY: Duration = Duration::from_secs(300);
 
+/// The members keep the log in memory, so it is folded promptly however long garbage is kept.
+const LONGEST_BETWEEN_LOOKS_AT_THE_LOG: Duration = Duration::from_secs(30);
+
 impl Steward {
     /// Apart from the rounds, since a sweep names every segment and nothing is in a hurry for it.
     pub(super) async fn keep_sweeping(&self, term: u64) {
@@ -203,7 +206,7 @@ impl Steward {
     pub(super) async fn keep_folding(&self) {
         let (mut last_bytes, mut weighed) = (0, Instant::now());
         loop {
-            sleep(self.upkeep.collect_after / 2).await;
+            sleep(LONGEST_BETWEEN_LOOKS_AT_THE_LOG.min(self.upkeep.collect_after / 2)).await;
             let is_weighing = last_bytes > 0 && weighed.elapsed() >= WEIGH_STATE_EVERY;
             let fold = async |state| match self.fold().await? {
                 None if is_weighing => self.fold_if_under(state, last_bytes / 3 * 2).await,

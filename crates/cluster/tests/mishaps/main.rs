@@ -22,4 +22,5 @@ mod slow_link;
 mod stalls;
 mod strays;
 mod tail;
+mod upkeep;
 mod wide;

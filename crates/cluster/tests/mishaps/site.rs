@@ -245,6 +245,11 @@ impl Site {
         self.log.fold(Checkpoint::of(&self.state().await).unwrap()).await.unwrap();
     }
 
+    pub(crate) async fn has_checkpoint(&self) -> bool {
+        let stretch = self.log.read(Position(0), self.log.pin().await.unwrap()).await;
+        stretch.unwrap().checkpoint.is_some()
+    }
+
     pub(crate) fn plant(&self, mishap: Mishap) {
         *self.log.next_mishap.lock() = Some(mishap);
     }
