@@ -41,4 +41,4 @@ Of 71 ways of saving one CSV, 46 gave the same result, four differed as they sho
 
 ## What it cost
 
-`crates/formats/src` had 13,508 lines in `5727d02d`, and has about 15,340. The rules did not make the reader smaller. Text with no declared types needs a judgment for each thing that people put in it.
+`crates/formats/src` had 13,508 lines in `5727d02d`, and has about 15,350. The rules did not make the reader smaller. Text with no declared types needs a judgment for each thing that people put in it.

@@ -9,8 +9,8 @@
 **Fix.** The signs of a header are now ranked, in `formats/src/csv/first_line.rs`. A usual name is only a weak one, unless a word also stands above digits. It does not outweigh a comment that has just one word for each column.
 A line of nothing but usual names, such as `name` under `# targets`, is still the header.
 
-The same ranking lets in sound files that were refused, such as `# my light curve` above `mjd mag err`. No row has `mjd` in the place of a number, and hardly any has three different words there.
-Two different words were not made enough, because `vega sat faint` may be a row.
+The same ranking lets in sound files that were refused, such as `# my light curve` above `mjd mag err`. No row has `mjd` in the place of a number.
+At first any three different words above numbers were enough too. A tester then lost the row `Vega,sat,bad,edge`, so that guess was taken out.
 
 **Tests.** `test_one_usual_name_does_not_make_a_row_of_words_the_header` and `test_a_title_may_stand_above_names_that_no_row_would_have`, in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 

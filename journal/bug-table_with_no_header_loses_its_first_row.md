@@ -11,3 +11,6 @@
 **Test.** `test_a_table_with_no_header_does_not_lose_its_first_row`, in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **Cost.** `star,3.6,4.5` above `vega,1,2` is refused too, since it has the same two readings. No table that names its positions is.
+
+**Independent check.** `Vega,1.5` above `HD1,1.1` still lost its row, because a word above digits counted as a sign. Only a word above numbers, or a usual name, counts now.
+`Vega,sat,2.5` has the shape of the header `star,z,2026`, and is [a limit](../docs/files.md#what-no-reader-can-notice).

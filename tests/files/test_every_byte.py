@@ -161,6 +161,7 @@ def test_an_id_keeps_its_plus(sky, name, tmp_path, column, options):
     "text",
     [
         "# star kind\nvega,name\nsirius,B\n",
+        "# star,g,r,i\nvega,sat,bad,edge\nmira,1,2,3\n",
         "# column,type\nid,int\nra,float\n",
         "# column width\nsource_id,8\nra,8\n",
     ],
@@ -174,7 +175,6 @@ def test_one_usual_name_does_not_make_a_row_of_words_the_header(read, text):
     "text",
     [
         "# my light curve\nmjd mag err\n60000.5 18.5 0.1\n",
-        "# my light curve\nt y dy\n60000.5 18.5 0.1\n",
         "# Bright stars, from Ann\nstar,Vmag\nvega,0.0\n",
         "# my nights\nMJD\n60000\n",
         "# fluxes of Spitzer\nmjd,3.6,4.5\n60000,1,2\n",
@@ -190,7 +190,13 @@ def test_a_title_may_stand_above_names_that_no_row_would_have(read, text):
 
 
 @pytest.mark.parametrize(
-    "text", ["1 3.4 hello\n2 6.4 world\n", "vega,18:36:56,38.8\ndeneb,20:41:25,45.3\n"]
+    "text",
+    [
+        "Vega,1.5\nHD1,1.1\n",
+        "object_1,1.5\nvega,1.1\n",
+        "1 3.4 hello\n2 6.4 world\n",
+        "vega,18:36:56,38.8\ndeneb,20:41:25,45.3\n",
+    ],
 )
 def test_a_table_with_no_header_does_not_lose_its_first_row(read, text):
     with pytest.raises(InvalidInput, match=r"line 1 of .* may have no header"):

@@ -4,8 +4,9 @@
 //! columns. The more a comment is like a header, the stronger that sign must be.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
 use std::iter::zip;
+
+use skyweave_batch::names_an_id;
 
 use super::layout::{DELIMITERS, is_hint};
 use super::subheading::{Line, holds_numbers, is_number, is_usual, is_word};
@@ -81,11 +82,8 @@ fn sign_in(first: &[Cow<str>], below: &[Line]) -> Sign {
             && (holds_numbers(below, position)
                 || !has_digit(field) && values.peek().is_some() && values.all(has_digit))
     });
-    // A row may have a word or two for what it lacks, but hardly three different ones.
-    let words = words_above_numbers(first, below).filter(|word| !is_usual(word));
-    let words = words.filter(|word| word.starts_with(char::is_alphabetic));
-    let words = HashSet::<_>::from_iter(words.map(str::to_lowercase));
-    let names_quantities = words.len() > 2 || QUANTITIES.split(' ').any(|it| words.contains(it));
+    let is_quantity = |word: &str| QUANTITIES.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    let names_quantities = words_above_numbers(first, below).any(is_quantity);
     match zip(0.., first).filter(is_usual_name).count() {
         usual if names_quantities || usual == first.len() => Sign::Names,
         0 if stands_out => Sign::WordAboveDigits,
@@ -111,6 +109,7 @@ pub(super) fn is_like_its_rows(first: &[Cow<str>], written: &str, below: &[Line]
     };
     !are_ordinals
         && numbers.iter().any(is_value)
-        && sign_in(first, below) == Sign::Nothing
+        && words_above_numbers(first, below).next().is_none()
+        && !first.iter().filter_map(|field| field.rsplit('_').next()).any(names_an_id)
         && !names_a_position(first)
 }
