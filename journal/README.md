@@ -511,6 +511,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A `SkyCoord` in FK5 lay 25 mas from its own file](bug-fk5_file_is_not_converted.md)
 - [A folder hid a later file's frame](bug-folder_hides_a_later_files_frame.md)
 - [A member's folder without its log files passed for a sound disk](bug-folder_without_its_log_files_passes_for_sound.md)
+- [A nearest match could have gained rows beyond the nearest](bug-chosen_neighbour_gains_farther_rows.md)
 - [A follower was advised to skip a batch](bug-follower_is_advised_to_skip_a_batch.md)
 - [A follower missed batches once a saved result had the name](bug-follower_skips_batches_after_a_rename.md)
 - [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
