@@ -29,4 +29,5 @@ def stands(folder):
         return space.used_bytes > 1.2 * space.quota_bytes
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)
