@@ -469,6 +469,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
+- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)

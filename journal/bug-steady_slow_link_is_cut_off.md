@@ -1,11 +1,17 @@
-# A call over a slow but steady link is cut off
-
-**This is open.** It has not been fixed yet.
+# A call over a slow but steady link was cut off
 
 **Found by** an independent tester of the clients.
 
-**How it shows.** At 100 kB a second, a search and an ingest of 12 MB each lose their connection after about half a minute, while bytes still flow. They begin again, and fail in the end. At 400 kB a second they succeed, and TAP succeeds at either rate.
+**How it showed.** At 100 kB a second, a search and an ingest of 12 MB each lost their connection after about half a minute, while bytes still flowed. They began again, and failed in the end.
 
-**Cause.** By our reading of the code, each end closes a connection whose HTTP/2 ping has had no reply for 20 s, and the ping waits behind the megabytes that the same end has already written. Progress in sending does not count as life (`until_silent` in `wire/src/conversation.rs`, and `keep_alive_timeout` in `wire/src/link.rs`).
+**Cause.** Each end closed a connection whose HTTP/2 ping had had no reply for 20 s. The ping waited behind the megabytes that the same end had already written.
 
-**Test.** [`steady_slow_link_is_cut_off.py`](../tests/known_issues/steady_slow_link_is_cut_off.py), which is expected to fail.
+**Fix.** The socket now decides, in `wire/src/silence.rs`. A connection is given up after 25 s in which no byte has come and the other end has taken none of a backlog, as the kernel counts it. The gateway pings only so that a quiet connection carries something. Flight SQL shares that port. Both calls now finish at their first attempt, in 117 and 118 s.
+
+We first counted any backlog. A paused client's query then never ended, because its kernel went on taking the small reports of progress, and a few bytes always waited for a delayed acknowledgement. `test_stopping.py` caught that, and a backlog must now have 16 KiB.
+
+A relay that itself holds over 25 s of the link's data still looks like a paused client, which must be let go by then. A sender's connections to nodes keep the old rule, because a slow delivery is relayed instead.
+
+**Test.** Those in [`silence.rs`](../crates/wire/src/silence.rs), with real sockets and a paused clock. The first fails if taking bytes is not counted.
+
+**Cost.** One timer for each connection, and one system call each time that it fires, which is every 2.5 s at a gateway.

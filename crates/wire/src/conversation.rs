@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -22,11 +22,9 @@ use h2::server::{Builder, Connection, SendResponse};
 use h2::{Ping, PingPong, Reason, RecvStream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::unconstrained;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::link::{
-    CONNECTION_WINDOW_BYTES, KEEP_ALIVE_TIMEOUT, MOST_EARLY_RESETS, STREAM_WINDOW_BYTES,
-};
+use crate::link::{CONNECTION_WINDOW_BYTES, MOST_EARLY_RESETS, STREAM_WINDOW_BYTES};
 
 /// A client holds further calls back.
 const MOST_CALLS_AT_ONCE: u32 = 256;
@@ -47,12 +45,12 @@ pub(crate) struct Conversation<Link> {
     connection: Connection<Paced<Link>, Bytes>,
     pace: Arc<Pace>,
     readers: FuturesUnordered<Reader>,
-    silence: BoxFuture<'static, ()>,
+    pinging: BoxFuture<'static, ()>,
 }
 
 impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
     pub(crate) async fn begin(link: Link, keep_alive_every: Duration) -> io::Result<Self> {
-        let pace = Arc::new(Pace { frames_left: FRAMES_AT_A_TIME.into(), has_heard: false.into() });
+        let pace = Arc::new(Pace { frames_left: FRAMES_AT_A_TIME.into() });
         let link = Paced { link, pace: pace.clone(), head: Vec::new(), bytes_due: PREFACE_BYTES };
         let handshake = Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
@@ -64,8 +62,8 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
             .handshake(link);
         let mut connection = handshake.await.map_err(io::Error::other)?;
         let pings = connection.ping_pong().ok_or(io::ErrorKind::Unsupported)?;
-        let silence = until_silent(pings, pace.clone(), keep_alive_every).boxed();
-        Ok(Self { connection, pace, readers: FuturesUnordered::new(), silence })
+        let pinging = keep_pinging(pings, keep_alive_every).boxed();
+        Ok(Self { connection, pace, readers: FuturesUnordered::new(), pinging })
     }
 
     /// Hands each call to `take`, until the connection ends. This may be dropped and called again.
@@ -85,7 +83,7 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
                 Poll::Ready(())
             }));
             let _ = readers.poll_unpin(context);
-            self.silence.poll_unpin(context)
+            self.pinging.poll_unpin(context)
         })
         .await;
     }
@@ -96,13 +94,11 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
     }
 }
 
-/// Waits until the caller has been quiet for a while, and has then left a ping unanswered.
-async fn until_silent(mut pings: PingPong, pace: Arc<Pace>, every: Duration) {
+/// Has a quiet connection carry something both ways, for each end gives up a [silent](crate::silence) one.
+async fn keep_pinging(mut pings: PingPong, every: Duration) {
     loop {
         sleep(every).await;
-        if !pace.has_heard.swap(false, Relaxed)
-            && !matches!(timeout(KEEP_ALIVE_TIMEOUT, pings.ping(Ping::opaque())).await, Ok(Ok(_)))
-        {
+        if pings.ping(Ping::opaque()).await.is_err() {
             return;
         }
     }
@@ -151,7 +147,6 @@ pub(crate) async fn respond(
 struct Pace {
     /// How many more frames may begin in this turn.
     frames_left: AtomicUsize,
-    has_heard: AtomicBool,
 }
 
 /// A link that gives no more frames in one turn than its [`Pace`] allows.
@@ -200,7 +195,6 @@ impl<Link: AsyncRead + Unpin> AsyncRead for Paced<Link> {
         let (bytes, frames) = (part.filled().len(), self.count_frames(part.filled()));
         buffer.advance(bytes);
         self.pace.frames_left.store(frames_left.saturating_sub(frames), Relaxed);
-        self.pace.has_heard.store(true, Relaxed);
         Poll::Ready(Ok(()))
     }
 }

@@ -143,7 +143,9 @@ impl Connection {
         let priority = self.place.unless_evicted(marked).await?.ok()?.ok()?;
         let socket = socket.into_std().ok()?;
         priority.runtime().spawn(async move {
-            let socket = Counted::new(TcpStream::from_std(socket).ok()?);
+            let patience = self.door.keep_alive_every + KEEP_ALIVE_TIMEOUT;
+            let socket =
+                Counted::new(TcpStream::from_std(socket).ok()?).with_patience(Some(patience));
             self.place.unless_evicted(self.shake_hands(socket, tls, priority)).await?.ok()
         });
         Some(())

@@ -19,6 +19,7 @@ mod node;
 mod outflow;
 mod parcel;
 mod plain;
+mod silence;
 mod socket;
 
 pub use gateway::{RemoteGateway, serve_gateway};

@@ -54,8 +54,22 @@ fn bad_address(address: &str, cause: &tonic::transport::Error) -> Error {
 }
 
 impl Link {
-    /// For a client's calls, which are by gRPC.
-    pub(crate) fn new(address: &str, tls: Option<&ClientTlsConfig>) -> Result<Self> {
+    /// For a client's calls to a gateway, which are by gRPC. They may take any time, and the gateway
+    /// pings often, so the connections that carry them are given up only if they fall [silent](crate::silence).
+    pub(crate) fn to_gateway(address: &str, tls: Option<&ClientTlsConfig>) -> Result<Self> {
+        Self::new(address, tls, Some(KEEP_ALIVE_EVERY + KEEP_ALIVE_TIMEOUT))
+    }
+
+    /// For its deliveries to a node. A node seldom pings, and a delivery that is slow is relayed instead.
+    pub(crate) fn to_node(address: &str, tls: &ClientTlsConfig) -> Result<Self> {
+        Self::new(address, Some(tls), None)
+    }
+
+    fn new(
+        address: &str,
+        tls: Option<&ClientTlsConfig>,
+        patience: Option<Duration>,
+    ) -> Result<Self> {
         let bad = |cause| bad_address(address, &cause);
         if tls.is_none() {
             check_is_local(address)?;
@@ -66,32 +80,38 @@ impl Link {
             .connect_timeout(CONNECT_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES)
-            .http2_keep_alive_interval(KEEP_ALIVE_EVERY);
+            .max_frame_size(FRAME_BYTES);
         if let Some(tls) = tls {
             endpoint = endpoint.tls_config(tls.clone()).map_err(bad)?;
         }
         let open = Arc::new(AtomicUsize::new(0));
-        let connect = |endpoint: &Endpoint, priority: Priority| {
+        let connect = |endpoint: &Endpoint, priority: Priority, patience| {
             // A channel's tasks stay on the runtime in which it is made.
             let (runtime, address) = (priority.runtime(), address.to_owned());
             let _entered = runtime.enter();
             let open = open.clone();
             let connector = service_fn(move |_| {
                 let open = open.clone();
-                let count = move |socket| TokioIo::new(Counted::among(socket, open));
+                let count = move |socket| {
+                    TokioIo::new(Counted::among(socket, open).with_patience(patience))
+                };
                 door::connect(address.clone(), priority).map_ok(count)
             });
             endpoint.connect_with_connector_lazy(connector)
         };
-        let data = endpoint.clone().keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
+        let mut data = endpoint.clone();
+        if patience.is_none() {
+            data = data
+                .http2_keep_alive_interval(KEEP_ALIVE_EVERY)
+                .keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
+        }
         let pings =
             endpoint.http2_keep_alive_interval(CONNECT_TIMEOUT).keep_alive_timeout(CONNECT_TIMEOUT);
         Ok(Self {
             address: address.to_owned(),
-            high: connect(&data, Priority::High),
-            low: connect(&data, Priority::Low),
-            pings: connect(&pings, Priority::High),
+            high: connect(&data, Priority::High, patience),
+            low: connect(&data, Priority::Low, patience),
+            pings: connect(&pings, Priority::High, None),
             open,
         })
     }

@@ -5,12 +5,15 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::Counter;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
+
+use crate::silence::Silence;
 
 /// TLS asks for only 4 KiB at a time, and each would be a system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -25,36 +28,34 @@ pub(crate) struct Counted {
     unread: Bytes,
     /// Whether the last read got all that it asked for, so that more is likely to be waiting.
     is_busy: bool,
+    silence: Option<Silence>,
 }
 
 impl Counted {
     pub(crate) fn new(socket: TcpStream) -> Self {
         let bytes = metrics::counter!("skyweave_network_bytes_total");
-        Self { socket, bytes, open: None, unread: Bytes::new(), is_busy: false }
+        Self { socket, bytes, open: None, unread: Bytes::new(), is_busy: false, silence: None }
     }
 
     pub(crate) fn among(socket: TcpStream, open: Arc<AtomicUsize>) -> Self {
         open.fetch_add(1, Relaxed);
         let (bytes, open) = (Counter::noop(), Some(open));
-        Self { socket, bytes, open, unread: Bytes::new(), is_busy: false }
+        Self { socket, bytes, open, unread: Bytes::new(), is_busy: false, silence: None }
     }
-}
 
-impl Drop for Counted {
-    fn drop(&mut self) {
-        if let Some(open) = &self.open {
-            open.fetch_sub(1, Relaxed);
-        }
+    /// The same socket, which fails once its other end has shown no [sign of life](Silence) for so long.
+    pub(crate) fn with_patience(mut self, patience: Option<Duration>) -> Self {
+        self.silence = patience.map(Silence::of_at_most);
+        self
     }
-}
 
-impl AsyncRead for Counted {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        into: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Self { socket, bytes, unread, is_busy, .. } = &mut *self;
+    fn wait<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
+        self.silence.iter_mut().try_for_each(|silence| silence.check(&self.socket, context))?;
+        Poll::Pending
+    }
+
+    fn read(&mut self, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, bytes, unread, is_busy, .. } = self;
         if unread.is_empty() && !*is_busy {
             let before = into.filled().len();
             ready!(Pin::new(socket).poll_read(context, into))?;
@@ -73,6 +74,26 @@ impl AsyncRead for Counted {
     }
 }
 
+impl Drop for Counted {
+    fn drop(&mut self) {
+        if let Some(open) = &self.open {
+            open.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl AsyncRead for Counted {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Poll::Ready(read) = self.read(context, into) else { return self.wait(context) };
+        self.silence.iter_mut().for_each(|silence| silence.has_heard = true);
+        Poll::Ready(read)
+    }
+}
+
 impl AsyncWrite for Counted {
     fn poll_write(
         self: Pin<&mut Self>,
@@ -87,7 +108,12 @@ impl AsyncWrite for Counted {
         context: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, parts))?;
+        let Poll::Ready(written) =
+            Pin::new(&mut self.socket).poll_write_vectored(context, parts)?
+        else {
+            return self.wait(context);
+        };
+        self.silence.iter_mut().for_each(|silence| silence.written_bytes += written);
         self.bytes.increment(written as u64);
         Poll::Ready(Ok(written))
     }

@@ -28,7 +28,7 @@ pub struct RemoteGateway {
 impl RemoteGateway {
     /// The gateway at `address`, which is `host:port`. This must be called inside a runtime.
     pub fn new(address: &str, tls: Option<&ClientTlsConfig>, token: Option<&str>) -> Result<Self> {
-        Ok(Self { link: Link::new(address, tls)?, token: token.map(str::to_owned) })
+        Ok(Self { link: Link::to_gateway(address, tls)?, token: token.map(str::to_owned) })
     }
 
     async fn ask(&self, request: Request, tables: Vec<Rows>) -> Result<Inbox> {

@@ -54,7 +54,7 @@ pub fn connect_to_nodes(credentials: Credentials) -> Connect {
 pub fn connect_as_sender(access: &Access) -> Connect {
     let (tls, pass) = (sender_tls(&access.authority_pem), Arc::from(access.pass.as_str()));
     let with_pass = move |channel| Connection::OfSender(channel, Arc::clone(&pass));
-    connect(move |address| Ok(Link::new(address, Some(&tls))?.map(&with_pass)), None)
+    connect(move |address| Ok(Link::to_node(address, &tls)?.map(&with_pass)), None)
 }
 
 fn connect_as_server(credentials: &Credentials, rules: Option<Rules>) -> Connect {
