@@ -33,7 +33,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
 - [With one file on both sides, the right side's unit is ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [The scale of a unit is cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
-- [A partition carries a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
@@ -469,6 +468,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
+- [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)

@@ -43,7 +43,8 @@ def open(
         )
     sky = Sky(native, os.fspath(folder), progress, timeout)
     path = os.path.abspath(_arguments.path("folder", folder))
-    sky._reopen = partial(open, path, rows_per_cell=rows_per_cell, margin=margin, timeout=timeout)
+    reopen = partial(open, path, rows_per_cell=rows_per_cell, margin=margin, timeout=timeout)
+    sky._way_to_read = lambda _: reopen
     return sky
 
 
@@ -81,5 +82,7 @@ def connect(
     )
     sky = Sky(native, url, progress, timeout_seconds(timeout))
     authority = os.path.abspath(_arguments.path("authority", authority)) if authority else None
-    sky._reopen = partial(connect, url, token, authority=authority)
+    sky._way_to_read = lambda answer: partial(
+        connect, url, answer.token_to_read(token), authority=authority
+    )
     return sky

@@ -18,8 +18,8 @@ if TYPE_CHECKING:
 class Partition:
     """One of `Result.partitions()`. It can be pickled, and read by any process.
 
-    It holds the cluster's address and your token, or else the path of the store, which its reader
-    must be able to reach.
+    It holds the cluster's address and a token that can read only this result, or else the path of
+    the store, which its reader must be able to reach.
     """
 
     _reopen: Callable[[], Sky] = field(repr=False)

@@ -55,7 +55,7 @@ class Result:
         # The temporary store of `skyweave.match`, which lasts as long as its results do.
         self._scratch: object = None
         # Opens its store or cluster in another process.
-        self._reopen: Any = None
+        self._way_to_read: Any = None
 
     @property
     def version(self) -> int:
@@ -173,11 +173,12 @@ class Result:
         3
         """
         count = _arguments.integer("count", count, 1, 10_000)
-        if self._scratch is not None or self._reopen is None:
+        if self._scratch is not None or self._way_to_read is None:
             raise InvalidInput("this result has no store that others can read; write it to a file")
         with self._call(timeout) as call:
             questions = self._answer.partitions(count, call)
-        return [Partition(self._reopen, question, self._timeout) for question in questions]
+        reopen = self._way_to_read(self._answer)
+        return [Partition(reopen, question, self._timeout) for question in questions]
 
     def to_dask(
         self, partitions: int = 64, *, timeout: float | None = None

@@ -68,7 +68,7 @@ class Sky:
         self._native: _native.Sky | None = native
         self._place, self._progress, self._timeout = place, progress, timeout
         self._outbox = Outbox()
-        self._reopen: Any = None
+        self._way_to_read: Any = None
 
     def ingest(
         self,
@@ -902,7 +902,7 @@ class Sky:
         pairing = question.pairing if isinstance(question, Question) else None
         radius = pairing and (math.inf if pairing.radius_arcsec is None else pairing.radius_arcsec)
         result = Result(answer, *limits, radius)
-        result._reopen = self._reopen
+        result._way_to_read = self._way_to_read
         if skip_invalid:
             result._skipped = {side: skipped for side, (_, skipped) in sent.items()}
         return result

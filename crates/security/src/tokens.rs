@@ -4,6 +4,9 @@
 //! the expiry is in seconds since 1970 or is `never`. The signature is the HMAC-SHA256 of all that
 //! precedes it. Both are in URL-safe base64, whose decoder takes one spelling only, so a token cannot
 //! be altered and stay good. Earlier releases issued `sw1` tokens, whose claims end with the user.
+//!
+//! Its holder can *narrow* a token to one purpose, as with a macaroon. That gives `sw2.CLAIMS.PROOF.PURPOSE`,
+//! where the purpose is a hash and the proof is its HMAC under the signature, which is not passed on.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -12,7 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD as BASE64};
-use ring::hmac;
+use ring::{digest, hmac};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Principal, Right, check_user_name};
 
@@ -35,6 +38,31 @@ pub fn token_in(authorization: &str) -> Option<String> {
         }
         _ => None,
     }
+}
+
+/// A token that is good only for this `purpose`, and only while `token` is. None if that is no whole token.
+pub fn narrow(token: &str, purpose: &[u8]) -> Option<String> {
+    let (signed, signature) =
+        token.rsplit_once('.').filter(|_| parts_of_narrowed(token).is_none())?;
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &BASE64.decode(signature).ok()?);
+    let purpose = name_of(purpose);
+    Some(format!("{signed}.{}.{purpose}", BASE64.encode(hmac::sign(&key, purpose.as_bytes()))))
+}
+
+/// Whether `token` says that it has been [narrowed](narrow).
+pub fn is_narrowed(token: &str) -> bool {
+    parts_of_narrowed(token).is_some()
+}
+
+/// What was signed, the proof and the purpose.
+fn parts_of_narrowed(token: &str) -> Option<[&str; 3]> {
+    let (rest, purpose) = token.rsplit_once('.')?;
+    let (signed, proof) = rest.rsplit_once('.')?;
+    signed.contains('.').then_some([signed, proof, purpose])
+}
+
+fn name_of(purpose: &[u8]) -> String {
+    BASE64.encode(digest::digest(&digest::SHA256, purpose))
 }
 
 /// Issues and checks one cluster's tokens.
@@ -113,8 +141,27 @@ impl Tokens {
         PassRules { gateway: gateway.into(), is_direct, revoked }
     }
 
-    /// The holder of `token`, if it is good.
+    /// The holder of `token`, if it is good and has not been narrowed.
     pub fn identify(&self, token: Option<&str>) -> Result<Principal> {
+        self.identify_for(token, None)
+    }
+
+    /// The same, but it may have been narrowed to this `purpose`.
+    pub fn identify_for(&self, token: Option<&str>, purpose: Option<&[u8]>) -> Result<Principal> {
+        let holder = self.recognise(token)?;
+        match token.and_then(parts_of_narrowed) {
+            Some([.., only]) if purpose.is_none_or(|purpose| name_of(purpose) != only) => {
+                Err(Error::Denied(format!(
+                    "this token of {} is a partition's, and can only read that one result; {REMEDY}",
+                    holder.user
+                )))
+            }
+            _ => Ok(holder),
+        }
+    }
+
+    /// Whose `token` this is, if it is good for anything at all. It may be narrowed, so this grants no right.
+    pub fn recognise(&self, token: Option<&str>) -> Result<Principal> {
         let token = token.filter(|token| !token.is_empty()).ok_or_else(|| {
             Error::Denied(format!("the token is missing; set SKYWEAVE_TOKEN, or {REMEDY}"))
         })?;
@@ -134,8 +181,16 @@ impl Tokens {
 
     /// Parses no claim until the signature has passed, which `ring` compares in constant time.
     fn verify(&self, token: &str) -> Option<(Principal, Duration)> {
-        let (signed, signature) = token.rsplit_once('.')?;
-        hmac::verify(&self.key, signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
+        let signed = if let Some([signed, proof, purpose]) = parts_of_narrowed(token) {
+            let signature = hmac::sign(&self.key, signed.as_bytes());
+            let key = hmac::Key::new(hmac::HMAC_SHA256, signature.as_ref());
+            hmac::verify(&key, purpose.as_bytes(), &BASE64.decode(proof).ok()?).ok()?;
+            signed
+        } else {
+            let (signed, signature) = token.rsplit_once('.')?;
+            hmac::verify(&self.key, signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
+            signed
+        };
         let (version, claims) = signed.split_once('.')?;
         let claims = String::from_utf8(BASE64.decode(claims).ok()?).ok()?;
         let mut claims = claims.split(' ');

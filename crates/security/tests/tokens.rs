@@ -5,7 +5,7 @@ use std::fs;
 
 use skyweave_error::{Error, Result};
 use skyweave_security::Right::{Admin, Ingest, Read};
-use skyweave_security::{GatewaySecrets, Principal, Tokens, create_secrets};
+use skyweave_security::{GatewaySecrets, Principal, Tokens, create_secrets, narrow};
 use tempfile::TempDir;
 
 fn cluster() -> (TempDir, Tokens) {
@@ -103,4 +103,22 @@ fn a_token_needs_a_right_and_a_name_that_can_be_revoked() {
         assert!(matches!(tokens.issue(user, &[Read]), Err(Error::InvalidInput(_))), "{user}");
     }
     assert!(tokens.issue("vera", &[]).is_err());
+}
+
+#[test]
+fn a_narrowed_token_serves_one_purpose_and_cannot_be_altered() {
+    let (_dir, tokens) = cluster();
+    let whole = tokens.issue("vera", &[Admin]).unwrap();
+    let token = narrow(&whole, b"this").unwrap();
+    let serves =
+        |token: &str, purpose: Option<&[u8]>| tokens.identify_for(Some(token), purpose).is_ok();
+    assert!(serves(&token, Some(b"this")) && serves(&whole, Some(b"this")));
+    assert!(!serves(&token, Some(b"that")) && !serves(&token, None));
+    assert_eq!(narrow(&token, b"that"), None);
+    for place in 0..token.len() {
+        let other = if &token[place..=place] == "A" { "B" } else { "A" };
+        for altered in [&token[..place], &[&token[..place], other, &token[place + 1..]].concat()] {
+            assert!(tokens.recognise(Some(altered)).is_err(), "{altered}");
+        }
+    }
 }

@@ -22,6 +22,6 @@ mod plain;
 mod silence;
 mod socket;
 
-pub use gateway::{RemoteGateway, serve_gateway};
+pub use gateway::{RemoteGateway, serve_gateway, token_to_read};
 pub use link::listen;
 pub use node::{connect_as_gateway, connect_as_sender, connect_to_nodes, serve_node};

@@ -53,6 +53,10 @@ impl Answer {
         waiter.wait(python, || self.0.partitions(count, waiter.call()))
     }
 
+    fn token_to_read(&self, token: &str) -> PyResult<String> {
+        self.0.token_to_read(token).map_err(crate::call::raise)
+    }
+
     fn rows(&self, waiter: Waiter) -> Rows {
         Rows { rows: Mutex::new(self.0.rows(waiter.call())), waiter }
     }

@@ -48,6 +48,11 @@ impl Answer {
         left_out_of_each(&cuts, cuts.len() + 1, &self.missing).into_iter().map(encode).collect()
     }
 
+    /// A narrower `token` for the readers of those parts. It can read this answer, and do nothing else.
+    pub fn token_to_read(&self, token: &str) -> Result<String> {
+        skyweave_wire::token_to_read(token, &self.question)
+    }
+
     /// One of the [`Answer::partitions`] of an answer of the same store or cluster.
     pub fn of_partition(sky: Sky, partition: &[u8]) -> Result<Self> {
         let Partition { question, version, origin, digest, schema, missing } =

@@ -4,6 +4,7 @@
 //! all sent the same way: as parcels whose notes are `Some`, closed by one whose note is `None`.
 
 mod client;
+mod narrowed;
 mod server;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use skyweave_protocol::{
 use tokio::sync::Mutex;
 
 pub use client::RemoteGateway;
+pub use narrowed::token_to_read;
 pub use server::serve_gateway;
 
 use crate::exchange::{Inbox, Outbox, single};

@@ -11,7 +11,7 @@ use skyweave_protocol::stock::{Holding, Stock};
 use skyweave_protocol::{
     Acknowledgement, Entrance, Heading, MOST_BATCHES, Priority, Remainder, Rows, Sequel, User,
 };
-use skyweave_security::{Right, Tokens, check_exposure};
+use skyweave_security::{Right, Tokens, check_exposure, is_narrowed};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -56,8 +56,9 @@ pub async fn serve_gateway(
     };
     let (high, low) = (calls(Priority::High), calls(Priority::Low));
     let identify = Box::new(move |token: Option<&str>| {
-        let holder = tokens.identify(token)?;
-        Ok(Identity { user: holder.user.as_str().into(), is_admin: holder.has(Right::Admin) })
+        let holder = tokens.recognise(token)?;
+        let is_admin = holder.has(Right::Admin) && !token.is_some_and(is_narrowed);
+        Ok(Identity { user: holder.user.as_str().into(), is_admin })
     });
     let (keep_alive_every, members) = (KEEP_ALIVE_EVERY, None);
     door::serve(listener, Door { tls, keep_alive_every, identify, members, high, low }).await
@@ -129,7 +130,7 @@ impl Port {
         request: Request,
         inbox: Arc<Mutex<Inbox>>,
     ) -> Result<Outbox> {
-        let holder = self.tokens.identify(Some(token))?;
+        let holder = super::narrowed::holder_of(&self.tokens, token, &request)?;
         let (user, gateway) = (holder.user.clone(), self.gateway.clone().enter(holder));
         let rows = |heading: Heading| {
             let batches =

@@ -1,0 +1,31 @@
+//! Tokens that can only read the answer to one question, for the workers that read its partitions.
+
+use skyweave_error::{Error, Result, invalid};
+use skyweave_protocol::{Principal, Run};
+use skyweave_query::Question;
+use skyweave_security::{Tokens, is_narrowed, narrow};
+
+use super::Request;
+
+/// A token that can read the answer to `question` for as long as `token` can, and do nothing else.
+pub fn token_to_read(token: &str, question: &Question) -> Result<String> {
+    narrow(token, &purpose_of(question)?).ok_or_else(|| {
+        invalid!("this token cannot be passed on; connect with one from `skyweave token`")
+    })
+}
+
+/// The holder of `token`, unless that has been narrowed to something other than `request`.
+pub(super) fn holder_of(tokens: &Tokens, token: &str, request: &Request) -> Result<Principal> {
+    match request {
+        // Every reader sends these beside its question.
+        Request::Ping | Request::Reading(_) => tokens.recognise(Some(token)),
+        Request::Run(Run { question, save: None, .. }, _) if is_narrowed(token) => {
+            tokens.identify_for(Some(token), Some(&purpose_of(question)?))
+        }
+        _ => tokens.identify(Some(token)),
+    }
+}
+
+fn purpose_of(question: &Question) -> Result<Vec<u8>> {
+    postcard::to_stdvec(question).map_err(Error::internal)
+}
