@@ -468,6 +468,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
+- [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
+- [A rerun after the upgrade stored its rows again](bug-rerun_after_the_upgrade_doubles_rows.md)
+- [A sender that may not read lost words, and stored a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
+- [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
@@ -905,6 +909,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Format 12, and old entries' verdicts](0521-format-12.md)
 - [Only the latest state may refuse a batch](0522-only-the-latest-state-refuses.md)
 - [A restored store leaps over the numbers that were lost](0570-a-restore-leaps.md)
+- [Files without a key are refused if they repeat the catalog's rows](0571-reruns-without-a-key.md)
 - [Old rows are weighed before they are converted](0530-old-rows-are-weighed-before-they-are-converted.md)
 - [A condition's names are bound first, and its terms guard each other](0531-names-are-bound-before-terms-are-placed.md)
 - [A prior leaves out the sky that was not observed](0532-the-density-of-a-small-field.md)

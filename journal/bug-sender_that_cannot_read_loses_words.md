@@ -1,11 +1,13 @@
-# A sender that may not read loses words, and stores a grown folder twice
-
-**This is open.** It has not been fixed yet.
+# A sender that may not read lost words, and stored a grown folder twice
 
 **Found by** the developer who mended [the words](bug-later_csv_loses_words_of_a_text_column.md) and [the folders](bug-grown_folder_is_stored_twice.md) for other senders.
 
-**How it shows.** With a token that may only ingest, a later CSV's `NA` in a column of text is stored as a null. A folder that has gained a file is stored again whole.
+**How it showed.** With a token that may only ingest, a later CSV's `NA` in a column of text was stored as a null. A folder that had gained a file was stored again whole.
 
-**Cause.** Both fixes are in the client, which asks for the catalog's columns or rows. Such a token may see neither.
+**Cause.** Both fixes were in the client, which listed the catalogs or searched their rows. Such a token may do neither.
 
-**Test.** [`sender_that_cannot_read_loses_words.py`](../tests/known_issues/sender_that_cannot_read_loses_words.py), which is expected to fail.
+**Fix.** Whoever may write to a catalog can now ask for its columns, and for those of its latest keys that were made from rows ([0571](0571-reruns-without-a-key.md)). That replaces the listing, and the special cases for such a sender. One of those refused positions in radians unless their columns were named.
+
+**Test.** The first three in [`test_narrow_tokens.py`](../tests/cluster/test_narrow_tokens.py).
+
+**Cost.** Such a sender learns the columns, and the size and a hash of each recent batch that had no key. A visit with units makes a cheaper call than before, at a visit's priority.

@@ -23,7 +23,7 @@ _FROM_ASTROPY = {"table_meta_yaml": "datatype: []"}
 """The header of astropy's Parquet files, with nothing to declare. The table is then read as one."""
 
 
-def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names | None]) -> pa.Table:
+def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names]) -> pa.Table:
     """An astropy table, in the frame that its keywords declare. A `SkyCoord` has its own."""
     keywords = {str(key).upper(): value for key, value in table.meta.items()}
     if isinstance(of_ipac := keywords.get("KEYWORDS"), Mapping):
@@ -46,9 +46,7 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names |
     return pa.Table.from_arrays(rows.columns, schema=pa.schema(fields, _FROM_ASTROPY))
 
 
-def table_of(
-    given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names | None]
-) -> pa.Table:
+def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names]) -> pa.Table:
     """A table of these columns, with positions in degrees. Units are kept as field metadata."""
     columns = {_arguments.text("a column's name", name): given[name] for name in given}
     columns = _astropy.split_coordinates(columns)
@@ -59,14 +57,13 @@ def table_of(
     unsure: dict[str, dict[str, str]] = {}
     if units and names.unit is None:
         schema = pa.schema((name, array.type) for name, array in arrays.items())
-        names = names.completed_by(known := known_names())
+        names = names.completed_by(known_names())
         position = _native.position_columns(schema, names)
         # Sexagesimal text is parsed later, and its unit with it.
         position = [name for name in position if not _is_text(arrays[name].type)]
         bare = [name for name in position if not str(units.get(name, ""))]
         for name in [name for name in position if name not in bare]:
             if (factor := _degrees_in(name, units[name])) != 1:
-                names.check_may_convert(known)
                 arrays[name] = _scaled(name, arrays[name], factor, names)
                 # Beside an RA in hours, a declination can only be in degrees.
                 if name != position[0] or round(factor, 9) != 15:

@@ -56,18 +56,10 @@ class Names(NamedTuple):
         )
         return cls(*roles, **_reading.choices(*given[5:], prefix))
 
-    def completed_by(self, others: "Names | None") -> "Names":
+    def completed_by(self, others: "Names") -> "Names":
         """These names, and those of `others` for the roles that have none."""
-        pairs = zip(self, others or Names(), strict=True)
+        pairs = zip(self, others, strict=True)
         return self._make(ours or theirs for ours, theirs in pairs)
-
-    def check_may_convert(self, others: "Names | None") -> None:
-        """Without the catalog's names, a guess could convert a column that is no position."""
-        if others is None and not (self.ra and self.dec):
-            raise InvalidInput(
-                "the positions are not in degrees, and this token may not read which columns the "
-                "catalog has them in; name them with `ra` and `dec`"
-            )
 
 
 @contextmanager
@@ -76,7 +68,7 @@ def sending(
     table: object,
     names: Names,
     call: Call,
-    known_names: Callable[[], Names | None] = Names,
+    known_names: Callable[[], Names] = Names,
     *,
     purpose: Literal["ingest", "match", "sql"] = "ingest",
     skip_invalid: object = False,
@@ -85,7 +77,7 @@ def sending(
 ) -> Iterator[tuple[_native.Table, int]]:
     """`table` for one call, and how many of its rows were skipped.
 
-    `known_names` gives those of the catalog that it will join, or None if they may not be read.
+    `known_names` gives those of the catalog that it will join.
     `key` is the one that the caller gave its batch. `later` are the tables that the same call sends
     after this one.
     """
@@ -94,7 +86,7 @@ def sending(
     def with_plain_roles(native: _native.Table) -> tuple[_native.Table, Names]:
         if purpose == "sql" or not native.needs_known_roles():
             return native, names
-        known = known_names() or Names()
+        known = known_names()
         roles = known[:3] if known.ra else None
         native, (id, ra, dec) = native.with_plain_roles(names, roles, skips, call)
         return native, names._replace(id=id, ra=ra, dec=dec)
@@ -143,8 +135,7 @@ def sending(
         if names.unit is not None:
             native = native.in_degrees(names.completed_by(known_names()))
         elif native.positions_to_convert(names):
-            completed = names.completed_by(known := known_names())
-            names.check_may_convert(known)
+            completed = names.completed_by(known_names())
             # A dataset reads its values from the very files that have the notes.
             if not is_instance(table, "pyarrow.dataset", "FileSystemDataset"):
                 _check_units_are_own(argument, schema, native.positions_to_convert(completed))
@@ -189,7 +180,7 @@ def _read_all(argument: str, stream: pa.RecordBatchReader) -> pa.Table:
 
 
 def _to_arrow(
-    argument: str, table: Any, names: Names, known_names: Callable[[], Names | None]
+    argument: str, table: Any, names: Names, known_names: Callable[[], Names]
 ) -> pa.Table | pa.RecordBatchReader:
     if isinstance(table, pa.Table | pa.RecordBatchReader):
         return table
@@ -244,7 +235,7 @@ def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str])
 
 
 def _check_positions_are_not_renamed(
-    argument: str, schema: pa.Schema, names: Names, known_names: Callable[[], Names | None]
+    argument: str, schema: pa.Schema, names: Names, known_names: Callable[[], Names]
 ) -> None:
     """Notes name their columns, so a column that a scanner has renamed has lost its unit.
 

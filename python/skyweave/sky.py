@@ -23,7 +23,7 @@ from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
-from skyweave.errors import Denied, Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
+from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import Region
@@ -863,16 +863,8 @@ class Sky:
     def _shows(self, progress: object) -> bool | None:
         return self._progress if progress is None else flag("progress", progress)
 
-    def _names_in(self, name: str, call: Call) -> Names | None:
-        try:
-            catalogs = [Catalog(**fields) for fields in self._open().catalogs_for_a_batch(call)]
-        except Denied:
-            # A token may have the right to ingest and not to read.
-            return None
-        for catalog in catalogs:
-            if catalog.name == name:
-                return Names(catalog.id, catalog.ra, catalog.dec)
-        return Names()
+    def _names_in(self, name: str, call: Call) -> Names:
+        return Names(*self._open().roles_to_join(name, call))
 
     def _ask(
         self,

@@ -79,12 +79,11 @@ def test_a_second_restore_refuses_the_versions_of_the_first(vault, tmp_path):
         assert send(one, "next") == theirs + 1
 
 
-def test_lost_versions_stay_lost_through_a_checkpoint_and_a_further_restore(vault, tmp_path):
+def test_lost_versions_stay_lost_through_a_further_restore(vault, tmp_path):
     run(tmp_path / "once", "restore", vault)
     with skyweave.open(tmp_path / "once") as sky:
         retraction = sky.retract("night", "first")
-        empty = sky.search("night").to_arrow()
-        kept = max(sky.ingest("night", empty).version for _ in range(1100))
+        kept = send(sky, "kept")
     run(tmp_path / "once", "backup", tmp_path / "second vault")
     with skyweave.open(tmp_path / "once") as sky:
         lost = send(sky, "lost again")

@@ -217,11 +217,10 @@ def test_a_sender_who_may_not_read_can_send_a_table_with_units(cluster, name):
     url, token = cluster.description["url"], cluster.token("camera", "ingest")
     table = Table({"id": [1], "ra": [np.pi], "dec": [0.0]}, units={"ra": "rad", "dec": "rad"})
     with skyweave.connect(url, token=token) as camera, cluster.connect() as sky:
-        with pytest.raises(skyweave.InvalidInput, match="name them with `ra` and `dec`"):
-            camera.ingest(name, table)
+        camera.ingest(name, table)
         camera.ingest(name, table, ra="ra", dec="dec")
         camera.ingest(name, Table({"id": [2], "ra": [180.0], "dec": [0.0]}, units={"ra": "deg"}))
-        assert sky.search(name).to_arrow()["ra"].to_pylist() == [180, 180]
+        assert sky.search(name).to_arrow()["ra"].to_pylist() == [180, 180, 180]
 
 
 def test_gateways_that_relay_visits_let_none_go_directly(tmp_path):

@@ -166,9 +166,12 @@ impl<'a> Ingesting<'a> {
             return input.table.with_epochs_of_files(&input.names);
         }
         let table = input.table.with_stored_columns().filter(Table::is_repeatable)?;
-        let catalogs = self.session.catalogs_for_a_batch(time_left(self.deadline)).await.ok()?;
-        let known = &catalogs.iter().find(|each| each.name == self.ingest.catalog)?.layout.schema;
-        let is_known = |field: &FieldRef| known.index_of(field.name()).is_ok();
+        let known = self
+            .session
+            .recipient(&self.ingest.catalog, 0, time_left(self.deadline))
+            .await
+            .ok()??;
+        let is_known = |field: &FieldRef| known.layout.schema.index_of(field.name()).is_ok();
         let fits = table.schema().fields().iter().all(is_known);
         fits.then_some(table)
     }
@@ -179,15 +182,10 @@ impl<'a> Ingesting<'a> {
         if padded.is_empty() {
             return Ok(None);
         }
-        let listed = self.session.catalogs_for_a_batch(time_left(self.deadline));
-        let catalogs = match listed.await {
-            // A token may have the right to ingest and not to read.
-            Err(Error::Denied(_)) => return Ok(None),
-            listed => listed?,
-        };
-        let known = catalogs.iter().find(|each| each.name == self.ingest.catalog);
+        let known =
+            self.session.recipient(&self.ingest.catalog, 0, time_left(self.deadline)).await?;
         padded.retain(|name| {
-            let field = known.and_then(|known| known.layout.schema.fields().find(name));
+            let field = known.as_ref().and_then(|known| known.layout.schema.fields().find(name));
             field.is_some_and(|(_, field)| field.data_type().is_string())
         });
         let as_text = || Ok(Input { table: input.table.with_text_in(&padded)?, ..input.clone() });

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{CallOutcome, Change, Version};
 use skyweave_protocol::{
-    Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Rows, Service,
+    Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Recipient, Rows, Service,
 };
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
@@ -145,14 +145,24 @@ impl Session {
         self.gateways.call(Patience::BRIEF, Persistence::in_all(most_of(time_left)), ask).await
     }
 
-    /// The catalogs, as a sender asks for them on the way to storing a batch. This is part of its
-    /// write, so it is tried for as long as the batch itself would be.
-    pub(crate) async fn catalogs_for_a_batch(
+    /// What a sender asks of `catalog` on the way to storing a batch. This is part of its write, so it is
+    /// tried for as long as the batch itself would be. One who may not write is left to that batch's refusal.
+    pub(crate) async fn recipient(
         &self,
+        catalog: &str,
+        most_keys: u16,
         time_left: Option<Duration>,
-    ) -> Result<Vec<skyweave_protocol::CatalogSummary>> {
-        let list = |gateway: GatewayPeer| gateway.far.clone().catalogs();
-        self.gateways.call(Patience::BRIEF, Persistence::in_all(most_of(time_left)), list).await
+    ) -> Result<Option<Recipient>> {
+        let ask =
+            |gateway: GatewayPeer| gateway.far.clone().recipient(catalog.to_owned(), most_keys);
+        match self
+            .gateways
+            .call(Patience::BRIEF, Persistence::in_all(most_of(time_left)), ask)
+            .await
+        {
+            Err(Error::Denied(_) | Error::NotFound(_)) => Ok(None),
+            found => found,
+        }
     }
 
     /// Gets ready to take the visits of `catalog` straight to the nodes, if it has a courier.

@@ -113,10 +113,15 @@ impl Sky {
         self.ask(&mut call, |gateway| gateway.far.clone().catalogs())
     }
 
-    /// The same, for a caller that is about to send a batch. It waits out a fault as an ingest does.
-    pub fn catalogs_for_a_batch(&self, mut call: Call) -> Result<Vec<CatalogSummary>> {
-        let listed = self.0.session.catalogs_for_a_batch(call.time_left());
-        self.0.runtime.wait(&mut call, listed)
+    /// The columns of `catalog`, for a caller that is about to send it a batch. This takes no right to
+    /// read, and waits out a fault as an ingest does.
+    pub fn layout_to_join(
+        &self,
+        catalog: &str,
+        mut call: Call,
+    ) -> Result<Option<Arc<skyweave_ledger::Layout>>> {
+        let asked = self.0.session.recipient(catalog, 0, call.time_left());
+        Ok(self.0.runtime.wait(&mut call, asked)?.map(|recipient| recipient.layout))
     }
 
     /// Checks a query or a statement and pins its version. Its rows are computed when the answer is read.

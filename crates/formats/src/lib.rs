@@ -50,6 +50,7 @@ mod vizier;
 pub mod votable;
 mod web;
 
+pub use astropy::fk5_in_icrs;
 pub use batch::Batches;
 pub use csv::{csv_header, csv_rows, read_csv};
 pub use fits::read_moc;

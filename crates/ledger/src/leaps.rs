@@ -86,6 +86,15 @@ mod tests {
     }
 
     #[test]
+    fn a_checkpoint_keeps_them() {
+        let mut state = crate::State::default();
+        state.catalogs.leaps = Leaps::default().with_restore(Version(7), YEAR * 60, 0);
+        let bytes = crate::codec::encode(&state.checkpointed()).unwrap();
+        let read = crate::State::from_checkpointed(crate::codec::decode(&bytes, "it").unwrap());
+        assert_eq!(read.catalogs.leaps, state.catalogs.leaps);
+    }
+
+    #[test]
     fn restores_under_a_wrong_clock_leap_far_and_apart() {
         let earlier = Leaps::default().with_restore(Version(7), YEAR * 60, 0);
         let first = earlier.after(Version(7));

@@ -18,6 +18,7 @@ mod peer;
 pub mod plain_schema;
 mod priority;
 mod receipt;
+mod recipient;
 mod running;
 mod seal;
 mod service;
@@ -43,6 +44,7 @@ pub use objects::Objects;
 pub use peer::{Patience, Peer, Ping, race, race_until};
 pub use priority::Priority;
 pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
+pub use recipient::{KeyOfRows, Recipient};
 pub use running::Running;
 pub use seal::{Seal, Sealable, Sealed};
 pub use service::{

@@ -22,7 +22,7 @@ use skyweave_store::SegmentId;
 
 use crate::{
     Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Page, Ping, Poll,
-    Receipt, Remainder, Route, Running, Shipment, User,
+    Receipt, Recipient, Remainder, Route, Running, Shipment, User,
 };
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
@@ -73,6 +73,13 @@ pub trait Service: Ping {
     /// A page of a catalog's batches and retractions. It is `NotFound` once all have been given
     /// of a catalog that has been dropped.
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page>;
+
+    /// What a sender may know of `catalog`, with up to so many keys, if the latest version has it.
+    async fn recipient(
+        self: Arc<Self>,
+        catalog: String,
+        most_keys: u16,
+    ) -> Result<Option<Recipient>>;
 
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;

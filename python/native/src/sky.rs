@@ -164,13 +164,20 @@ impl Sky {
         catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
     }
 
-    fn catalogs_for_a_batch<'py>(
+    /// The columns that have the ids and the positions of a catalog that is about to be sent a batch.
+    fn roles_to_join(
         &self,
-        python: Python<'py>,
+        python: Python<'_>,
+        catalog: &str,
         waiter: Waiter,
-    ) -> PyResult<Vec<Bound<'py, PyDict>>> {
-        let catalogs = waiter.wait(python, || self.0.catalogs_for_a_batch(waiter.call()))?;
-        catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
+    ) -> PyResult<Vec<String>> {
+        let layout = waiter.wait(python, || self.0.layout_to_join(catalog, waiter.call()))?;
+        Ok(layout
+            .iter()
+            .filter_map(|layout| layout.role_names())
+            .flatten()
+            .map(String::from)
+            .collect())
     }
 
     fn queries<'py>(

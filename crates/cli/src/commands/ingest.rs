@@ -81,13 +81,9 @@ impl Ingest {
         }
         self.objects.iter().try_for_each(|output| table.check_not_overwritten_by(output))?;
         let sky = self.store.open_or_create().map_err(unsent)?;
-        let catalogs = match sky.catalogs_for_a_batch(watch.call()) {
-            // A token may have the right to ingest and not to read.
-            Err(Error::Denied(_)) => Vec::new(),
-            listed => listed.map_err(unsent)?,
-        };
-        let purpose = match catalogs.iter().find(|catalog| catalog.name == self.catalog) {
-            Some(catalog) => Purpose::Preview(&catalog.layout),
+        let known = sky.layout_to_join(&self.catalog, watch.call()).map_err(unsent)?;
+        let purpose = match &known {
+            Some(layout) => Purpose::Preview(layout),
             None => Purpose::Create(Radius::USUAL_MARGIN),
         };
         let mut names = self.columns.names([&None; 3])?;

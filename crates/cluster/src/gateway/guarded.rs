@@ -15,8 +15,8 @@ use skyweave_ledger::{
 };
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
-    Matches, Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply,
-    Route, Rows, Run, Running, Service, Shipment, User,
+    KeyOfRows, Matches, Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Recipient,
+    Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User,
 };
 use skyweave_query::{Question, Source};
 use skyweave_store::{DiskCondition, SegmentId, batch_bytes};
@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use super::Gateway;
 use super::admin::overview::LEDGER_PATIENCE;
+use super::admin::summary::as_recipient;
 use super::history::end_of;
 use crate::{Density, Overview};
 
@@ -323,6 +324,23 @@ impl Service for Guarded {
             }
             _ => Ok(page),
         }
+    }
+
+    async fn recipient(
+        self: Arc<Self>,
+        catalog: String,
+        most_keys: u16,
+    ) -> Result<Option<Recipient>> {
+        let state = self.gateway.latest().await?;
+        if !self.who.has(Right::Admin) {
+            state.catalogs.check_use(&self.who, &catalog, Use::Write)?;
+        }
+        let Some(found) = state.catalogs.get(&catalog) else { return Ok(None) };
+        let mut recipient = as_recipient(found, most_keys);
+        if !self.may_read(&state, &catalog, state.version()) {
+            recipient.latest_keys.retain(|key| KeyOfRows::parse(key).is_some());
+        }
+        Ok(Some(recipient))
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

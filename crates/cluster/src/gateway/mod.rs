@@ -23,8 +23,8 @@ use skyweave_ledger::{
 };
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
-    Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows,
-    Run, Running, Service, Shipment, User,
+    Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Recipient, Remainder, Reply,
+    Route, Rows, Run, Running, Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
@@ -32,7 +32,7 @@ use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use self::admin::overview::Lookout;
-use self::admin::summary::summarise;
+use self::admin::summary::{as_recipient, summarise};
 use self::admin::tally::Tally;
 pub use self::guarded::Guarded;
 use self::history::LastLook;
@@ -273,6 +273,14 @@ impl Service for Gateway {
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
         self.read_history(poll).await
+    }
+
+    async fn recipient(
+        self: Arc<Self>,
+        catalog: String,
+        most_keys: u16,
+    ) -> Result<Option<Recipient>> {
+        Ok(self.latest().await?.catalogs.get(&catalog).map(|found| as_recipient(found, most_keys)))
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

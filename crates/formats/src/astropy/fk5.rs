@@ -21,6 +21,16 @@ pub(crate) fn in_icrs(
 ) -> Result<ArrayRef, ArrowError> {
     let radians =
         [0, 1].map(|half| degrees_per_unit(&halves[half].field).unwrap_or(1.0).to_radians());
+    turned(axis, radians, values)
+}
+
+/// The RA (0) or the declination (1) in ICRS, of positions in FK5 J2000. All are in degrees.
+pub fn fk5_in_icrs(axis: usize, degrees: &[ArrayRef; 2]) -> Result<ArrayRef, ArrowError> {
+    turned(axis, [1_f64.to_radians(); 2], degrees)
+}
+
+/// Each of the `values` is in a unit of so many `radians`.
+fn turned(axis: usize, radians: [f64; 2], values: &[ArrayRef]) -> Result<ArrayRef, ArrowError> {
     let [about_x, about_y, about_z] = TURN_MAS.map(|mas| (mas / 3.6e6).to_radians());
     // A batch must have the same bits wherever it is sent from, which the system's sines may not.
     let turn = |ra: f64, dec: f64| {

@@ -15,6 +15,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_batch::OTHER_FRAME;
 use yaml_rust2::Yaml;
 
+pub use fk5::fk5_in_icrs;
 pub(crate) use fk5::in_icrs;
 pub(crate) use time::{TimeFormat, time_column};
 

@@ -12,8 +12,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{CallOutcome, Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Cursor, Handover, Heading, Health, Ingest,
-    Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route,
-    Rows, Run, Running, Service, Shipment, User, Want,
+    Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Recipient, Remainder,
+    Reply, Route, Rows, Run, Running, Service, Shipment, User, Want,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::time::Instant;
@@ -212,6 +212,14 @@ impl Service for Link {
         self.call(serve).await.inspect_err(|error| {
             self.world.trace.count("polls that failed", usize::from(error.may_pass()));
         })
+    }
+
+    async fn recipient(
+        self: Arc<Self>,
+        catalog: String,
+        most_keys: u16,
+    ) -> Result<Option<Recipient>> {
+        self.call(move |gateway| gateway.recipient(catalog, most_keys)).await
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

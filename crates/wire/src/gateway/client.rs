@@ -8,8 +8,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{CallOutcome, Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
-    Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running,
-    Sequel, Service, Shipment, User,
+    Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply, Route, Rows, Run,
+    Running, Sequel, Service, Shipment, User,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::sync::Mutex;
@@ -111,6 +111,14 @@ impl Service for RemoteGateway {
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
         self.ask(Request::History(poll), Vec::new()).await?.note().await
+    }
+
+    async fn recipient(
+        self: Arc<Self>,
+        catalog: String,
+        most_keys: u16,
+    ) -> Result<Option<Recipient>> {
+        self.ask(Request::Recipient(catalog, most_keys), Vec::new()).await?.note().await
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

@@ -55,6 +55,7 @@ enum Request {
     Space(Option<String>),
     AreUnused(String, #[serde(deserialize_with = "skyweave_ledger::lists::bounded")] Vec<String>),
     Settle(u64, Moment, Option<Ingest>),
+    Recipient(String, u16),
 }
 
 impl Request {
@@ -75,7 +76,9 @@ impl Request {
     fn priority(&self) -> Priority {
         match self {
             Self::Ingest(ingest, ..) if ingest.part.is_none() => Priority::High,
-            Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => Priority::High,
+            Self::Recipient(..) | Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => {
+                Priority::High
+            }
             // Without an answer, the sender of a refused batch is left in doubt.
             Self::AreUnused(..) | Self::Settle(..) => Priority::High,
             // An operator must get through to a cluster that is flooded.

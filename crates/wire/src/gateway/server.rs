@@ -165,6 +165,9 @@ impl Port {
                 self.tokens.check(Some(token), Right::Read)?;
                 single(&page, &[])
             }
+            Request::Recipient(catalog, most_keys) => {
+                single(&gateway.recipient(catalog, most_keys).await?, &[])
+            }
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
             Request::Space(user) => single(&gateway.space(user).await?, &[]),
             Request::Version => single(&gateway.now().await?, &[]),
