@@ -67,7 +67,7 @@ class SpareKey:
     """The key of a batch that was given none. That of files is made from their rows."""
 
     def __init__(self) -> None:
-        self.text, self._is_of_rows = str(uuid.uuid4()), False
+        self.text, self._made_at = str(uuid.uuid4()), 0
 
     def for_table(
         self, table: object, sky: _native.Sky, batch: _native.Outgoing, call: Call
@@ -75,12 +75,12 @@ class SpareKey:
         """The `batch` of `table`, ready to be sent. This may read all of its rows."""
         if isinstance(table, str | os.PathLike):
             batch, key = sky.keyed_by_rows(batch, call)
-            self.text, self._is_of_rows = key or self.text, key is not None
+            self.text, self._made_at = key or (self.text, 0)
         return batch
 
     def checked(self, receipt: Receipt) -> Receipt:
-        """A caller who chose no key would not expect the receipt of rows that are gone."""
-        if self._is_of_rows and receipt.retracted:
+        """A caller who chose no key would not expect an earlier call's retracted receipt."""
+        if receipt.retracted and receipt.version <= self._made_at:
             raise Conflict(
                 f"nothing was added, for these rows were retracted as batch '{receipt.key}'; "
                 "to store them again, give them a new key"

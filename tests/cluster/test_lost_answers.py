@@ -269,3 +269,14 @@ def test_a_retraction_whose_record_is_forgotten_stays_in_doubt(tmp_path):
             ambush.set("vera~stars", unshare_and_restart, holds=False, after=1)
             with pytest.raises(OutcomeUnknown, match="ask its owner"):
                 connect(ambush.url, secrets, "ada").retract("vera~stars", "first", timeout=120)
+
+
+def test_a_file_without_a_key_gets_its_receipt_though_it_is_retracted_by_then(
+    site, scene, tmp_path
+):
+    def retract():
+        site.vera.retract(scene.catalog, site.vera.batches(scene.catalog)[-1].key)
+
+    (path := tmp_path / "stars.csv").write_text("id,ra,dec\n2,10.0,20.0\n")
+    scene.ambush.set("1-rows-", retract, holds=False)
+    assert scene.vera.ingest(scene.catalog, path, replaces="first").retracted

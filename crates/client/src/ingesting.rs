@@ -68,7 +68,7 @@ impl Batch {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
         let (may_be_resent, must_be_new) = (key.is_some(), key_of_rows.is_some());
-        let key = key.or(key_of_rows).unwrap_or(spare_key);
+        let key = key.or(key_of_rows.map(|(key, _)| key)).unwrap_or(spare_key);
         let ingest = Ingest {
             matches,
             part,

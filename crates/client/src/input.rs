@@ -166,8 +166,9 @@ pub struct Batch {
     pub input: Input,
     /// Sending the same rows with the same key again adds nothing. If none is given, one is made.
     pub key: Option<String>,
-    /// The key that [`Sky::keyed_by_rows`](crate::Sky::keyed_by_rows) has made for it.
-    pub key_of_rows: Option<String>,
+    /// The key that [`Sky::keyed_by_rows`](crate::Sky::keyed_by_rows) has made for it, and a version
+    /// from before it was sent.
+    pub key_of_rows: Option<(String, crate::Version)>,
     /// The tables that the receipt is to have.
     pub matches: MatchList,
     /// Set if these rows are one part of a bulk load, all of whose parts have the same key.

@@ -39,9 +39,11 @@ impl Sky {
         }
         let table = batch.input.table.clone();
         batch.input.table = self.wait_for_copy(|| table.repeatable(), &mut call)?;
-        // A batch that replaces others is meant to have their rows.
         let asked = self.0.session.recipient(&batch.catalog, MOST_KEYS, call.time_left());
-        let known = self.0.runtime.wait(&mut call, asked)?.filter(|_| batch.replaces.is_empty());
+        let known = self.0.runtime.wait(&mut call, asked)?;
+        let version = known.as_ref().map(|known| known.version).unwrap_or_default();
+        // A batch that replaces others is meant to have their rows.
+        let known = known.filter(|_| batch.replaces.is_empty());
         let keys = known.iter().flat_map(|known| &known.latest_keys);
         let earlier = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
         let sums = self.sums_of(&batch.input, &earlier, &mut call)?;
@@ -50,7 +52,7 @@ impl Sky {
         if whole.rows == 0 {
             return Ok((batch, call));
         }
-        batch.key_of_rows = Some(whole.to_string());
+        batch.key_of_rows = Some((whole.to_string(), version));
         // If the whole batch is there, the gateway says so.
         let Some(known) = known.filter(|_| !earlier.contains(&whole)) else {
             return Ok((batch, call));

@@ -51,8 +51,12 @@ impl Outbox {
         let turn = self.turns.clone().acquire_owned();
         self.sky.0.runtime.start(async move {
             let _turn = turn.await;
-            let key =
-                batch.key.as_ref().or(batch.key_of_rows.as_ref()).unwrap_or(&spare_key).clone();
+            let key = batch
+                .key
+                .as_ref()
+                .or(batch.key_of_rows.as_ref().map(|(key, _)| key))
+                .unwrap_or(&spare_key)
+                .clone();
             let outcome = AssertUnwindSafe(ingest(&sky.0.session, batch, spare_key, call));
             let outcome = outcome.catch_unwind().await;
             // Whoever hears of the last outcome may close the store, and expect it to be free.

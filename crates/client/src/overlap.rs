@@ -76,7 +76,7 @@ impl Sky {
             return Ok(None);
         };
         // If the whole batch is there, the gateway says so.
-        if let Some(key) = key_of_rows
+        if let Some((key, _)) = key_of_rows
             && self.receipt(catalog, key, call.part()?)?.is_some()
         {
             return Ok(None);

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::Layout;
+use skyweave_ledger::{Layout, Version};
 
 /// A catalog, as far as one who may write to it needs to know it. It has none of the rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recipient {
+    /// The version that this is of.
+    pub version: Version,
     /// Its columns.
     pub layout: Arc<Layout>,
     /// The keys of its latest batches that are not retracted, newest first. A caller who may not read

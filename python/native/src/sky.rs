@@ -96,16 +96,17 @@ impl Sky {
             .map_err(raise)
     }
 
-    /// The same batch with a key that is made from its rows, unless it needs none, and that key.
+    /// The same batch with a key that is made from its rows, unless it needs none. That key comes
+    /// with a version from before the batch is sent.
     fn keyed_by_rows(
         &self,
         python: Python<'_>,
         outgoing: &Outgoing,
         waiter: Waiter,
-    ) -> PyResult<(Outgoing, Option<String>)> {
+    ) -> PyResult<(Outgoing, Option<(String, u64)>)> {
         let Outgoing { batch, spare_key } = outgoing.clone();
         let batch = waiter.wait(python, || Ok(self.0.keyed_by_rows(batch, waiter.call())?.0))?;
-        let key = batch.key_of_rows.clone();
+        let key = batch.key_of_rows.clone().map(|(key, version)| (key, version.0));
         Ok((Outgoing { batch, spare_key }, key))
     }
 

@@ -336,7 +336,7 @@ impl Service for Guarded {
             state.catalogs.check_use(&self.who, &catalog, Use::Write)?;
         }
         let Some(found) = state.catalogs.get(&catalog) else { return Ok(None) };
-        let mut recipient = as_recipient(found, most_keys);
+        let mut recipient = as_recipient(found, state.version(), most_keys);
         if !self.may_read(&state, &catalog, state.version()) {
             recipient.latest_keys.retain(|key| KeyOfRows::parse(key).is_some());
         }

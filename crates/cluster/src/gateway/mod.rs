@@ -280,7 +280,11 @@ impl Service for Gateway {
         catalog: String,
         most_keys: u16,
     ) -> Result<Option<Recipient>> {
-        Ok(self.latest().await?.catalogs.get(&catalog).map(|found| as_recipient(found, most_keys)))
+        let state = self.latest().await?;
+        Ok(state
+            .catalogs
+            .get(&catalog)
+            .map(|found| as_recipient(found, state.version(), most_keys)))
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

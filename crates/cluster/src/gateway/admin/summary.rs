@@ -1,6 +1,6 @@
 //! What a catalog comes to at the latest version.
 
-use skyweave_ledger::{Catalog, Catalogs};
+use skyweave_ledger::{Catalog, Catalogs, Version};
 use skyweave_protocol::{CatalogSummary, Recipient};
 
 pub(in crate::gateway) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
@@ -24,9 +24,13 @@ pub(in crate::gateway) fn shown_rows(catalog: &Catalog) -> u64 {
     catalog.rows_shown(catalog.totals(), catalog.last_changed())
 }
 
-pub(in crate::gateway) fn as_recipient(catalog: &Catalog, most_keys: u16) -> Recipient {
+pub(in crate::gateway) fn as_recipient(
+    catalog: &Catalog,
+    version: Version,
+    most_keys: u16,
+) -> Recipient {
     let latest = catalog.unfiled_records().rev();
     let shown = latest.filter(|record| !catalog.retracted.contains_key(&record.batch.version));
     let latest_keys = shown.take(most_keys.into()).map(|record| record.key.to_string()).collect();
-    Recipient { layout: catalog.layout.clone(), latest_keys }
+    Recipient { version, layout: catalog.layout.clone(), latest_keys }
 }
