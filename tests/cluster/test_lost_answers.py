@@ -280,3 +280,34 @@ def test_a_file_without_a_key_gets_its_receipt_though_it_is_retracted_by_then(
     (path := tmp_path / "stars.csv").write_text("id,ra,dec\n2,10.0,20.0\n")
     scene.ambush.set("1-rows-", retract, holds=False)
     assert scene.vera.ingest(scene.catalog, path, replaces="first").retracted
+
+
+@pytest.mark.parametrize("between", ["unshare", "drop"])
+def test_a_resent_batch_gets_its_receipt_though_a_matched_table_is_hidden(site, scene, between):
+    send = partial(site.ada.ingest, "night", radius={scene.catalog: 1, "optical": 1})
+    first = send(rows(2), key=scene.copy)
+    getattr(scene, between)()
+    again = send(rows(2), key=scene.copy)
+    assert again.version == first.version
+    assert dict(again.matches) == {"optical": first.matches["optical"]}
+    with pytest.raises(Conflict):
+        send(rows(3), key=scene.copy)
+    with pytest.raises(NotFound):
+        send(rows(2), key=scene.saved)
+
+
+@pytest.mark.parametrize("holds", [False, True])
+def test_a_resend_is_not_found_only_if_the_call_in_doubt_stores_nothing(site, scene, holds):
+    send, ended = partial(scene.ada.ingest, scene.catalog, rows(2), key="second"), []
+    scene.ambush.set("second", lambda: eventually(lambda: ended), holds=holds)
+    with pytest.raises(OutcomeUnknown):
+        send(timeout=8)
+    ended.append(True)
+    eventually(scene.ambush.sprung.is_set)
+    scene.unshare()
+    with pytest.raises(NotFound if holds else OutcomeUnknown) as refusal:
+        send()
+    assert ("an earlier call stored it at version" in str(refusal.value)) != holds
+    scene.publish()
+    scene.ambush.deliver()
+    assert site.vera.search(scene.catalog).count() == (1 if holds else 2)

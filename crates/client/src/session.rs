@@ -1,6 +1,6 @@
 //! What a client tries, how often, and what it may then say. None of this blocks a thread.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -59,12 +59,19 @@ const ROWS_THAT_DOUBLE_A_RELAY: u64 = 2000;
 const LAST_LOOK: Duration = Duration::from_millis(500);
 const TIME_BETWEEN_LAST_LOOKS: Duration = Duration::from_millis(100);
 
+/// A catalog, a key and the index of a part.
+type BatchName = (String, String, Option<u32>);
+
+fn name_of(Ingest { catalog, key, part, .. }: &Ingest) -> BatchName {
+    (catalog.clone(), key.clone(), part.map(|part| part.index))
+}
+
 /// The asynchronous core of a [`Sky`](crate::Sky). Any of its calls may be dropped half-way.
 pub struct Session {
     pub(crate) gateways: Gateways,
     courier: Option<Courier>,
-    /// Catalogs and keys whose ingests ended in doubt, and might yet commit.
-    keys_in_doubt: Mutex<HashSet<(String, String)>>,
+    /// The ingests that ended in doubt, and might yet commit.
+    keys_in_doubt: Mutex<HashMap<BatchName, Vec<Doubt>>>,
     /// The latest version that a cluster has told this connection of.
     heard: Mutex<Option<Moment>>,
     windows: Windows,
@@ -246,7 +253,7 @@ impl Session {
         let Ok(CallOutcome::Committed(_)) =
             Box::pin(self.settle(doubt, Some(ingest), time_left())).await
         else {
-            return sent;
+            return Box::pin(self.beside_earlier_calls(sent, ingest, time_left())).await;
         };
         // The gateway that refused had not heard of that yet, and the next attempt gets the receipt.
         let again = |gateway| {
@@ -258,6 +265,28 @@ impl Session {
             })
         };
         Box::pin(self.insist(time_left(), again)).await.flatten()
+    }
+
+    /// A sender who repeats a call that ended in doubt takes a refusal to mean that its batch is not
+    /// stored. One for a name or a right comes before any look at the key, so those calls are settled first.
+    async fn beside_earlier_calls(
+        &self,
+        sent: Result<Receipt>,
+        ingest: &Ingest,
+        time_left: Option<Duration>,
+    ) -> Result<Receipt> {
+        let Err(refusal @ (Error::NotFound(_) | Error::Denied(_))) = &sent else { return sent };
+        let earlier = self.keys_in_doubt.lock().get(&name_of(ingest)).cloned();
+        for doubt in earlier.filter(|_| !ingest.must_be_new).unwrap_or_default() {
+            let news = match self.settle(&doubt, Some(ingest), time_left).await {
+                Ok(CallOutcome::Committed(version)) => format!("stored it at version {version}"),
+                _ if doubt.is_clear() => continue,
+                _ => "may have stored it".into(),
+            };
+            // The key is in doubt, so this is concluded as `OutcomeUnknown`.
+            return Err(Error::Unavailable(format!("an earlier call {news}, but now {refusal}")));
+        }
+        sent
     }
 
     /// Ends a call, and finds out what its attempts have done. If any is in doubt, the ledger voids
@@ -323,12 +352,14 @@ impl Session {
         result
             .iter()
             .for_each(|&Receipt { version, era, .. }| self.hear_of(Moment { version, era }));
-        let name = (ingest.catalog, ingest.key);
+        let (mut in_doubt, name) = (self.keys_in_doubt.lock(), name_of(&ingest));
         match &result {
-            Err(Error::OutcomeUnknown(_)) => self.keys_in_doubt.lock().insert(name),
-            Ok(_) => self.keys_in_doubt.lock().remove(&name),
-            Err(_) => false,
-        };
+            Err(Error::OutcomeUnknown(_)) => {
+                in_doubt.entry(name).or_default().extend((!doubt.is_clear()).then_some(doubt))
+            }
+            Ok(_) => drop(in_doubt.remove(&name)),
+            Err(_) => {}
+        }
         result
     }
 
@@ -425,8 +456,7 @@ impl Session {
     /// Whether no earlier call is known to have used this key. A caller who sends a key again to
     /// settle a doubt takes `Unavailable` to be about the batch, and not just about this call.
     async fn is_unused(&self, ingest: &Ingest, doubt: &Doubt) -> bool {
-        let Ingest { catalog, key, part, .. } = ingest;
-        if part.is_some() || self.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone())) {
+        if ingest.part.is_some() || self.keys_in_doubt.lock().contains_key(&name_of(ingest)) {
             return false;
         }
         let look = self.look_for_key(ingest, &self.last_looks, TIME_BETWEEN_LAST_LOOKS);

@@ -116,6 +116,27 @@ impl Guarded {
         Ok(())
     }
 
+    /// A stored batch that is sent again is owed its receipt, even if a table that it was matched with
+    /// is hidden by now. This leaves out those matches, or else gives back the `refusal`.
+    async fn as_repeat(&self, ingest: &Ingest, refusal: &Error) -> Result<Ingest> {
+        if !matches!(refusal, Error::NotFound(_)) {
+            return Err(refusal.clone());
+        }
+        let Ingest { catalog, key, matches, .. } = ingest;
+        self.check(catalog, Use::Write).await?;
+        let state = self.gateway.latest().await?;
+        let state = self.gateway.keys.recall_batch(state, (catalog, key, &[])).await?;
+        let stored =
+            state.catalogs.get(catalog).map(|found| found.batch(key)).transpose()?.flatten();
+        let (shown, hidden): (Vec<_>, Vec<_>) = (matches.iter().cloned()).partition(|wanted| {
+            state.catalogs.check_use(&self.who, &wanted.catalog, Use::Read(None)).is_ok()
+        });
+        if !stored.is_some_and(|batch| hidden.iter().all(|wanted| batch.matches.contains(wanted))) {
+            return Err(refusal.clone());
+        }
+        Ok(Ingest { matches: shown.into(), must_repeat: true, ..ingest.clone() })
+    }
+
     /// A call that has stored its batch is owed the receipt, whatever its sender may do by now.
     async fn refuse_unless_stored(
         &self,
@@ -265,9 +286,13 @@ impl Ping for Guarded {
 #[async_trait]
 impl Service for Guarded {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
-        if let Err(refusal) = self.check_batch(&ingest.catalog, &ingest.matches).await {
-            return self.refuse_unless_stored(&ingest, refusal).await;
-        }
+        let ingest = match self.check_batch(&ingest.catalog, &ingest.matches).await {
+            Ok(()) => ingest,
+            Err(refusal) => match Box::pin(self.as_repeat(&ingest, &refusal)).await {
+                Ok(repeat) => repeat,
+                Err(refusal) => return self.refuse_unless_stored(&ingest, refusal).await,
+            },
+        };
         let ingest = Ingest { author: Some(self.who.author()), ..ingest };
         let rows = self.within_quota(&ingest, rows);
         let matches = ingest.matches.clone();
