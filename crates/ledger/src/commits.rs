@@ -157,6 +157,12 @@ impl Catalogs {
         }
         for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
             self.check_matchable(matched, commit.as_of)?;
+            let named = self.at(matched, self.version)?.named_since();
+            if self.rules == Rules::Current
+                && commit.fit.as_ref().is_some_and(|fit| fit.judged_at < named)
+            {
+                return Err(columns_changed(&name));
+            }
         }
         self.check_replaceable((&name, &key), &commit.replaces, commit.as_of)?;
 

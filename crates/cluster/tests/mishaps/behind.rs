@@ -98,6 +98,27 @@ async fn a_match_may_ask_for_a_column_that_has_just_been_added() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_match_may_not_ask_for_a_column_that_only_a_dropped_catalog_had() {
+    let site = Site::new();
+    site.ingest("first", star_with("rv", integer(12))).await.unwrap();
+    site.gateway().ingest(Ingest::new("night", "first"), stars()).await.unwrap();
+    let behind = falling_behind(&site).await;
+    change(&site, Change::Drop("stars".into())).await;
+    let reload = Ingest { as_of: Version(3), ..Ingest::new("stars", "second") };
+    site.gateway().ingest(reload, stars()).await.unwrap();
+    let mut wanted = Match::all_pairs("stars", Radius::USUAL_MARGIN);
+    wanted.columns = vec!["right_rv".into()];
+    let visit =
+        Ingest { matches: [wanted].into(), as_of: Version(4), ..Ingest::new("night", "second") };
+    let refusal = behind.ingest(visit, stars()).await.err();
+    assert!(
+        matches!(&refusal, Some(Error::InvalidInput(why)) if why.contains("rv")),
+        "{refusal:?}"
+    );
+    assert_eq!(site.state().await.version(), Version(4));
+}
+
+#[tokio::test(start_paused = true)]
 async fn values_that_only_a_dropped_catalog_would_refuse_are_asked_for_again() {
     let site = Site::new();
     let float = star_with("gaia_id", Arc::new(Float64Array::from(vec![1.0])));

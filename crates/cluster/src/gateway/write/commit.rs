@@ -109,13 +109,27 @@ impl Gateway {
     pub(super) async fn fit(&self, commit: &Commit, seen: &Noted, may_evolve: bool) -> Result<Fit> {
         let fit = async |state| {
             let batch = (&commit.catalog[..], &commit.key[..], &commit.replaces[..]);
-            fit_in(&self.keys.recall_batch(state, batch).await?, commit, seen, may_evolve)
+            let state = self.keys.recall_batch(state, batch).await?;
+            let fit = fit_in(&state, commit, seen, may_evolve)?;
+            self.check_matches_of(commit, &state).await.map(|()| fit)
         };
         // A stale state may not refuse a batch.
         match fit(self.roster.ledger.known()).await {
             Err(_) => fit(self.roster.latest().await?).await,
             fit => fit,
         }
+    }
+
+    /// The state that admitted a batch may have had another catalog under a name that it matches.
+    async fn check_matches_of(&self, commit: &Commit, state: &State) -> Result<()> {
+        let Commit { catalog, key, part, matches, as_of, .. } = commit;
+        if matches.is_empty() || state.catalogs.earlier(catalog, key, *part)?.is_some() {
+            return Ok(());
+        }
+        let mut others = matches.iter().filter(|wanted| wanted.catalog != *catalog);
+        others.try_for_each(|wanted| state.catalogs.check_matchable(&wanted.catalog, *as_of))?;
+        let own = (&catalog[..], state.catalogs.layout_of(commit)?);
+        self.tasks_of(own, matches, (state, state.version())).await.map(drop)
     }
 
     /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
