@@ -143,3 +143,19 @@ def test_small_batches_of_unlike_widths_are_each_charged_their_own_bytes(cluster
         batches = [rows(1, 600_000), rows(200, 0)] * 15
         sent = [sky.submit("ada~alerts", of, key=str(next(NUMBERS))) for of in batches]
         assert [type(each.exception()) for each in sent] == [Denied, type(None)] * 15
+
+
+def test_a_load_that_began_before_epochs_were_declared_is_checked_from_then_on(cluster, name):
+    def star(epoch):
+        position = {"id": [1, 2], "ra": [10.0] * 2, "dec": [20.0] * 2}
+        return position | {"pmra": [1.0] * 2, "pmdec": [1.0] * 2, "ref_epoch": [2016.0, epoch]}
+
+    with cluster.connect() as sky:
+        sky.ingest(name, star(2016.0))
+        sky.ingest(name, star(2016.0), key="load", part=(0, 2))
+        sky.ingest(name, star(2016.0), epoch="ref_epoch")
+        with pytest.raises(InvalidInput, match="ref_epoch"):
+            sky.ingest(name, star(None), key="load", part=(1, 2))
+        for index in 1, 0, 1:
+            assert not sky.ingest(name, star(2016.0), key="load", part=(index, 2)).parts_awaited
+        assert sky.search(name).count() == 8

@@ -31,6 +31,19 @@ impl Catalogs {
         chosen.map(|((name, key), load)| (load.as_owner(name), Some(key.as_str())))
     }
 
+    /// Those columns. If their catalog has declared its epochs since a load began, so have its further parts.
+    pub fn layout_to_fit(&self, name: &str, key: &str) -> Option<Arc<Layout>> {
+        let mut layout = self.columns_to_fit(name, key)?.0.layout.clone();
+        let is_declared = self.get(name).is_some_and(|catalog| catalog.layout.motion.is_declared);
+        if is_declared
+            && !layout.motion.is_declared
+            && layout.motion.has(skyweave_sky::Quantity::Epoch)
+        {
+            Arc::make_mut(&mut layout).motion.is_declared = true;
+        }
+        Some(layout)
+    }
+
     /// Whether the columns of what is called `name` may differ from what they were at `version`.
     pub fn have_columns_changed(&self, name: &str, key: &str, version: Version) -> bool {
         let loads = self.loads_of(name).map(|(_, load)| [&load.created, &load.shapes.amended]);

@@ -86,10 +86,8 @@ fn fit_in(state: &State, commit: &Commit, seen: &Noted, may_evolve: bool) -> Res
         return Ok(Fit { judged_at: state.version(), lookup, ..Fit::default() });
     }
     // Epochs and motions are checked only once they are declared, which was after these rows were cut.
-    let is_declared = state
-        .catalogs
-        .columns_to_fit(catalog, key)
-        .is_some_and(|(owner, _)| owner.layout.motion.is_declared);
+    let is_declared =
+        state.catalogs.layout_to_fit(catalog, key).is_some_and(|layout| layout.motion.is_declared);
     if seen.has_doubtful_motion
         && is_declared
         && !state.catalogs.layout_of(commit)?.motion.is_declared

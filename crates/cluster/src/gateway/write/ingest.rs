@@ -213,9 +213,12 @@ impl Gateway {
         let (owner, load) = state.catalogs.columns_to_fit(catalog, key).unzip();
         let (may_evolve, is_guessed) = (ingest.may_evolve, ingest.has_guessed_types);
         let join = |columns| Purpose::Join(Joining { columns, may_evolve, is_guessed });
+        let layout = state.catalogs.layout_to_fit(catalog, key);
+        let columns =
+            owner.zip(layout.as_ref()).map(|(owner, layout)| Columns { layout, ..owner.into() });
         let purpose = match state.catalogs.earlier_layout(catalog, key, *part) {
             Some(layout) => Purpose::Repeat(layout),
-            None => owner.map(Columns::from).map_or_else(create, join),
+            None => columns.map_or_else(create, join),
         };
         // The receipt of a batch that came before any epoch was declared can move nothing.
         if let Some(((then, _), stored)) = earlier.zip(state.catalogs.get(catalog))
