@@ -6,8 +6,10 @@
 
 **Cause.** Other changes void older attempts by their version, but these two make none.
 
-**Fix.** They carry a call's number. If one succeeds while another of its attempts may be on its way, its client [closes the call](0520-settling-a-call.md) before it returns. A call that ended with an error can still land later.
+**Fix.** Each first asks for the ledger's position, and all its attempts name that. The ledger remembers where each node was last drained or put in service, and an attempt from before then changes nothing.
+
+Our first fix had the client [close its call](0520-settling-a-call.md) before it returned. A command that failed or was killed could not do so, and its attempt still undid a later one that was confirmed. That fix has been taken out.
 
 **Test.** `test_a_late_join_or_drain_does_not_undo_the_other`, in `tests/cluster/test_lost_answers.py`.
 
-**Cost.** One more entry for such a call.
+**Cost.** One more round trip for each join and drain.

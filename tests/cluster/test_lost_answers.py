@@ -6,6 +6,7 @@ Every write makes a version. So the versions that nobody else made show what the
 import itertools
 import random
 import subprocess
+from concurrent.futures import Future
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 
@@ -232,16 +233,23 @@ def test_a_rename_that_a_load_refused_does_not_land_once_that_is_given_up(site, 
     assert site.ada.search(scene.saved).count() == 1
 
 
+@pytest.mark.parametrize("is_killed", [False, True], ids=["returned", "killed"])
 @pytest.mark.parametrize("late", ["join", "drain"])
-def test_a_late_join_or_drain_does_not_undo_the_other(tmp_path, late):
+def test_a_late_join_or_drain_does_not_undo_the_other(tmp_path, late, is_killed):
     with Cluster(tmp_path, "--nodes=6", "--gateways=1") as cluster:
         node, gateway = cluster.processes(role="node")[5], cluster.processes(role="gateway")[0]
         lines = {"join": ["join", node["address"]], "drain": ["drain", node["name"]]}
-        first, (second,) = lines.pop(late), lines.values()
+        first, (second,), command = lines.pop(late), lines.values(), Future()
         with closing(Ambush(gateway["address"])) as ambush:
-            ambush.set(first[1], lambda: None, holds=True, after=int(late == "drain"))
+            ambush.set(
+                first[1],
+                lambda: is_killed and command.result().kill(),
+                holds=True,
+                after=int(late == "drain"),
+            )
             access = ["--url", ambush.url, "--token", cluster.description["token"]]
-            subprocess.run([BINARY, *first, *access], check=True)
+            command.set_result(subprocess.Popen([BINARY, *first, *access]))
+            assert bool(command.result().wait()) == is_killed
             cluster.operate(*second)
             ambush.deliver()
         statuses = {each["name"]: each["status"] for each in cluster.health()["nodes"]}

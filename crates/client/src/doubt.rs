@@ -139,11 +139,6 @@ impl Doubt {
         self.acknowledged.lock().clone()
     }
 
-    /// Whether an attempt is unanswered, besides the one that has succeeded.
-    pub(crate) fn has_straggler(&self) -> bool {
-        self.attempts.lock().iter().filter(|attempt| **attempt == Attempt::InDoubt).count() > 1
-    }
-
     /// Whether every attempt so far has certainly failed.
     pub(crate) fn is_clear(&self) -> bool {
         self.attempts.lock().iter().all(|attempt| *attempt == Attempt::Dead)

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -372,8 +372,16 @@ impl Session {
     ) -> Result<Version> {
         let began = Instant::now();
         let as_of = self.rehearse(change, time_left).await?;
-        let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
-        self.change_as_of(change, as_of, doubt, time_left).await
+        let time_left = || time_left.map(|left| left.saturating_sub(began.elapsed()));
+        let Change::Drain(node) = change else {
+            return self.change_as_of(change, as_of, doubt, time_left()).await;
+        };
+        // A drain makes no version, so a position keeps a late attempt from undoing a later join.
+        let since = self.insist(time_left(), |gateway| gateway.far.clone().position()).await?;
+        let attempt = |gateway: GatewayPeer| {
+            doubt.attempt_change(gateway.far.clone().drain(node.clone(), since)).map(until_refused)
+        };
+        self.insist(time_left(), attempt).await.flatten()
     }
 
     /// What would be refused is refused here, where a gateway that fails leaves no doubt. And an
@@ -404,9 +412,6 @@ impl Session {
                 doubt.attempt_change(changed).map(until_refused)
             };
             let refusal = match self.insist(time_left(), attempt).await? {
-                Ok(version) if matches!(change, Change::Drain(_)) && doubt.has_straggler() => {
-                    break self.void_stragglers(call, time_left()).await.map(|()| version);
-                }
                 Ok(version) => break Ok(version),
                 Err(refusal) => refusal,
             };
@@ -423,25 +428,13 @@ impl Session {
 
     /// Puts the running node at `address` in service, and gives its name.
     pub(crate) async fn join(&self, address: &str, time_left: Option<Duration>) -> Result<String> {
-        let (call, began, attempts) = (new_call(), Instant::now(), AtomicUsize::new(0));
+        let began = Instant::now();
+        let since = self.ask_within(time_left, |gateway| gateway.far.clone().position()).await?;
         let attempt = |gateway: GatewayPeer| {
-            attempts.fetch_add(1, Relaxed);
-            gateway.far.clone().join(address.to_owned(), Some(call))
+            gateway.far.clone().join(address.to_owned(), Some(since)).map(until_refused)
         };
-        let name = self.ask_within(time_left, attempt).await?;
-        if attempts.load(Relaxed) > 1 {
-            let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
-            self.void_stragglers(call, time_left).await?;
-        }
-        Ok(name)
-    }
-
-    /// A drain and a join make no version, so nothing else would keep a late attempt at one from
-    /// undoing the other.
-    async fn void_stragglers(&self, call: u64, time_left: Option<Duration>) -> Result<()> {
-        let close =
-            |gateway: GatewayPeer| gateway.far.clone().settle(call, Moment::default(), None);
-        self.insist(time_left, close).await.map(drop)
+        let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
+        self.ask_within(time_left, attempt).await.flatten()
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.

@@ -43,6 +43,7 @@ mod renaming;
 mod replicated;
 pub mod schema_bytes;
 mod segments;
+mod service_orders;
 mod shapes;
 mod sizes;
 mod spots;

@@ -213,6 +213,7 @@ impl From<State> for today::State {
             calls: Default::default(),
             closed_calls: Default::default(),
             starts: Default::default(),
+            last_orders: Default::default(),
             foundings: Default::default(),
             turns: Default::default(),
             position: old.position,

@@ -13,6 +13,7 @@ use crate::groups::{InLog, LatestVerdicts};
 use crate::objects::{Foundings, check_not_companion};
 use crate::old_rules::Rules;
 use crate::proofs::Proofs;
+use crate::service_orders::LastOrders;
 use crate::starts::Starts;
 use crate::teams::Teams;
 use crate::{
@@ -62,6 +63,8 @@ pub struct State {
     pub(crate) closed_calls: ClosedCalls,
     /// What tells this cluster from a copy of its folders.
     pub(crate) starts: Starts,
+    /// When each node was last drained or put in service.
+    pub(crate) last_orders: LastOrders,
 }
 
 /// One process's time as steward.
@@ -215,6 +218,9 @@ impl State {
             Entry::LookedUp(lookup, entry) => {
                 return self.knowing(lookup, |state| state.take(*entry, since));
             }
+            Entry::Change(Change::Serve(node), _) => {
+                self.order_node((&node, true), since, |members| members.serve(&node))?
+            }
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::DropOfFormat9(catalog, as_of) => {
                 let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
@@ -222,7 +228,8 @@ impl State {
                 return Ok(version);
             }
             Entry::Drain(node, racks) => {
-                Arc::make_mut(&mut self.members).drain(&node, racks, self.calendar.now)?
+                let now = self.calendar.now;
+                self.order_node((&node, false), since, |members| members.drain(&node, racks, now))?
             }
             Entry::Restore(contents, epoch, leaps) => {
                 return self.restore(contents, leaps, epoch, since.unwrap_or(position));

@@ -14,7 +14,7 @@ use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
     Author, CallOutcome, Change, Digest, Layout, Mark, MatchList, Origin, Ownership, Part,
-    Principal, Space, Version, schema_bytes,
+    Position, Principal, Space, Version, schema_bytes,
 };
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key};
@@ -138,8 +138,14 @@ pub trait Service: Ping {
     /// If that very version was restored here before, nothing changes.
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version>;
 
-    /// Puts the running node at `address` in service, and gives its name.
-    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String>;
+    /// The position of the ledger's latest entry. Unlike a version, a cluster has one before it has nodes.
+    async fn position(self: Arc<Self>) -> Result<Position>;
+
+    /// Begins to empty `node`, unless it has been put in service `since` that position.
+    async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version>;
+
+    /// Puts the running node at `address` in service, unless it has been drained `since`, and gives its name.
+    async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String>;
 
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     async fn health(self: Arc<Self>) -> Result<Health>;

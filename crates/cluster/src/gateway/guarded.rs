@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, EVERYONE, Mark, Match, Principal, Right, Space, State, Use, Version,
-    split_name, without_suggestions,
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, State, Use,
+    Version, split_name, without_suggestions,
 };
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
@@ -437,8 +437,16 @@ impl Service for Guarded {
         self.with(Right::Admin)?.restore(shipment).await
     }
 
-    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
-        self.with(Right::Admin)?.join(address, call).await
+    async fn position(self: Arc<Self>) -> Result<Position> {
+        self.with(Right::Admin)?.position().await
+    }
+
+    async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
+        self.with(Right::Admin)?.drain(node, since).await
+    }
+
+    async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String> {
+        self.with(Right::Admin)?.join(address, since).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

@@ -19,7 +19,8 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Author, CallOutcome, Change, Entry, Ledger, Mark, Space, State, Version, not_looked_up,
+    Author, CallOutcome, Change, Entry, Ledger, Mark, Position, Space, State, Version,
+    not_looked_up,
 };
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
@@ -350,8 +351,22 @@ impl Service for Gateway {
         self.take_shipment(shipment).await
     }
 
-    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
-        self.take_in(&address, call).await
+    async fn position(self: Arc<Self>) -> Result<Position> {
+        Ok(self.roster.latest().await?.position)
+    }
+
+    async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
+        let state = self.latest().await?;
+        let as_of = state.version();
+        self.check_change(state, &Change::Drain(node.clone()), as_of)?;
+        let entry = Entry::Drain(node.clone(), self.racks_needed()).since(since);
+        let (version, _) = self.roster.propose(&entry).await?;
+        tracing::info!(node, "draining");
+        Ok(version)
+    }
+
+    async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String> {
+        self.take_in(&address, since).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Session};
 use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{CallOutcome, Change, Mark, Version};
+use skyweave_ledger::{CallOutcome, Change, Mark, Position, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Cursor, Handover, Heading, Health, Ingest,
     Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Recipient, Remainder,
@@ -270,8 +270,16 @@ impl Service for Link {
         unreachable!("no simulated client restores")
     }
 
-    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
-        self.call(move |gateway| gateway.join(address, call)).await
+    async fn position(self: Arc<Self>) -> Result<Position> {
+        self.call(Service::position).await
+    }
+
+    async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
+        self.call_or(Error::OutcomeUnknown, move |gateway| gateway.drain(node, since)).await
+    }
+
+    async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String> {
+        self.call(move |gateway| gateway.join(address, since)).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{CallOutcome, Change, Mark, Version};
+use skyweave_ledger::{CallOutcome, Change, Mark, Position, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
     Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply, Route, Rows, Run,
@@ -43,9 +43,11 @@ impl RemoteGateway {
         let channel = if matches!(request, Request::Ping) { pings } else { data };
         // When the link breaks, only the gateway knows how far a write had come.
         let broken = match request {
-            Request::Ingest(..) | Request::HandOver(_) | Request::Change(..) | Request::Restore => {
-                Error::OutcomeUnknown
-            }
+            Request::Ingest(..)
+            | Request::HandOver(_)
+            | Request::Change(..)
+            | Request::Drain(..)
+            | Request::Restore => Error::OutcomeUnknown,
             Request::Run(Run { save: Some(_), .. }, ..) => Error::OutcomeUnknown,
             _ => Error::Unavailable,
         };
@@ -171,8 +173,16 @@ impl Service for RemoteGateway {
         self.ask_with(Request::Restore, send_shipment(shipment)).await?.note().await
     }
 
-    async fn join(self: Arc<Self>, address: String, call: Option<u64>) -> Result<String> {
-        self.ask(Request::Join(address, call), Vec::new()).await?.note().await
+    async fn position(self: Arc<Self>) -> Result<Position> {
+        self.ask(Request::Position, Vec::new()).await?.note().await
+    }
+
+    async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
+        self.ask(Request::Drain(node, since), Vec::new()).await?.note().await
+    }
+
+    async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String> {
+        self.ask(Request::Join(address, since), Vec::new()).await?.note().await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

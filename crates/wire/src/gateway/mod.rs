@@ -14,7 +14,7 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Contents, Leaps, Mark};
+use skyweave_ledger::{Change, Contents, Leaps, Mark, Position};
 use skyweave_protocol::{
     Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Run, Shipment,
 };
@@ -40,7 +40,7 @@ enum Request {
     Run(Run, Vec<Heading>),
     Version,
     Change(Change, Moment, Option<u64>),
-    Join(String, Option<u64>),
+    Join(String, Option<Position>),
     BackUp,
     Restore,
     Running,
@@ -56,6 +56,8 @@ enum Request {
     AreUnused(String, #[serde(deserialize_with = "skyweave_ledger::lists::bounded")] Vec<String>),
     Settle(u64, Moment, Option<Ingest>),
     Recipient(String, u16),
+    Position,
+    Drain(String, Position),
 }
 
 impl Request {
@@ -91,6 +93,8 @@ impl Request {
             | Self::Running
             | Self::Cancel(_)
             | Self::Reading(_)
+            | Self::Position
+            | Self::Drain(..)
             | Self::Join(..) => Priority::High,
             _ => Priority::Low,
         }

@@ -178,7 +178,9 @@ impl Port {
             Request::Settle(call, as_of, batch) => {
                 single(&gateway.settle(call, as_of, batch).await?, &[])
             }
-            Request::Join(address, call) => single(&gateway.join(address, call).await?, &[]),
+            Request::Position => single(&gateway.position().await?, &[]),
+            Request::Drain(node, since) => single(&gateway.drain(node, since).await?, &[]),
+            Request::Join(address, since) => single(&gateway.join(address, since).await?, &[]),
             Request::BackUp => {
                 let wanted = receive_series(inbox).map_ok(|(id, _)| id);
                 send_shipment(gateway.back_up(wanted.boxed()).await?)

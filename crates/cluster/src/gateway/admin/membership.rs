@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Entry, Member, NodeId, State};
+use skyweave_ledger::{Change, Entry, Member, NodeId, Position, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use crate::census::{Census, sighted};
@@ -74,13 +74,13 @@ impl Gateway {
     pub(in crate::gateway) async fn take_in(
         &self,
         address: &String,
-        call: Option<u64>,
+        since: Option<Position>,
     ) -> Result<String> {
         let state = self.roster.call_roll_with(Some(address)).await?;
         let sighting = self.roster.sightings().remove(address);
         let name = sighting.ok_or_else(|| Error::internal("a node was not greeted"))?.answer?.name;
         let serve = Entry::Change(Change::Serve(name.clone()), state.version());
-        self.roster.record(&Entry::Asked(call, None, serve.into())).await?;
+        self.roster.record(&serve.since(since.unwrap_or(state.position))).await?;
         Ok(name)
     }
 

@@ -19,7 +19,6 @@ impl Gateway {
         Moment { version, era }: Moment,
         batch: Option<Ingest>,
     ) -> Result<CallOutcome> {
-        // A join is closed in a cluster that may not have enough nodes to be enrolled.
         let state = self.roster.latest().await?;
         // Another era's versions say nothing about this one's.
         if version > state.version() || era.is_some_and(|era| !self.continues(&state, era, version))
