@@ -1,9 +1,11 @@
 """The objects of a receipt, which become a table only when somebody asks for them."""
 
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 
 import pyarrow as pa
+
+from skyweave.errors import Error
 
 
 class Objects:
@@ -18,5 +20,13 @@ class Objects:
         rows = pa.table(self._read().columns, names=names)
         return rows.sort_by([(name, "ascending") for name in names])
 
-    def __getstate__(self) -> dict[str, pa.Table]:
-        return {"table": self.table}
+    def __getstate__(self) -> dict[str, object]:
+        """A worker must be able to return a stored batch's receipt, even without its objects."""
+        try:
+            return {"table": self.table}
+        except Error as error:
+            return {"_read": partial(_fail, error)}
+
+
+def _fail(error: Error) -> pa.Table:
+    raise error

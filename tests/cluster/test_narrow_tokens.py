@@ -63,6 +63,14 @@ def test_it_cannot_ask_whether_a_row_is_there(camera, name, tmp_path):
     assert camera.ingest(name, write_stars(tmp_path / "guess.csv", range(3))).rows == 3
 
 
+def test_it_can_pickle_a_resent_receipt_whose_objects_it_may_not_read(camera, name):
+    first, again = (camera.ingest(name, STAR, key="visit", associate=1) for _ in range(2))
+    copy = pickle.loads(pickle.dumps(again))
+    assert copy.version == first.version
+    with pytest.raises(skyweave.Denied):
+        len(copy.objects)
+
+
 def test_the_token_of_a_partition_reads_its_result_and_does_nothing_else(cluster, operator, name):
     operator.ingest(name, STAR)
     [part] = operator.search(name, columns=["id"]).partitions(1)
