@@ -16,6 +16,9 @@ use crate::input::locate;
 use crate::patch::Patch;
 use crate::{Batch, Call, Doubt, Input, Session, Sky};
 
+/// A batch for an embedded store begins again so often, if a drop or another batch overtakes it.
+const MOST_RACES: usize = 100;
+
 impl Sky {
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
     ///
@@ -131,8 +134,14 @@ impl<'a> Ingesting<'a> {
         let is_raced = |error: &Error| {
             *error == key_taken_meanwhile(&ingest.catalog, &ingest.key)
                 || *error == columns_changed(&ingest.catalog)
+                || (!is_remote && error.is_outdated())
         };
-        if sent.as_ref().is_err_and(is_raced) && doubt.is_clear() && input.table.is_repeatable() {
+        let mut races = 0..if is_remote { 1 } else { MOST_RACES };
+        while sent.as_ref().is_err_and(is_raced)
+            && doubt.is_clear()
+            && input.table.is_repeatable()
+            && races.next().is_some()
+        {
             sent = send().await;
         }
         if let Err(refusal @ Error::InvalidInput(_)) = &sent
