@@ -213,3 +213,17 @@ def test_a_chain_of_callbacks_is_sent_to_its_end(tmp_path):
     """
     assert run_to_its_exit(tmp_path, program) == ""
     assert ids_in(skyweave.open(tmp_path), "night") == list(range(600))
+
+
+def test_a_forked_worker_logs_a_refusal_that_it_never_reads(tmp_path):
+    program = """
+import multiprocessing, sys, skyweave
+futures = []
+def work():
+    sky = skyweave.open(sys.argv[1])
+    futures.append(sky.submit("stars", dict(id=[1], ra=[1.0], dec=[99.0]), key="bad"))
+multiprocessing.get_context("fork").Process(target=work).start()
+"""
+    line = [sys.executable, "-c", program, tmp_path / "sky"]
+    said = subprocess.run(line, capture_output=True, text=True, check=True).stderr
+    assert said.count("batch 'bad' for 'stars' failed") == 1
