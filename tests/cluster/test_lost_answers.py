@@ -319,3 +319,29 @@ def test_a_resend_is_not_found_only_if_the_call_in_doubt_stores_nothing(site, sc
     scene.publish()
     scene.ambush.deliver()
     assert site.vera.search(scene.catalog).count() == (1 if holds else 2)
+
+
+def test_a_batch_beside_a_drop_stays_in_doubt_if_its_record_is_forgotten(tmp_path):
+    admin_token(secrets := tmp_path / "secrets")
+    skyweave.open(tmp_path / "store").close()
+    serving = partial(serve, tmp_path / "store", "--secrets", secrets)
+
+    def drop_and_restart():
+        vera.drop("vera~stars")
+        outgrow_a_checkpoint(vera)
+        servers.close()
+        skyweave.open(tmp_path / "store").close()
+        ambush.redirect(address_of(servers.enter_context(serving())))
+
+    with ExitStack() as servers:
+        first = servers.enter_context(serving())
+        vera = connect(first["url"], secrets, "vera")
+        vera.ingest("vera~stars", rows(1), key="first")
+        with closing(Ambush(address_of(first))) as ambush:
+            ambush.set("second", drop_and_restart, holds=False)
+            sender = connect(ambush.url, secrets, "vera")
+            with pytest.raises(OutcomeUnknown, match="was dropped"):
+                sender.ingest("vera~stars", rows(2), key="second", timeout=120)
+            assert "vera~stars" not in [table.name for table in sender.catalogs()]
+            assert sender.ingest("vera~stars", rows(2), key="second", timeout=120).rows == 1
+            assert sender.search("vera~stars").count() == 1
