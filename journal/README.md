@@ -468,6 +468,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
+- [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
 - [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
 - [An embedded batch was refused beside a drop](bug-embedded_batch_fails_beside_a_drop.md)
 - [Pickling the receipt of a stored batch raised `Denied` or `NotFound`](bug-pickling_a_receipt_raises.md)

@@ -16,7 +16,7 @@ import pyarrow.dataset as ds
 import pytest
 
 import skyweave
-from skyweave import _exiting
+from skyweave import _exiting, _rereading
 from tests.local_cluster import eventually
 from tests.skies import crowds, exists, rows_of
 
@@ -358,3 +358,27 @@ def test_what_is_computed_from_a_used_stream_is_refused_even_if_it_has_a_value(s
         assert total.to_arrow()["total"][0].as_py() > 1
         with pytest.raises(skyweave.InvalidInput, match="make a new one"):
             sky.sql("SELECT * FROM t", tables={"t": relation}).to_arrow()
+
+
+def test_a_new_relation_cannot_pass_what_a_failed_call_has_left_for_its_batch(sky, name):
+    def relation(rows):
+        return duckdb.connect().from_arrow(rows)
+
+    bad = STARS.set_column(STARS.column_names.index("dec"), "dec", [[99.0] * len(STARS)])
+    used = pl.from_arrow(bad).lazy().collect_batches()
+    with pytest.raises(skyweave.InvalidInput, match="99"):
+        sky.ingest(name, relation(used), key=name)
+    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
+        sky.ingest(name, relation(used), key=name)
+    assert sky.ingest(name, relation(STARS.to_reader()), key=name).rows == len(STARS)
+
+
+def test_nor_can_one_over_a_stream_that_was_left_half_way(sky, name):
+    def relation(*batches):
+        return duckdb.connect().from_arrow(pa.RecordBatchReader.from_batches(STARS.schema, batches))
+
+    with _rereading.stream_of_relation("table", relation(FIRST, SECOND), name) as broken_off:
+        broken_off.read_next_batch()
+    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
+        sky.ingest(name, relation(SECOND), key=name)
+    assert sky.ingest(name, relation(SECOND, FIRST), key=name).rows == len(STARS)

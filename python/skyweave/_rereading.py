@@ -3,6 +3,9 @@
 A plain stream is refused the second time. A query of DuckDB or Polars may rightly be run again, but
 it may also hide a stream, and neither library then says that rows are missing. Its plan shows
 whether it could. If so, each later reading must give the same rows as the first.
+
+A new query does not show which stream it reads. But one that follows a failed call under the same
+key must have the row that the failed one began with.
 """
 
 import json
@@ -20,6 +23,10 @@ _begun: weakref.WeakSet[object] = weakref.WeakSet()
 
 _first_digests: dict[int, int | None] = {}
 """What the first reading of each such query gave, by the query's id. None if it did not finish."""
+
+_taken: dict[tuple[str, ...], int | None] = {}
+"""The keys and columns of such queries whose ingest has taken rows and not succeeded. Each has the
+hash of its first row, or None if all its rows were taken."""
 
 _MAKING_NO_ROWS = frozenset(
     ["FILTER", "PROJECTION", "ORDER_BY", "TOP_N", "LIMIT", "STREAMING_LIMIT"]
@@ -78,7 +85,7 @@ def collected(argument: str, frame: Any) -> Any:
     return rows
 
 
-def stream_of_relation(argument: str, relation: Any) -> pa.RecordBatchReader:
+def stream_of_relation(argument: str, relation: Any, key: str | None) -> pa.RecordBatchReader:
     """The rows of a relation of DuckDB. If they are not those of its first reading, it fails."""
     # An earlier reading that was left unfinished may still hold the connection, and so the plan.
     is_unfinished = _first_digests.get(id(relation), 0) is None
@@ -87,7 +94,44 @@ def stream_of_relation(argument: str, relation: Any) -> pa.RecordBatchReader:
         return pa.RecordBatchReader.from_stream(relation)
     reading = _Reading(argument, relation)
     rows = pa.RecordBatchReader.from_stream(relation)
-    return pa.RecordBatchReader.from_batches(rows.schema, watched(rows, reading))
+    batches = watched(rows, reading)
+    if key is not None and watched is _digested:
+        batches = _from_its_start(argument, batches, (key, *rows.schema.names))
+    return pa.RecordBatchReader.from_batches(rows.schema, batches)
+
+
+def _from_its_start(
+    argument: str, batches: Iterator[pa.RecordBatch], name: tuple[str, ...]
+) -> Iterator[pa.RecordBatch]:
+    """The same `batches`, which fail at their end if they are what a failed call has left."""
+    is_lacking, first_row = name in _taken, _taken.get(name)
+    for batch in filter(len, batches):
+        if is_lacking:
+            is_lacking = first_row is not None and first_row not in _hashes(batch)
+        elif name not in _taken:
+            [_taken[name]] = _hashes(batch.slice(0, 1))
+        yield batch
+    if is_lacking:
+        raise InvalidInput(
+            f"{argument} lacks rows that a failed call with this key has taken from its stream; "
+            "make it from a new stream or, if it is meant to differ, pass it as a table"
+        )
+    if name in _taken:
+        _taken[name] = None
+
+
+def note_stored(key: str, schema: pa.Schema) -> None:
+    """Forgets the failed calls with this `key`."""
+    _taken.pop((key, *schema.names), None)
+
+
+def _hashes(batch: pa.RecordBatch) -> list[int]:
+    import duckdb
+
+    names = [f"c{place}" for place in range(batch.num_columns)]
+    with duckdb.connect(config={"threads": 1}) as connection:
+        values = connection.from_arrow(batch.rename_columns(names))
+        return [each for (each,) in values.project(f"hash({', '.join(names)})").fetchall()]
 
 
 def _watcher_of(relation: Any) -> Callable[..., Iterator[pa.RecordBatch]] | None:

@@ -105,7 +105,7 @@ def sending(
     if (names.hdu or names.as_text) and purpose != "sql":
         raise InvalidInput(f"hdu and as_text are for files, and {argument} is none; leave them out")
     try:
-        convert = partial(_to_arrow, argument, names=names, known_names=known_names)
+        convert = partial(_to_arrow, argument, names=names, known_names=known_names, key=key)
         rows = _unused.converted(table, convert) if purpose == "match" else convert(table)
         _check_positions_are_not_renamed(argument, rows.schema, names, known_names)
         rows = _without_categories_of_extensions(rows)
@@ -143,6 +143,8 @@ def sending(
         elif names.frame is not None:
             native = native.in_degrees(names.completed_by(known_names()))
         yield skipping(native)
+        if key is not None and _is_from_duckdb(table):
+            _rereading.note_stored(key, schema)
     except Error as error:
         if feeder is None:
             raise
@@ -180,7 +182,7 @@ def _read_all(argument: str, stream: pa.RecordBatchReader) -> pa.Table:
 
 
 def _to_arrow(
-    argument: str, table: Any, names: Names, known_names: Callable[[], Names]
+    argument: str, table: Any, names: Names, known_names: Callable[[], Names], key: str | None
 ) -> pa.Table | pa.RecordBatchReader:
     if isinstance(table, pa.Table | pa.RecordBatchReader):
         return table
@@ -196,7 +198,7 @@ def _to_arrow(
     if is_instance(table, "polars", "LazyFrame"):
         return _from_polars(_rereading.collected(argument, table))
     if _is_from_duckdb(table):
-        return _rereading.stream_of_relation(argument, table)
+        return _rereading.stream_of_relation(argument, table, key)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
         return _datasets.stream_of_dataset(table)
     if is_instance(table, "pyarrow.dataset", "Scanner"):
