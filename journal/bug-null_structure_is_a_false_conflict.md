@@ -16,7 +16,8 @@ It does so only if the catalog has structures, and the two batches have as many 
 **Cost.** Such a conflict reads the stored batch, or the whole load for a part. It is `Unavailable` while those rows cannot be reached.
 
 **What remains.** If the batch was retracted and its rows have been freed, it is still a `Conflict`. And under a key from before 51ed86c, a structure of nulls still passes
-for the null structure that was stored, as it did in that build.
+for the null structure that was stored, as it did in that build. That is now a stated limit. Once the rows are freed, only the old fingerprint is left. It is the same bytes as
+today's fingerprint of other rows, so to accept it would give those a false receipt. Either answer stores nothing, and has the same remedy, which is a new key.
 
 **Independent check.** Reading showed that the key was looked up afresh once the rows had come. If the catalog had been dropped and made anew with those very rows meanwhile,
 they were given the receipt of the dropped batch, which had other rows. The key must now still have the fingerprint that it had when the batch was admitted

@@ -10,6 +10,6 @@
 Waiting alone would not do for a long relation. Its thread is stuck handing over a batch that nobody will take, for as long as the exception keeps the table alive.
 So the call first breaks the table off, which wakes the thread. Merely discarding that batch could have let a shorter table pass for the whole.
 
-**What remains.** A query that needs longer than that for one batch, or whose call timed out or was interrupted, holds its connection until the batch comes.
+**What remains.** A query that needs longer than that for one batch, or whose call timed out or was interrupted, holds its connection until the batch comes. That is now a stated limit. Only a connection can be interrupted, and in DuckDB 2.0.1 a relation does not lead to its connection. To wait for the batch would break the call's timeout.
 
 **Test.** `test_a_refused_relation_leaves_its_connection_free`, in `tests/test_streams.py`, was seen to fail without the fix, for a short relation and a long one.
