@@ -75,10 +75,13 @@ fn other_rows_under_the_same_name_are_stored() {
     let folder = Folder::new();
     let exchanged = LEFT.replace("15.5", "x").replace("18.5", "15.5").replace('x', "18.5");
     let twice = format!("{LEFT}{}", LEFT.split_once('\n').unwrap().1);
-    for text in [LEFT, &LEFT.replace("15.5", "15.6"), &exchanged, &twice] {
+    for text in [LEFT, &LEFT.replace("15.5", "15.6"), &exchanged] {
         folder.write("left.csv", text);
         folder.succeed(INGEST);
     }
+    folder.write("left.csv", &twice);
+    folder.fail(INGEST, 5, &["only the new files or rows"]);
+    folder.succeed(&format!("{INGEST} --key twice"));
     assert_eq!(count(&folder), 20);
 }
 
