@@ -57,6 +57,7 @@ def test_a_cancelled_batchs_matches_end_though_its_group_wants_more_tables_than_
     costly = dict(list(TABLES.items())[:50])
     cheap = {f"cheap{number}": Match(1 + number / 10, catalog="tiny") for number in range(60)}
     with cluster.connect() as sky:
+        sky.ingest("crowd", pile(4_000_000))  # Its matches would now take minutes.
         sky.ingest("tiny", pile(1))
         sky.ingest("night", pile(1))
         # After a crowd, the gateway gathers the next batches into one group.
