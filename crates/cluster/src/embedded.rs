@@ -158,7 +158,7 @@ async fn open(
     let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
-    gateway.steward().roster.leases.show_in(&lock);
+    gateway.collector.get_or_init(|| Collector::new(store.clone(), log.clone(), &lock));
     let ledger = gateway.steward().roster.ledger.clone();
     gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
@@ -173,8 +173,6 @@ async fn open(
         }
         lock.share().await?;
     }
-    let now = gateway.steward().roster.ledger.known().calendar.now;
-    gateway.collector.get_or_init(|| Collector::new(store.clone(), log, &lock, now));
     Ok((gateway, lock, (node, store)))
 }
 
@@ -440,39 +438,33 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_store_that_stays_open_frees_what_no_query_of_any_user_may_need() {
+    async fn a_store_that_stays_open_frees_what_neither_a_query_nor_another_user_may_need() {
         let _turn = FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
         let ((gateway, _lock), mut keys) = (open().await, 0..);
         let mut files_after_more_batches = async || {
-            let mut counts = Vec::new();
             for key in keys.by_ref().take(150) {
                 send_a_star(gateway.clone(), &format!("{key}")).await.unwrap();
                 tokio::time::pause();
                 tokio::time::advance(Duration::from_secs(1)).await;
                 tokio::time::resume();
-                counts.push(folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count());
             }
-            // It collects about every thirty batches, and this is what the last time left.
-            counts.into_iter().skip(115).min().unwrap()
+            folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count()
         };
         assert!(files_after_more_batches().await < 80);
 
-        let (other, _its_lock) = open().await;
+        let other = open().await;
+        assert!(files_after_more_batches().await > 150);
+        drop(other);
         assert!(files_after_more_batches().await < 80);
 
-        for (reader, stars) in [(other, 300), (gateway.clone(), 600)] {
-            let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
-            let unread = reader.run(search, Vec::new()).await.unwrap();
-            assert!(files_after_more_batches().await > 150);
-            assert_eq!(
-                unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await,
-                Ok(stars)
-            );
-            assert!(files_after_more_batches().await < 80);
-        }
-        assert_eq!(count_stars(gateway.clone()).await, Ok(900));
+        let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+        let unread = gateway.clone().run(search, Vec::new()).await.unwrap();
+        assert!(files_after_more_batches().await > 150);
+        assert_eq!(unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await, Ok(450));
+        assert!(files_after_more_batches().await < 80);
+        assert_eq!(count_stars(gateway.clone()).await, Ok(750));
     }
 
     #[tokio::test]

@@ -1,8 +1,8 @@
 //! Deleting what an embedded store has flushed or merged, while the store stays open.
 //!
 //! As in a cluster, only what is behind the fence goes, and the ledger refuses a commit that names
-//! such a thing. The fence waits for the leases of every process, which each shows by its
-//! [`StoreLock`]. journal/0146-collecting-while-open.md has the alternatives.
+//! such a thing. A process knows only its own leases, so it moves the fence only while it is the
+//! store's only user. journal/0146-collecting-while-open.md has the alternatives.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -29,38 +29,30 @@ pub(crate) struct Collector {
     store: Arc<Store>,
     log: Arc<EmbeddedLog>,
     lock: Weak<StoreLock>,
-    /// When this process last collected, or else opened the store, and the epoch that it then knew of.
-    last: Mutex<(Instant, Epoch)>,
+    last: Mutex<Instant>,
 }
 
 impl Collector {
-    pub(super) fn new(
-        store: Arc<Store>,
-        log: Arc<EmbeddedLog>,
-        lock: &Arc<StoreLock>,
-        now: Epoch,
-    ) -> Self {
-        Self { store, log, lock: Arc::downgrade(lock), last: Mutex::new((Instant::now(), now)) }
+    pub(super) fn new(store: Arc<Store>, log: Arc<EmbeddedLog>, lock: &Arc<StoreLock>) -> Self {
+        Self { store, log, lock: Arc::downgrade(lock), last: Mutex::new(Instant::now()) }
     }
 
     pub(crate) fn is_short_of_room(&self) -> bool {
         self.store.is_short_of_room()
     }
 
-    /// Deletes old garbage, if that is due.
+    /// Deletes old garbage, if that is due and nobody else has the store open.
     pub(crate) async fn collect(&self, steward: &Steward) -> Result<()> {
-        // Another process may have ended a later epoch only just now.
-        let (last, epoch_then) = *self.last.lock();
+        // Whoever opens the store after the look for other users begins from this state or a later one.
         let state = steward.roster.ledger.known();
-        let is_due = last.elapsed() >= TIME_BETWEEN_COLLECTIONS
+        let is_due = self.last.lock().elapsed() >= TIME_BETWEEN_COLLECTIONS
             && (self.is_short_of_room() || has_enough(&state));
-        let Some(lock) = self.lock.upgrade().filter(|_| is_due) else {
+        let Some(lock) = self.lock.upgrade().filter(|lock| is_due && lock.is_only_user()) else {
             return Ok(());
         };
         // The fence may move even if this call is given up.
-        *self.last.lock() = (Instant::now(), state.calendar.now);
-        let state = steward.move_fence_towards(lock.oldest_other_lease(epoch_then)?).await?;
-        let now = state.calendar.now;
+        *self.last.lock() = Instant::now();
+        let state = steward.move_fence_towards(state.calendar.now).await?;
         let (store, log, abandoned) =
             (self.store.clone(), self.log.clone(), CancellationToken::new());
         let _when_dropped = abandoned.clone().drop_guard();
@@ -76,7 +68,7 @@ impl Collector {
             )
         };
         let swept = spawn_blocking(sweep).await.map_err(Error::internal)?;
-        *self.last.lock() = (Instant::now(), now);
+        *self.last.lock() = Instant::now();
         swept
     }
 }

@@ -51,7 +51,7 @@ pub(crate) struct Roster {
     peers: Peers,
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
-    pub(crate) leases: Leases,
+    leases: Leases,
     sightings: Mutex<Sightings>,
     /// The highest position that any node has been told of.
     highest_position: Mutex<Position>,
