@@ -129,7 +129,7 @@ async fn call(site: &Site, step: u64, dice: [u64; 4], restored: u64) -> Result<S
 async fn every_call_gets_the_answer_that_it_would_if_nothing_were_filed_even_after_a_restore() {
     let (mut filing, mut plain, mut seed) = (site(3, 1), site(3, 10_000), 7_u64);
     tokio::spawn(filing.gateway().keep_watch());
-    let (mut all, mut restored) = (String::new(), u64::MAX);
+    let (mut all, mut restored, mut unrestored) = (String::new(), u64::MAX, None);
     for step in 0..500 {
         let dice = [(); 4].map(|()| {
             seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -137,6 +137,15 @@ async fn every_call_gets_the_answer_that_it_would_if_nothing_were_filed_even_aft
         });
         let expected = call(&plain, step, dice, restored).await;
         assert_eq!(call(&filing, step, dice, restored).await, expected, "step {step}");
+        // Its versions and digests differ, but it must take and refuse the same calls.
+        if let Some(site) = &unrestored {
+            let kind = |answer: &Result<String>| answer.as_ref().err().map(std::mem::discriminant);
+            assert_eq!(
+                kind(&call(site, step, dice, u64::MAX).await),
+                kind(&expected),
+                "step {step}"
+            );
+        }
         all += &format!("{expected:?}");
         sleep(Duration::from_millis(300)).await;
         if step == 250 {
@@ -154,7 +163,7 @@ async fn every_call_gets_the_answer_that_it_would_if_nothing_were_filed_even_aft
                     assert_eq!(call(&new_filing, step, dice, restored).await, expected, "{dice:?}");
                 }
             }
-            (filing, plain) = (new_filing, new_plain);
+            (filing, unrestored) = (new_filing, Some(std::mem::replace(&mut plain, new_plain)));
         }
     }
     for met in ["with other data", "already replaced by", "has had these rows", "has no batch"] {
