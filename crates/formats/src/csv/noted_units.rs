@@ -67,7 +67,10 @@ pub(super) fn unit_after<'a>(name: &str, comments: &[Vec<&'a str>]) -> Option<&'
         _ if is_named_as_error(name) => &["mas", "arcmin", "deg", "arcsec/yr"],
         _ => return None,
     };
-    words_after(name, comments).find(|word| units.contains(word))
+    let (unit, next) = words_after(name, comments).find(|(word, _)| is_usual(word))?;
+    // Otherwise it is only the first of a list, or the start of a longer unit.
+    let is_whole = next.is_none_or(|next| !is_usual(next) && !["/", "per", "yr"].contains(&next));
+    (is_whole && units.contains(&unit)).then_some(unit)
 }
 
 /// A description for the column `name`, if they say that it is in hours or radians. A remark may be
@@ -76,7 +79,7 @@ pub(super) fn doubt_about(name: &str, comments: &[Vec<&str>]) -> Option<String> 
     let is_axis = ["ra", "dec"].iter().any(|axis| axis.eq_ignore_ascii_case(name));
     let of_both = ["positions", "coordinates", "coords", "angles"].into_iter().filter(|_| is_axis);
     let words = of_both.chain([name]).flat_map(|subject| words_after(subject, comments));
-    let mut words = words.map(str::to_lowercase);
+    let mut words = words.map(|(word, _)| word.to_lowercase());
     words.find_map(|word| match &*word {
         "rad" | "radian" | "radians" => Some("in radians".into()),
         "hr" | "hrs" | "hours" => Some("in hours".into()),
@@ -97,13 +100,19 @@ pub(super) fn with_units<'a>(comments: &'a str, names: &[String]) -> Vec<Vec<&'a
     lines.filter(|words| words.iter().any(is_unit)).collect()
 }
 
-/// What follows each mention of a `subject`, past any links.
-fn words_after<'a>(subject: &str, comments: &[Vec<&'a str>]) -> impl Iterator<Item = &'a str> {
+/// The two words that follow each mention of a `subject`, past any links.
+fn words_after<'a>(
+    subject: &str,
+    comments: &[Vec<&'a str>],
+) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
     let is_link = |word: &&str| LINKS.split(' ').any(|link| link.eq_ignore_ascii_case(word));
     let rests = comments
         .iter()
         .flat_map(|words| words.split(|word| word.eq_ignore_ascii_case(subject)).skip(1));
-    rests.filter_map(move |rest| rest.iter().copied().find(|word| !is_link(word)))
+    rests.filter_map(move |rest| {
+        let mut words = rest.iter().copied().skip_while(is_link);
+        Some((words.next()?, words.next()))
+    })
 }
 
 fn is_named_as_error(name: &str) -> bool {
