@@ -18,46 +18,17 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
 - [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
-- [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
-- [A file that has grown is stored again whole](bug-grown_file_is_stored_twice.md)
-- [A sender that may not read loses words, and stores a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
-- [A period is a bare count over HTTP](bug-period_over_http_is_a_count.md)
-- [The mean of an upload's radians is taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
-- [`nanvl` rounds a long id](bug-nanvl_rounds_a_long_id.md)
-- [A parameter in `ORDER BY` is taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
-- [Seconds under an unknown name are left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
-- [A stated unit is ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
-- [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
-- [A first row of words becomes the header if one of them is a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
-- [An id loses its plus sign](bug-signed_id_loses_its_plus.md)
-- [With one file on both sides, the right side's unit is ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
-- [The scale of a unit is cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
-- [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
-- [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
-- [An embedded store can keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
-- [An old cluster that still runs claims a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
+- [A remark that gives two columns one unit reaches only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
+- [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
+- [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
-- [A call over a slow but steady link is cut off](bug-steady_slow_link_is_cut_off.md)
-- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
-- [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
-- [A failed restore multiplies the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
+- [A store that two processes keep open frees nothing](bug-shared_store_frees_nothing.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
-- [`as_text` does not settle a column that a later file fills with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
-- [Parquet files with INT96 times can clash as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
-- [A later folder of files with different epochs is refused](bug-later_folder_loses_its_files_epochs.md)
-- [A day cannot be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
-- [`count(DISTINCT)` beside `count(*)` is still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
-- [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
-- [A snapshot is refused after its store was opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
-- [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
-- [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [A column that was converted from hours is still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
-- [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
-- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
+- [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
+- [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 
 ### Fixed, and checked independently
 
@@ -571,7 +542,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A store that root had served first could not be served by its owner](bug-serve_by_root_locks_the_owner_out.md)
 - [A failed restore multiplied the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
 - [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
-- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)
@@ -686,6 +656,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
 - [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
 - [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
+- [An error took a unit that a remark meant for another column](bug-error_takes_the_first_unit_of_a_list.md)
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](bug-cut_off_steward_stays_after_another_gave_way.md)
 - [One gateway's stuck disk stopped the collection of garbage on every node](bug-gateways_stuck_disk_stops_all_collection.md)
 - [After narrow batches had been retracted, a space of 10 MiB held 40](bug-small_wide_batches_count_as_narrow.md)
