@@ -67,12 +67,13 @@ def answers(sky, version):
     return found
 
 
-def assert_goes_on_from(sky, version):
-    """Keys stay used, and a new batch takes a later version."""
+def assert_goes_on_from(sky, version, *, was_restored=True):
+    """Keys stay used, and a new batch takes the next version, which leaps after a restore."""
     for key in ["visit-1", "visit-2"]:
         assert send(sky, key, VISITS[key]).version < version
     with pytest.raises(skyweave.Conflict):
         send(sky, "visit-1", VISITS["visit-3"])
     assert sky.search("seen").count() == 1000
-    assert send(sky, "next", crowds(11, 200, 9000)).version > version
+    following = send(sky, "next", crowds(11, 200, 9000)).version
+    assert max(version + 1, 2**40) < following < 2**53 if was_restored else following == version + 1
     assert sky.search("seen").count() == 1200

@@ -42,17 +42,17 @@ def earlier(request, tmp_path):
     return tmp_path
 
 
-def assert_same_and_goes_on(store, expected):
+def assert_same_and_goes_on(store, expected, *, was_restored=True):
     version, answers = expected
     with skyweave.open(store) as sky:
         assert history.answers(sky, version) == answers
-        history.assert_goes_on_from(sky, version)
+        history.assert_goes_on_from(sky, version, was_restored=was_restored)
     with skyweave.open(store) as sky:
         assert history.answers(sky, version) == answers
 
 
 def test_its_store_opens(earlier, expected):
-    assert_same_and_goes_on(earlier / "store", expected)
+    assert_same_and_goes_on(earlier / "store", expected, was_restored=False)
 
 
 @pytest.mark.parametrize("earlier", ["bff7e6a", "5aa71dc", "9d90355"], indirect=True)

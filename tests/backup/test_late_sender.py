@@ -28,6 +28,7 @@ def test_a_sender_goes_on_with_a_store_that_has_passed_the_old_version(tmp_path,
         sender.ingest("stars", STAR)
         sky.drop("stars")
         last = sky.ingest("other", STAR).version
+        assert last == 3 if by_copying else last > 2**40
         relay.redirect(after)
         assert [catalog.name for catalog in sender.catalogs()] == ["other"]
 

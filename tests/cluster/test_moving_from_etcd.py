@@ -119,7 +119,7 @@ def test_an_aged_cluster_gives_the_same_answers_and_takes_new_batches(folder, tm
         assert history.answers(sky, version) == answers
         assert sky.ingest("wide_late", earlier_cluster.wide(), key="late").version == version - 1
         assert sky.ingest("last", history.NAMES, key="last").version == version
-        history.assert_goes_on_from(sky, version)
+        history.assert_goes_on_from(sky, version, was_restored=False)
         assert send_small_batches(sky) == pairs
         assert cluster.counter("skyweave_grouped_batches_total") > 0
         eventually(lambda: not list(folder.glob("data/*/etcd*")))
