@@ -71,9 +71,7 @@ pub(super) fn refusal(sheet: &Sheet, label: &str) -> Result<Option<Error>> {
     }
     let is_mean = matches!(label, "mean" | "average");
     let numbers = last.iter().filter(|field| field.parse().is_ok_and(|x: f64| x != 0.0)).count();
-    let results = zip(&tallies, &last)
-        .filter(|(tally, field)| tally.gives(field, is_mean) || tally.gives(field, true))
-        .count();
+    let results = zip(&tallies, &last).filter(|(tally, field)| tally.gives(field, is_mean)).count();
     Ok((namesakes == 1 && results > 0 && 2 * results >= numbers).then(|| {
         invalid!(
             "the last row of {} seems to give the totals or the means of the others; \
