@@ -29,6 +29,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
+- [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
+- [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
+- [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
 
 ### Fixed, and checked independently
 

@@ -8,8 +8,6 @@
 
 **Fix.** The first mention that has a unit decides, and only if no further unit follows it. Otherwise the remark is passed over, as in commit `5727d02d`.
 
-The same tester found that a line `Total` with a sum in one column and means in others had become a star again. Means now count under that label too.
-
 **Test.** `tests/files/test_remarks.py`.
 
 **Cost.** None.

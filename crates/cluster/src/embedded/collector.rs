@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{EmbeddedLog, State};
-use skyweave_store::{Epoch, Store};
+use skyweave_store::Store;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
