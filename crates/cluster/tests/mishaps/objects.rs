@@ -128,7 +128,6 @@ async fn a_batch_whose_only_gateway_is_slow_is_stored_and_others_wait_for_one_tu
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "docs/known-issues.md lists it: it fails about one time in ten"]
 async fn others_wait_for_only_one_attempt_of_a_slow_gateway() {
     for seconds in [5, 12, 25] {
         let waits = store_slowly(seconds).await;

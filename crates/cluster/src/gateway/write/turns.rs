@@ -173,6 +173,7 @@ impl<'a> Contender<'a> {
                 if self.has_come_back {
                     // A rival that is under way already would cost it a whole attempt.
                     sleep(LEAST_PATIENCE).await;
+                    self.roster.latest().await?;
                 }
             } else if let Some(ahead) = turns.ahead_of(&self.turn) {
                 self.outwait(ahead).await?;
