@@ -62,3 +62,7 @@ Nor do three runs settle the size of the cost. The waits were uneven: in the fir
 
 **They neither show nor rule out a cost to the night's slowest visits.** Each build had a p99 of at most 212 ms in its first run, and of over 6 s in its other two.
 All ten nodes shared one machine, and we did not measure its disk, so neither load's tails predict a real cluster's. No run had a fault put into it, and the camera ran for only 30 s.
+
+## A later check
+
+The slowdown did not recur when the camera ran alone on `135323f2`, on another occasion. Its p50 was 112.8, 110.1 and 113.8 ms, and its p99 was 412, 467 and 501 ms. The old build was not run beside it.

@@ -30,7 +30,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
-- [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
 
 ### Fixed, and checked independently
@@ -470,7 +470,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
+- [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
 - [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
 - [A cold start never ended while the first name server was down](bug-cold_start_never_ends_with_a_dead_name_server.md)
@@ -908,5 +908,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [What a store and a back-up may delete](0511-what-may-be-deleted.md)
 - [A store parts from its snapshots at each write](0580-parting-at-each-write.md)
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
+- [What the later fixes cost](0625-what-the-later-fixes-cost.md)
 - [Some handovers in the simulation are late](0626-late-handovers-in-the-simulation.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)

@@ -11,3 +11,5 @@
 **Test.** `test_a_child_that_is_forked_during_its_parents_first_ingest_can_ingest`, in `tests/embedded/test_processes.py`.
 
 **Cost.** One fork may wait until pandas has been imported.
+
+**This is open again.** The test's child hung in one full run of the tests on a busy machine. The cause is not known. The test still runs unchanged, but is marked as expected to fail.
