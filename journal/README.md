@@ -613,6 +613,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
 - [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
 - [A quota that had been raised still refused a batch](bug-raised_quota_still_refuses.md)
+- [Three more decisions were made on a stale state](bug-three_more_decisions_on_a_stale_state.md)
 - [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
 - [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
 - [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
@@ -910,4 +911,5 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
 - [What the later fixes cost](0625-what-the-later-fixes-cost.md)
 - [Some handovers in the simulation are late](0626-late-handovers-in-the-simulation.md)
+- [The latest state as a type](0640-the-latest-state-as-a-type.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)

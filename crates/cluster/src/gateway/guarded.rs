@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, State, Use,
-    Version, split_name, without_suggestions,
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Use, Version,
+    split_name, without_suggestions,
 };
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
@@ -26,6 +26,7 @@ use super::Gateway;
 use super::admin::overview::LEDGER_PATIENCE;
 use super::admin::summary::as_recipient;
 use super::history::end_of;
+use super::latest::Latest;
 use crate::{Density, Overview};
 
 /// Rows take less room once they are stored, but a batch of this many quotas will not fit.
@@ -60,24 +61,18 @@ impl Guarded {
     pub async fn overview(&self) -> Result<Overview> {
         self.who.require(Right::Read)?;
         let mut overview = Overview::clone(&*self.gateway.overview().await?);
-        let keep_only = |overview: &mut Overview, is_shown: &dyn Fn(&str, Version) -> bool| {
-            overview.catalogs.retain(|catalog| is_shown(&catalog.name, overview.version));
-            overview.saved.retain(|name| is_shown(name, overview.version));
-            overview.tonight.retain(|batch| is_shown(&batch.catalog, batch.version));
-        };
-        let known = self.gateway.roster.ledger.known();
-        keep_only(&mut overview, &|name, version| self.may_read(&known, name, version));
         // Only the latest state may show another user's table. The rest is wanted even without a ledger.
         let mut names =
             overview.catalogs.iter().map(|catalog| &catalog.name).chain(&overview.saved);
-        if names.any(|name| self.who.needs_grant(name)) {
-            match timeout(LEDGER_PATIENCE, self.gateway.latest()).await {
-                Ok(Ok(latest)) => {
-                    keep_only(&mut overview, &|name, at| self.may_read(&latest, name, at))
-                }
-                _ => keep_only(&mut overview, &|name, _| !self.who.needs_grant(name)),
-            }
+        let mut latest = None;
+        if overview.is_following && names.any(|name| self.who.needs_grant(name)) {
+            latest =
+                timeout(LEDGER_PATIENCE, self.gateway.latest()).await.ok().and_then(Result::ok);
         }
+        let is_shown = |name: &str, version| self.may_read(latest.as_ref(), name, version);
+        overview.catalogs.retain(|catalog| is_shown(&catalog.name, overview.version));
+        overview.saved.retain(|name| is_shown(name, overview.version));
+        overview.tonight.retain(|batch| is_shown(&batch.catalog, batch.version));
         Ok(overview)
     }
 
@@ -99,13 +94,14 @@ impl Guarded {
             Use::Write if who.always_sees(name) => {
                 who.require(Right::Ingest)?;
                 let known = self.gateway.roster.ledger.known().catalogs;
+                #[expect(clippy::disallowed_methods, reason = "this can only let a batch in")]
                 if known.get(name).is_some() && known.check_use(who, name, wanted).is_ok() {
                     return Ok(());
                 }
             }
             _ => {}
         }
-        self.gateway.latest().await?.catalogs.check_use(who, name, wanted)
+        self.gateway.latest().await?.check_use(who, name, wanted)
     }
 
     async fn check_batch(&self, catalog: &str, matches: &[Match]) -> Result<()> {
@@ -124,12 +120,12 @@ impl Guarded {
         }
         let Ingest { catalog, key, matches, .. } = ingest;
         self.check(catalog, Use::Write).await?;
-        let state = self.gateway.latest().await?;
-        let state = self.gateway.keys.recall_batch(state, (catalog, key, &[])).await?;
+        let latest = self.gateway.latest().await?;
+        let state = self.gateway.keys.recall_batch(latest.clone(), (catalog, key, &[])).await?;
         let stored =
             state.catalogs.get(catalog).map(|found| found.batch(key)).transpose()?.flatten();
         let (shown, hidden): (Vec<_>, Vec<_>) = (matches.iter().cloned()).partition(|wanted| {
-            state.catalogs.check_use(&self.who, &wanted.catalog, Use::Read(None)).is_ok()
+            latest.check_use(&self.who, &wanted.catalog, Use::Read(None)).is_ok()
         });
         if !stored.is_some_and(|batch| hidden.iter().all(|wanted| batch.matches.contains(wanted))) {
             return Err(refusal.clone());
@@ -143,9 +139,7 @@ impl Guarded {
         ingest: &Ingest,
         refusal: Error,
     ) -> Result<Acknowledgement> {
-        Box::pin(self.gateway.refuse_unless_stored(ingest, refusal))
-            .await
-            .map(|sent| self.readable(sent))
+        self.readable(Box::pin(self.gateway.refuse_unless_stored(ingest, refusal)).await?).await
     }
 
     /// A change touches only what there was `as_of` some version, so nothing that is created after
@@ -166,7 +160,7 @@ impl Guarded {
         };
         let state = self.gateway.latest().await?;
         for (name, wanted) in uses {
-            state.catalogs.check_use(&self.who, name, wanted)?;
+            state.check_use(&self.who, name, wanted)?;
         }
         state.check_has_reached(as_of)
     }
@@ -209,20 +203,30 @@ impl Guarded {
         self.who.require(right).map(|()| self.gateway.clone())
     }
 
-    fn may_read(&self, state: &State, name: &str, version: Version) -> bool {
-        self.who.has(Right::Read) && state.catalogs.is_visible(&self.who, name, version)
+    /// Without the `latest` state, the caller may read only what takes no grant.
+    fn may_read(&self, latest: Option<&Latest>, name: &str, version: Version) -> bool {
+        match latest {
+            Some(latest) => latest.shows(&self.who, name, version),
+            None => self.who.has(Right::Read) && self.who.always_sees(name),
+        }
     }
 
-    fn may_read_table(&self, table: &Matches, version: Version) -> bool {
-        let name = &table.wanted.catalog;
-        (self.who.has(Right::Read) && self.who.always_sees(name))
-            || self.may_read(&self.gateway.roster.ledger.known(), name, version)
+    /// The latest state, if it takes that to say who may read these `tables` of a receipt.
+    async fn latest_for(&self, tables: &[Matches]) -> Result<Option<Latest>> {
+        if !tables.iter().any(|table| self.who.needs_grant(&table.wanted.catalog)) {
+            return Ok(None);
+        }
+        Box::pin(self.gateway.latest()).await.map(Some)
     }
 
     /// A key that is sent again gets the matches that its first sender asked for, at that version.
-    fn readable(&self, sent: Acknowledgement) -> Acknowledgement {
+    async fn readable(&self, sent: Acknowledgement) -> Result<Acknowledgement> {
+        // The batch is stored, so this must not pass for a refusal.
+        let latest = self.latest_for(&sent.receipt.matches).await.map_err(|cause| {
+            Error::OutcomeUnknown(format!("{cause}; send the same batch again for its receipt"))
+        })?;
         let version = sent.receipt.version;
-        sent.with_only(|table| self.may_read_table(table, version))
+        Ok(sent.with_only(|table| self.may_read(latest.as_ref(), &table.wanted.catalog, version)))
     }
 
     /// Ends a batch that is far too large for its private space, before it has filled any disk.
@@ -298,7 +302,7 @@ impl Service for Guarded {
         let matches = ingest.matches.clone();
         let sent = self.gateway.clone().ingest(ingest, rows).await;
         let sent = sent.map_err(|error| self.without_earlier_columns(error, &matches));
-        Ok(self.readable(sent.map_err(|error| self.discreet(error))?))
+        self.readable(sent.map_err(|error| self.discreet(error))?).await
     }
 
     async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
@@ -323,14 +327,15 @@ impl Service for Guarded {
         }
         let taken = self.gateway.take_over(handover, Some(self.who.author())).await;
         let taken = taken.map_err(|error| self.discreet(error))?;
-        Ok(Remainder { acknowledgement: self.readable(taken.acknowledgement), ..taken })
+        Ok(Remainder { acknowledgement: self.readable(taken.acknowledgement).await?, ..taken })
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
         self.check(&catalog, Use::Read(None)).await?;
         let mut found = self.gateway.clone().receipt(catalog, key).await?;
         if let Some(Receipt { matches, version, .. }) = &mut found {
-            matches.retain(|table| self.may_read_table(table, *version));
+            let latest = self.latest_for(matches).await?;
+            matches.retain(|table| self.may_read(latest.as_ref(), &table.wanted.catalog, *version));
         }
         Ok(found)
     }
@@ -341,7 +346,8 @@ impl Service for Guarded {
         let page = self.gateway.clone().history(poll).await.map_err(|of| self.discreet(of))?;
         // It may be of an earlier catalog of the name, and a grant may have ended during the wait.
         self.check(&name, Use::Read(page.cursor.created)).await?;
-        // A public name may have been that of a table which is private by now.
+        // A public name may have been that of a table which is private by now. The page has just
+        // brought what is known up to date.
         let state = self.gateway.roster.ledger.known().seen_by(Some(&self.who));
         match page.cursor.created.and_then(|then| state.catalogs.named_from(&name, then)) {
             Some(named) if state.catalogs.at(&name, named.from).is_err() => {
@@ -358,11 +364,11 @@ impl Service for Guarded {
     ) -> Result<Option<Recipient>> {
         let state = self.gateway.latest().await?;
         if !self.who.has(Right::Admin) {
-            state.catalogs.check_use(&self.who, &catalog, Use::Write)?;
+            state.check_use(&self.who, &catalog, Use::Write)?;
         }
         let Some(found) = state.catalogs.get(&catalog) else { return Ok(None) };
         let mut recipient = as_recipient(found, state.version(), most_keys);
-        if !self.may_read(&state, &catalog, state.version()) {
+        if !state.shows(&self.who, &catalog, state.version()) {
             recipient.latest_keys.retain(|key| KeyOfRows::parse(key).is_some());
         }
         Ok(Some(recipient))
@@ -370,8 +376,8 @@ impl Service for Guarded {
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
         let mut all = self.with(Right::Read)?.catalogs().await?;
-        let (state, user) = (self.gateway.roster.ledger.known(), &self.who.user);
-        all.retain(|catalog| self.may_read(&state, &catalog.name, state.version()));
+        let (state, user) = (self.gateway.latest().await?, &self.who.user);
+        all.retain(|catalog| state.shows(&self.who, &catalog.name, state.version()));
         for CatalogSummary { ownership, .. } in &mut all {
             if !self.who.has(Right::Admin) && ownership.owner.as_ref() != Some(user) {
                 Arc::make_mut(ownership).grants.retain(|to, _| to == user || to == EVERYONE);

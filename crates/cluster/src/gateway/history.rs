@@ -40,7 +40,7 @@ impl Gateway {
         // Nobody should wait for a catalog that cannot come.
         check_catalog_name(&poll.catalog)?;
         let began = Instant::now();
-        let mut page = self.page_of(self.latest().await?, &poll).await?;
+        let mut page = self.page_of(self.latest().await?.into_state(), &poll).await?;
         while poll.waits && page.events.is_empty() && began.elapsed() < LONGEST_WAIT {
             sleep(LOOK_EVERY).await;
             let state = match self.last_look.claim_next() {

@@ -5,6 +5,7 @@ mod guarded;
 mod history;
 mod keys;
 mod lateness;
+mod latest;
 mod read;
 mod sharing;
 mod sorting;
@@ -163,13 +164,6 @@ impl Gateway {
         self.desk.keep_within_budget().await;
     }
 
-    /// The latest state. Until it has greeted the nodes, a gateway can't tell a ledger that has
-    /// lost entries.
-    async fn latest(&self) -> Result<State> {
-        self.enrol().await?;
-        self.roster.latest().await
-    }
-
     pub(crate) fn steward(&self) -> Steward {
         let Settings { name, tiling, upkeep, .. } = self.settings.clone();
         let (roster, keys, workers) =
@@ -213,7 +207,7 @@ impl Gateway {
         if let Some(CallOutcome::Committed(version)) = call.map(|of| state.outcome_of(of, as_of)) {
             return Ok(version);
         }
-        let (state, lookup) = self.keys.recall_change(state, change, as_of).await?;
+        let (state, lookup) = self.keys.recall_change(state.into_state(), change, as_of).await?;
         self.check_change(state, change, as_of)?;
         let entry = match (change, lookup) {
             // The ledger counts the racks again, for another drain may be passing the same check.
@@ -269,7 +263,7 @@ impl Service for Gateway {
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
-        self.look_up(&self.latest().await?, &catalog, &key).await
+        self.look_up(&*self.latest().await?, &catalog, &key).await
     }
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
@@ -307,13 +301,13 @@ impl Service for Gateway {
     }
 
     async fn now(self: Arc<Self>) -> Result<Moment> {
-        Ok(self.moment(&self.latest().await?))
+        Ok(self.moment(&*self.latest().await?))
     }
 
     async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         let state = self.latest().await?;
         let now = self.moment(&state);
-        let (state, _) = self.keys.recall_change(state, &change, now.version).await?;
+        let (state, _) = self.keys.recall_change(state.into_state(), &change, now.version).await?;
         self.check_change(state, &change, now.version).map(|()| now)
     }
 
@@ -358,7 +352,7 @@ impl Service for Gateway {
     async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
         let state = self.latest().await?;
         let as_of = state.version();
-        self.check_change(state, &Change::Drain(node.clone()), as_of)?;
+        self.check_change(state.into_state(), &Change::Drain(node.clone()), as_of)?;
         let entry = Entry::Drain(node.clone(), self.racks_needed()).since(since);
         let (version, _) = self.roster.propose(&entry).await?;
         tracing::info!(node, "draining");

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray}
 use futures::{StreamExt, TryStreamExt, stream};
 use skyweave_cluster::{Gateway, Guarded};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Grant, Match, Principal, Right, Version};
+use skyweave_ledger::{Change, Grant, Match, Part, Principal, Right, Version};
 use skyweave_protocol::{Entrance, Heading, Ingest, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
 use skyweave_sky::Radius;
@@ -176,4 +176,44 @@ async fn an_overview_lacks_a_table_that_has_just_been_unshared() {
     assert_eq!(shown().await, Ok(1));
     change(&site, share(None)).await;
     assert_eq!(shown().await, Ok(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overview_has_a_table_that_has_just_been_shared() {
+    let (site, catalog) = (Site::new(), || "vera~stars".to_owned());
+    site.gateway().ingest(Ingest::new(catalog(), "first"), stars()).await.unwrap();
+    let ada = Guarded::new(falling_behind(&site).await, Principal::new("ada", &[Right::Read]));
+    let grant = Some(Grant::Read);
+    change(&site, Change::Share { catalog: catalog(), user: "ada".into(), grant }).await;
+    assert_eq!(ada.overview().await.map(|of| of.catalogs.len()), Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_made_again_gets_no_match_with_a_table_that_has_just_been_unshared() {
+    let (site, catalog) = (Site::new(), || "vera~stars".to_owned());
+    site.gateway().ingest(Ingest::new(catalog(), "first"), stars()).await.unwrap();
+    let share = |grant| Change::Share { catalog: catalog(), user: "ada".into(), grant };
+    change(&site, share(Some(Grant::Read))).await;
+    let matches = [Match::all_pairs(catalog(), Radius::USUAL_MARGIN)].into();
+    let visit = Ingest { matches, as_of: Version(2), call: Some(7), ..Ingest::new("night", "one") };
+    let sent = as_user(site.gateway(), "ada").ingest(visit.clone(), stars()).await;
+    assert_eq!(sent.unwrap().receipt.matches.len(), 1);
+    let reader = falling_behind(&site).await.enter(Principal::new("ada", &[Right::Read]));
+    change(&site, share(None)).await;
+    assert_eq!(reader.ingest(visit, stars()).await.unwrap().receipt.matches.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_not_refused_for_the_parts_of_a_load_that_has_just_been_retracted() {
+    let site = Site::of(1, |settings| settings.limits.record_bytes = 3000);
+    site.ingest("first", stars()).await.unwrap();
+    for index in 0.. {
+        let part = Ingest { part: Some(Part { index, count: 99 }), ..Ingest::new("load", "all") };
+        if site.gateway().ingest(part, stars()).await.is_err() {
+            break;
+        }
+    }
+    let behind = falling_behind(&site).await;
+    change(&site, Change::Retract { catalog: "load".into(), key: "all".into() }).await;
+    assert_eq!(behind.ingest(Ingest::new("stars", "second"), stars()).await.map(drop), Ok(()));
 }

@@ -60,7 +60,7 @@ impl Gateway {
             contents.segments().map(|(of, segment)| of.layout_stored(segment).compressed());
         let packings = Vec::from_iter(packings);
         staging.pack_with(move |number| packings.get(number as usize).copied().unwrap_or_default());
-        let state = self.place(&contents, state).await?;
+        let state = self.place(&contents, state.into_state()).await?;
         let segments = unless_stalled(segments, self.settings.limits.idle);
         let groups = groups(segments, awaited).map_ok(|(bytes, group)| (bytes, || Ok(group)));
         let mut staged = self.stager.stage_groups(&staging, groups.boxed(), &state, false).await?;

@@ -205,7 +205,7 @@ impl Gateway {
     /// The version to answer at, and the latest state. The rows of an old version never change, but
     /// only the latest state knows who may see them, whether they have expired, and which keys came later.
     pub(in crate::gateway) async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
-        let state = self.latest().await?;
+        let state = self.latest().await?.into_state();
         let version = at.unwrap_or(state.version());
         state.check_version(version)?;
         Ok((self.keys.recall_totals(state, version).await?, version))

@@ -98,7 +98,7 @@ impl Gateway {
     /// The replies to a `save` that has been done. They need nothing of its question, so a doubt
     /// can be settled even after the version that was asked has expired.
     pub(in crate::gateway) async fn saved_earlier(&self, save: &Save) -> Result<Option<Replies>> {
-        let done = already_saved(save, &self.latest().await?);
+        let done = already_saved(save, &*self.latest().await?);
         Ok(done.map(|done| stream::once(ready(Ok(done))).boxed()))
     }
 
@@ -131,7 +131,7 @@ impl Gateway {
             detours: Mutex::default(),
             save,
             layout,
-            state,
+            state: state.into_state(),
             ticket,
         });
         let packing = saving.layout.compressed();

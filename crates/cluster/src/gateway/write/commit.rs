@@ -164,10 +164,12 @@ impl Gateway {
         mut entry: Entry,
     ) -> Result<(Version, State)> {
         let commits = commits_in(&entry);
-        if !commits.is_empty() {
-            self.check_room_for_record()?;
-        }
-        let reserve = || commits.iter().map(|commit| self.room_for_heading(commit)).collect();
+        let reserve = || {
+            if !commits.is_empty() {
+                self.check_room_for_record()?;
+            }
+            commits.iter().map(|commit| self.room_for_heading(commit)).collect()
+        };
         let _room: Vec<_> = match reserve() {
             // A stale state may not refuse a batch.
             Err(Error::InvalidInput(_)) => self.roster.latest().await.and_then(|_| reserve())?,

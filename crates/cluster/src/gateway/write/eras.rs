@@ -33,7 +33,7 @@ impl Gateway {
         era: Option<Era>,
     ) -> Result<()> {
         let is_current = |state: State| era.is_none_or(|era| self.continues(&state, era, version));
-        if is_current(self.roster.ledger.known()) || is_current(self.latest().await?) {
+        if is_current(self.roster.ledger.known()) || is_current(self.latest().await?.into_state()) {
             return Ok(());
         }
         Err(Error::overtaken(format!(

@@ -45,7 +45,7 @@ impl Gateway {
         let Some(DirectRoute { authority_pem, .. }) = &self.settings.direct else {
             return Ok(None);
         };
-        let state = self.latest().await?;
+        let state = self.latest().await?.into_state();
         let Catalog { created, layout, .. } = state.catalogs.at(catalog, state.version())?.clone();
         layout.check_has_positions(catalog)?;
         let address = |node| state.members.get(node).address.clone();
@@ -76,7 +76,7 @@ impl Gateway {
         let (gateway, mut state) = (self.clone(), self.roster.recent().await?);
         // The chart may come from a gateway that has heard of a new catalog or column before this one.
         if state.version() < outline.visit.charted {
-            state = self.latest().await?;
+            state = self.latest().await?.into_state();
         }
         let batch = (&outline.visit.catalog[..], &outline.visit.key[..], &[][..]);
         let state = self.keys.recall_batch(state, batch).await?;

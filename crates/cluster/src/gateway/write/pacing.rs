@@ -135,7 +135,7 @@ impl Gateway {
             return Ok(());
         };
         // A batch that is stored must get its receipt, though another gateway has only just taken it.
-        if self.is_key_used(self.latest().await?, ingest).await? {
+        if self.is_key_used(self.latest().await?.into_state(), ingest).await? {
             return Ok(());
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
