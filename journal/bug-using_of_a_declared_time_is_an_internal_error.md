@@ -1,9 +1,13 @@
-# Counting a join on a declared time can be an internal error
+# Counting a join on a declared time could be an internal error
 
-**This is open.** **Found by** an independent tester of the fixes to answers.
+**Found by** an independent tester of the fixes to answers.
 
-**How it shows.** `SELECT count(*) FROM x JOIN y USING (t)` fails with an internal error if just one `t` is a VOTable's text of times. Write `ON x.t = y.t`.
+**How it showed.** `SELECT count(*) FROM x JOIN y USING (t)` failed with an internal error if just one `t` was a VOTable's text of times.
 
-**Cause.** `prepare_keys`, in `sql/src/exact/types.rs`, casts the key twice, and DataFusion sees through only one cast. This is a regression from comparing such texts as times. One cast straight to the other side's type was considered, but it would read the text in that side's time zone.
+**Cause.** `prepare_keys`, in `sql/src/exact/types.rs`, cast the key twice. DataFusion wants each key of a `USING` to be a column, and sees through only one cast.
 
-**Test.** [`using_of_a_declared_time_is_an_internal_error.py`](../tests/known_issues/using_of_a_declared_time_is_an_internal_error.py), which is expected to fail.
+**Fix.** Every name has been found by the time that keys get their types, so the join becomes an ordinary `ON` there. A key of any type may then be any expression.
+
+**Test.** The two counts of a `USING` in `test_declared_times_keep_any_year_and_every_digit`, in `tests/web/test_uploaded_times.py`. They fail without the fix.
+
+**Cost.** None.

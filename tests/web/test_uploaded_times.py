@@ -76,3 +76,70 @@ def test_times_are_compared_as_times_in_aggregates_subqueries_and_joins(sky, res
     y = pa.table([[0], ["2024-01-02T06:00:00.000"]], schema=schema)
     found = sky.sql(f"SELECT x.id FROM x {rest}", tables={"x": x, "y": y})
     assert found.to_arrow()["id"].to_pylist() == [0]
+
+
+def declared(values, kind=None):
+    field = pa.field("t", kind or pa.string(), metadata={"xtype": "timestamp"})
+    return pa.table([range(len(values)), values], schema=pa.schema([("id", pa.int64()), field]))
+
+
+# In the order of their times, which is not that of their letters.
+TIMES = [
+    "1066-10-14",
+    "2024-01-02T06:00:00Z",
+    "2024-01-02T06:00:00.123456001",
+    "2024-01-02 06:00:00.123456789",
+    "9999-12-31T00:00",
+]
+
+
+@pytest.mark.parametrize(
+    ("statement", "ids"),
+    [
+        ("SELECT x.id FROM x JOIN y USING (t)", [2]),
+        ("SELECT x.id FROM x JOIN y ON x.t = y.t", [2]),
+        ("SELECT x.id FROM x JOIN plain USING (t)", [2]),
+        ("SELECT x.id FROM x JOIN zoned USING (t)", [2]),
+        ("SELECT count(*) FROM x JOIN plain USING (t)", [1]),
+        ("SELECT count(*) FROM zoned JOIN x USING (t)", [1]),
+        ("SELECT count(*) FROM (SELECT t FROM x EXCEPT SELECT t FROM y)", [4]),
+        ("SELECT id FROM x WHERE t IN (SELECT t FROM y)", [2]),
+        ("SELECT id FROM x WHERE t IN (SELECT t FROM zoned UNION SELECT t FROM zoned)", [2]),
+        ("SELECT id FROM plain WHERE t IN (SELECT t FROM x WHERE x.id > plain.id)", [0]),
+        ("SELECT id FROM x WHERE t > ALL (SELECT t FROM y) ORDER BY id", [3, 4]),
+        ("SELECT id FROM x WHERE t = '2024-01-02T06:00:00.123456789'", [3]),
+        ("SELECT id FROM x WHERE t = (SELECT max(t) FROM x WHERE id < 4)", [3]),
+        ("SELECT id FROM x QUALIFY t = min(t) OVER (PARTITION BY id < 2) ORDER BY id", [0, 2]),
+        ("SELECT x.id FROM x, y WHERE greatest(x.t, y.t) > y.t ORDER BY 1", [3, 4]),
+        ("SELECT id FROM x WHERE coalesce(t, '2000-01-01') > '2024-01-02 07:00'", [4]),
+        (
+            "SELECT id FROM (SELECT id, CASE WHEN id > 0 THEN t END AS u FROM x) "
+            "WHERE u < '2024-01-02 06:00:00.1'",
+            [1],
+        ),
+        ("SELECT id FROM x ORDER BY t", [0, 1, 2, 3, 4]),
+        ("SELECT id FROM x ORDER BY t DESC LIMIT 2", [4, 3]),
+        ("SELECT rank() OVER (ORDER BY t) FROM x ORDER BY id", [1, 2, 3, 4, 5]),
+        ("SELECT first_value(id ORDER BY t) FROM x WHERE id > 0", [1]),
+    ],
+)
+def test_declared_times_keep_any_year_and_every_digit(sky, statement, ids):
+    one = "2024-01-02 03:00:00.123456001-03:00"
+    zoned = pa.array([one]).cast(pa.timestamp("ns", "America/Santiago"))
+    tables = {"x": declared(TIMES), "y": declared([one])}
+    tables |= {"plain": {"id": [0], "t": [one]}, "zoned": {"t": zoned}}
+    assert sky.sql(statement, tables=tables).to_arrow()[0].to_pylist() == ids
+
+
+@pytest.mark.parametrize("kind", [pa.string(), pa.large_string(), pa.string_view()], ids=str)
+def test_what_is_chosen_among_declared_times_is_text_with_every_digit(sky, kind):
+    statement = """SELECT min(t), max(t), max(t) FILTER (WHERE id < 4),
+        min(coalesce(t, 'not observed')) FILTER (WHERE id = 6) FROM x"""
+    found = sky.sql(statement, tables={"x": declared([*TIMES, "", None], kind)}).to_arrow()
+    assert [column[0].as_py() for column in found.columns] == [
+        "1066-10-14T00:00:00",
+        "9999-12-31T00:00:00",
+        "2024-01-02T06:00:00.123456789",
+        "not observed",
+    ]
+    assert found.schema.field(0).metadata == {b"xtype": b"timestamp"}

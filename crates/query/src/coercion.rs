@@ -8,6 +8,7 @@
 //! is first given 128.
 
 use std::mem::take;
+use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
 use datafusion::common::tree_node::{
@@ -17,15 +18,17 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::{Exists, InList, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_schema::cast_subquery;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit,
+    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery,
+    cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::choices::keep_chosen_digits;
+use crate::declared_times::{respell, sort_by_time};
 use crate::numbers::TIME_BESIDE_DATE;
 use crate::times::{
-    check_no_text_meets_a_period, compare_far_times, make_room_for_far_constant, read_as_declared,
-    read_texts_as_times, type_of_declared,
+    check_no_text_meets_a_period, compare_as_instants, make_room_for_far_constant,
+    read_texts_as_times,
 };
 use crate::whole::exact_remainder;
 
@@ -252,9 +255,11 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             as_doubles([&mut **left, right], schema)
         }
         Expr::AggregateFunction(call) => {
+            sort_by_time(&mut call.params.order_by, schema)?;
             prepare_aggregated(call.func.name(), &mut call.params.args, schema)
         }
         Expr::WindowFunction(call) => {
+            sort_by_time(&mut call.params.order_by, schema)?;
             prepare_aggregated(call.fun.name(), &mut call.params.args, schema)
         }
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
@@ -283,7 +288,9 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             cast_together(results, schema, types_to_mix_in)
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => {
+            "coalesce" | "nanvl" => give_comparable_types(&mut call.args, schema),
+            "greatest" | "least" | "nullif" => {
+                respell(&mut call.args, schema)?;
                 give_comparable_types(&mut call.args, schema)
             }
             // These would keep only as many places as their first argument has.
@@ -292,8 +299,8 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         },
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-            read_as_declared(expr, schema)?;
-            let theirs = type_of_declared(subquery.subquery.schema().field(0));
+            compare_with_rows_as_instants(expr, subquery, schema)?;
+            let theirs = subquery.subquery.schema().field(0).data_type().clone();
             let wanted = types_to_compare_in(&[expr.get_type(schema)?, theirs])?;
             **expr = take(&mut **expr).cast_to(&wanted[0], schema)?;
             *subquery = cast_subquery(subquery.clone(), &wanted[1])?;
@@ -301,6 +308,23 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+fn compare_with_rows_as_instants(
+    value: &mut Expr,
+    Subquery { subquery: rows, .. }: &mut Subquery,
+    schema: &DFSchema,
+) -> Result<()> {
+    let (selected, input) = match &**rows {
+        LogicalPlan::Projection(Projection { expr, input, .. }) => (expr[0].clone(), input.clone()),
+        other => (Expr::from(other.schema().qualified_field(0)), rows.clone()),
+    };
+    let mut theirs = selected.clone();
+    compare_as_instants(&mut [(value, schema), (&mut theirs, input.schema())])?;
+    if theirs != selected {
+        *rows = Arc::new(LogicalPlan::Projection(Projection::try_new(vec![theirs], input)?));
+    }
+    Ok(())
 }
 
 /// A decimal with no places may be an id, of which a double could not hold every digit.
@@ -311,7 +335,7 @@ fn has_fraction(number: &Expr, schema: &DFSchema) -> Result<bool> {
 
 fn prepare_aggregated(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     match (function, arguments) {
-        ("min" | "max", [value]) => read_as_declared(value, schema),
+        ("min" | "max", value) => respell(value, schema),
         ("avg" | "median", [number]) if has_fraction(number, schema)? => {
             as_doubles([number], schema)
         }
@@ -361,10 +385,11 @@ fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -
 
 /// Prepares `values` that are only compared, so that the type in which they meet is never seen.
 fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
-    let mut values = Vec::from_iter(values);
+    let values = Vec::from_iter(values);
     check_no_text_meets_a_period(&values, schema)?;
-    compare_far_times(&mut values, schema)?;
-    give_comparable_types(values, schema)
+    let mut values = Vec::from_iter(values.into_iter().map(|value| (value, schema)));
+    compare_as_instants(&mut values)?;
+    give_comparable_types(values.into_iter().map(|(value, _)| value), schema)
 }
 
 /// Casts `values` to their [`types_to_compare_in`].

@@ -12,6 +12,7 @@ mod carried;
 mod choices;
 mod coercion;
 mod components;
+mod declared_times;
 mod density;
 mod effort;
 mod failure;
@@ -64,6 +65,7 @@ pub use coercion::{
     coerce, coerce_with, give_comparable_types, take_constants_for_dates, types_to_compare_in,
     types_to_mix_in, unpacked,
 };
+pub use declared_times::{keep_declared, sort_by_time};
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};
 pub use fractions::as_in_conditions;
@@ -87,6 +89,6 @@ pub use sort_keys::needs_sort_key;
 pub use tail::Need;
 pub use task::{Binding, Output, Task};
 pub use task_cache::TaskCache;
-pub use times::read_as_declared;
+pub use times::compare_as_instants;
 pub use unit::{Piece, Segments, Shown, Slice, Unit, Usage, slices_of, units_in_a_turn};
 pub use whole::{is_long, round_exactly};

@@ -7,21 +7,19 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{
     Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array,
     TimestampMicrosecondArray, make_array,
 };
-use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, Field, FieldRef,
-    Float16Type, Float32Type, Float64Type, Int64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, IntervalUnit, TimeUnit, UInt64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Field, FieldRef, Float16Type,
+    Float32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, TimeUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
-use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
@@ -35,6 +33,7 @@ use skyweave_store::Lazy;
 use crate::calendar::later;
 use crate::carry;
 use crate::coercion::unpacked;
+use crate::declared_times::{map_times, respelled};
 use crate::fields::FIELD;
 use crate::fractions::nans_as_nulls;
 use crate::intervals::{self, WIDE_INTERVAL};
@@ -94,8 +93,11 @@ pub enum NumberFunction {
     ShiftRight,
     /// A time that has a zone, plus an interval.
     Later,
-    /// A time or a date as a decimal count of nanoseconds since 1970, which holds any year.
+    /// A time, a date or the text of one as a decimal count of nanoseconds since 1970, which holds any year.
     Instant,
+    /// The text of a time, in a spelling whose letters are in the order of the times. A blank
+    /// becomes a null, and any other text stays as it is.
+    Respell,
 }
 
 /// The type in which a date and a column of text are compared.
@@ -104,9 +106,9 @@ pub(crate) const TIME_BESIDE_DATE: DataType = DataType::Timestamp(TimeUnit::Micr
 /// It holds any integer or 128-bit decimal exactly, and its 256 bits have room for the sum of two.
 pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
-const UTC: &str = "+00:00";
+pub(crate) const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 23]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 24]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -132,6 +134,7 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 23]> = Lazy::new(|| {
         (F::ShiftRight, "shift_right"),
         (F::Later, "later"),
         (F::Instant, "instant"),
+        (F::Respell, "respell"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -472,20 +475,9 @@ fn days_and_rest(durations: &ArrayRef) -> Result<ArrayRef, ArrowError> {
 }
 
 fn times_or_dates(texts: &ArrayRef) -> Result<ArrayRef> {
-    let utc: Tz = UTC.parse()?;
-    let midnight =
-        |text: &str| i64::from(Date32Type::parse(text)?).checked_mul(MICROSECONDS_IN_DAY);
-    let with_seconds = |text: &str| string_to_datetime(&utc, &format!("{text}:00")).ok();
-    let read = |text: &str| match string_to_datetime(&utc, text)
-        .or_else(|cause| with_seconds(text).ok_or(cause))
-    {
-        Ok(time) => Ok(time.timestamp_micros()),
-        Err(cause) => midnight(text).ok_or(cause),
-    };
-    let texts = cast(texts, &DataType::Utf8View)?;
-    let texts = texts.as_string_view().iter().map(|text| text.map(str::trim));
-    let times = texts.map(|text| text.filter(|text| !text.is_empty()).map(read).transpose());
-    Ok(Arc::new(times.collect::<Result<TimestampMicrosecondArray, _>>()?))
+    let times: TimestampMicrosecondArray =
+        map_times(texts, |time| time.and_utc().timestamp_micros())?;
+    Ok(Arc::new(times))
 }
 
 /// Reverses the order of the negative numbers, and so is its own inverse.
@@ -559,12 +551,16 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Widen if given[0].data_type().is_temporal() => WIDE_INTERVAL,
             NumberFunction::Widen | NumberFunction::Instant => DataType::Decimal128(38, 0),
             NumberFunction::SortKey => DataType::LargeBinary,
+            NumberFunction::Respell => DataType::Utf8,
             NumberFunction::Narrow | NumberFunction::FromSortKey => given[1].data_type().clone(),
             NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
             _ => given[0].data_type().clone(),
         };
-        let is_nullable = self.function == NumberFunction::NanAsNull
-            || given.iter().any(|field| field.is_nullable());
+        let is_nullable =
+            matches!(self.function, NumberFunction::NanAsNull | NumberFunction::Respell)
+                || matches!(self.function, NumberFunction::Instant | NumberFunction::TimeOrDate)
+                    && unpacked(given[0].data_type()).is_string()
+                || given.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name, data_type, is_nullable)))
     }
 
@@ -603,7 +599,8 @@ impl ScalarUDFImpl for Callable {
             }),
             NumberFunction::Nearest => each(&nearest_doubles),
             NumberFunction::Later => return each(&|times| later(times, &second()?)),
-            NumberFunction::Instant => each(&instants),
+            NumberFunction::Instant => return each(&instants),
+            NumberFunction::Respell => return each(&respelled),
             NumberFunction::InDays => each(&days_and_rest),
             NumberFunction::SortKey => return each(&|values| to_keys(&canonical(values)?)),
             NumberFunction::FromSortKey => return each(&|keys| from_keys(keys, wanted)),

@@ -1,49 +1,54 @@
 //! The type in which times meet the texts that stand for times.
 //!
 //! DataFusion would take nanoseconds, which end in 2262, and would cut a time of day to its column's
-//! whole seconds. It would compare a VOTable's times, which are text, letter by letter.
+//! whole seconds.
 
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
-use crate::NumberFunction;
 use crate::coercion::constant_text;
-use crate::numbers::TIME_BESIDE_DATE;
+use crate::declared_times::{are_texts, is_declared, is_start, map_times};
+use crate::{NumberFunction, unpacked};
 
-/// Makes [instants](NumberFunction::Instant) of `values`, if they are times that would be compared
-/// in nanoseconds, and one of them may lie beyond the years that those hold.
-pub(crate) fn compare_far_times(values: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
-    use DataType::{Date32, Date64, Null, Timestamp};
-    let (mut has_fine, mut has_time, mut has_date, mut may_be_far) = (false, false, false, false);
-    // A constant is mostly last, and may spare asking a long sum for its type.
-    for value in values.iter().rev() {
-        match value.get_type(schema)? {
-            Timestamp(TimeUnit::Nanosecond, _) => has_fine = true,
-            Timestamp(..) => has_time = true,
-            Date32 | Date64 => has_date = true,
-            Null => {}
-            _ if let Some(text) = constant_text(value) => may_be_far |= is_far(text),
-            _ => return Ok(()),
+/// Makes [instants](NumberFunction::Instant) of `values`, which are only compared, if they are times
+/// that no one type of time is sure to hold. Each comes with the columns that it can name.
+pub fn compare_as_instants(values: &mut [(&mut Expr, &DFSchema)]) -> Result<()> {
+    if needs_instants(values)? {
+        for (value, _) in values {
+            **value = NumberFunction::Instant.call([take(*value)]);
         }
-    }
-    if !(has_fine && (has_time || has_date || may_be_far) || has_time && has_date) {
-        return Ok(());
-    }
-    for value in values {
-        if let Some(unit) = constant_text(value).map(unit_for) {
-            **value = take(*value).cast_to(&Timestamp(unit, None), schema)?;
-        }
-        **value = NumberFunction::Instant.call([take(*value)]);
     }
     Ok(())
+}
+
+/// They do if one is a declared time. So do times that would be compared in nanoseconds, if one of
+/// them may lie beyond the years that those hold.
+fn needs_instants(values: &[(&mut Expr, &DFSchema)]) -> Result<bool> {
+    use DataType::{Date32, Date64, Null, Timestamp};
+    let has_declared = values.iter().any(|(value, schema)| is_declared(value, schema));
+    let (mut has_fine, mut has_time, mut has_date, mut may_be_far) = (false, false, false, false);
+    // A constant is mostly last, and may spare asking a long sum for its type.
+    for (value, schema) in values.iter().rev() {
+        match (unpacked(&value.get_type(*schema)?), constant_text(value)) {
+            (Timestamp(TimeUnit::Nanosecond, _), _) => has_fine = true,
+            (Timestamp(..), _) => has_time = true,
+            (Date32 | Date64, _) => has_date = true,
+            (Null, _) => {}
+            (_, Some(text)) if has_declared && is_start(text) => return Ok(false),
+            (_, Some(text)) => may_be_far |= is_far(text),
+            (text, None) if has_declared && text.is_string() => {}
+            _ => return Ok(false),
+        }
+    }
+    Ok(has_declared || has_fine && (has_time || has_date || may_be_far) || has_time && has_date)
 }
 
 /// Refuses a text beside a period of pandas. It would be read as the count that the column holds.
@@ -79,15 +84,22 @@ fn is_far(time: &str) -> bool {
 }
 
 pub(crate) fn instants(times: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let tick = match times.data_type() {
-        DataType::Timestamp(unit, _) => tick_nanoseconds(*unit),
-        DataType::Date64 => tick_nanoseconds(TimeUnit::Millisecond),
-        _ => NANOSECONDS_IN_DAY,
+    let count_in = |tick: i64| {
+        let ticks = cast(times, &DataType::Int64)?;
+        let count = |ticks| i128::from(ticks) * i128::from(tick);
+        Ok(ticks.as_primitive::<Int64Type>().unary::<_, Decimal128Type>(count))
     };
-    let ticks = cast(times, &DataType::Int64)?;
-    let count = |ticks| i128::from(ticks) * i128::from(tick);
-    let counts = ticks.as_primitive::<Int64Type>().unary::<_, Decimal128Type>(count);
-    Ok(Arc::new(counts.with_data_type(DataType::Decimal128(38, 0))))
+    let counts: Result<Decimal128Array, ArrowError> = match unpacked(times.data_type()) {
+        DataType::Timestamp(unit, _) => count_in(tick_nanoseconds(*unit)),
+        DataType::Date64 => count_in(tick_nanoseconds(TimeUnit::Millisecond)),
+        text if text.is_string() => map_times(times, |time| {
+            let time = time.and_utc();
+            i128::from(time.timestamp()) * i128::from(tick_nanoseconds(TimeUnit::Second))
+                + i128::from(time.timestamp_subsec_nanos())
+        }),
+        _ => count_in(NANOSECONDS_IN_DAY),
+    };
+    Ok(Arc::new(counts?.with_data_type(DataType::Decimal128(38, 0))))
 }
 
 pub(crate) fn tick_nanoseconds(unit: TimeUnit) -> i64 {
@@ -105,11 +117,10 @@ pub(crate) fn read_texts_as_times(values: &mut [&mut Expr], schema: &DFSchema) -
         Ok(DataType::Timestamp(unit, _)) => Some(unit),
         _ => constant_text(value).map(unit_for),
     };
-    // The start of a date, such as '2024-01', is no time, but is in the right order as text.
-    let is_start = |text: &str| text.len() <= "2024-01".len();
-    let has_start = values.iter().filter_map(|value| constant_text(value)).any(is_start);
+    // A declared time that shares a column with real ones takes their type.
     for place in 0..values.len() {
-        if !has_start && is_declared_as_time(values[place], schema)? {
+        if is_declared(values[place], schema) && !are_texts(values.iter().map(|it| &**it), schema)?
+        {
             let unit = values.iter().filter_map(unit_of).fold(TimeUnit::Microsecond, Ord::max);
             *values[place] =
                 take(values[place]).cast_to(&DataType::Timestamp(unit, None), schema)?;
@@ -134,32 +145,6 @@ pub(crate) fn read_texts_as_times(values: &mut [&mut Expr], schema: &DFSchema) -
         **value = take(*value).cast_to(&wanted, schema)?;
     }
     Ok(())
-}
-
-/// The type as which a column is compared, where no constant says how fine its times must be.
-pub(crate) fn type_of_declared(field: &Field) -> DataType {
-    let xtype = field.metadata().get("xtype").map(|xtype| xtype.to_lowercase());
-    match (field.data_type(), xtype.as_deref()) {
-        (text, Some("timestamp" | "adql:timestamp")) if text.is_string() => TIME_BESIDE_DATE,
-        (other, _) => other.clone(),
-    }
-}
-
-/// Casts `value` to a time, if it is text that is declared as one.
-pub fn read_as_declared(value: &mut Expr, schema: &DFSchema) -> Result<()> {
-    if is_declared_as_time(value, schema)? {
-        *value = take(value).cast_to(&TIME_BESIDE_DATE, schema)?;
-    }
-    Ok(())
-}
-
-fn is_declared_as_time(value: &Expr, schema: &DFSchema) -> Result<bool> {
-    if !matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_))
-    {
-        return Ok(false);
-    }
-    let (_, field) = value.to_field(schema)?;
-    Ok(type_of_declared(&field) != *field.data_type())
 }
 
 /// Microseconds, which hold any year, unless the `time` has more digits.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, JoinConstraint, Result};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
@@ -16,9 +16,9 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
-    Language, coerce, coerce_with, give_comparable_types, is_short_constant, needs_sort_key,
-    read_as_declared, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
-    with_its_digits, would_be_rounded,
+    Language, coerce, coerce_with, compare_as_instants, give_comparable_types, is_short_constant,
+    keep_declared, needs_sort_key, sort_by_time, take_constants_for_dates, types_to_compare_in,
+    types_to_mix_in, with_its_digits, would_be_rounded,
 };
 
 use super::defaults::make_room_for_default;
@@ -86,13 +86,24 @@ fn settle(
     if let LogicalPlan::Join(join) = &mut operator {
         prepare_keys(join)?;
     }
-    let operator = operator.map_expressions(|mut whole| {
+    let makes_columns = matches!(
+        operator,
+        LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)
+    );
+    let mut operator = operator.map_expressions(|mut whole| {
         let name = names.save(&whole);
         frame_structs_by_groups(&mut whole, schema);
         let mut whole = coerce_with(whole, schema, &|part| arithmetic.rewrite(part, schema))?;
         make_room_for_default(&mut whole, schema)?;
-        Ok(Transformed::yes(name.restore(whole)))
+        let mut whole = name.restore(whole);
+        if makes_columns {
+            keep_declared(&mut whole, schema);
+        }
+        Ok(Transformed::yes(whole))
     })?;
+    if let LogicalPlan::Sort(sort) = &mut operator.data {
+        sort_by_time(&mut sort.expr, schema)?;
+    }
     match operator.data {
         LogicalPlan::Union(union) => settle_union(union),
         other => TypeCoercionRewriter::new(schema).coerce_plan(other)?.recompute_schema(),
@@ -120,11 +131,12 @@ fn frame_structs_by_groups(value: &mut Expr, schema: &DFSchema) {
 }
 
 /// The keys of a `USING`, an `INTERSECT` or an `EXCEPT`, which are not yet in a comparison.
-fn prepare_keys(Join { left, right, on, .. }: &mut Join) -> Result<()> {
+fn prepare_keys(Join { left, right, on, join_constraint, .. }: &mut Join) -> Result<()> {
+    // Every name has been found by now, and DataFusion takes the keys of a `USING` to be columns.
+    *join_constraint = JoinConstraint::On;
     let (left, right) = (left.schema(), right.schema());
     for (ours, theirs) in on {
-        read_as_declared(ours, left)?;
-        read_as_declared(theirs, right)?;
+        compare_as_instants(&mut [(&mut *ours, left), (&mut *theirs, right)])?;
         let wanted = types_to_compare_in(&[ours.get_type(left)?, theirs.get_type(right)?])?;
         *ours = take(ours).cast_to(&wanted[0], left)?;
         *theirs = take(theirs).cast_to(&wanted[1], right)?;
