@@ -40,8 +40,13 @@ def densities(left, right, order, shown):
             return mean
         if 4 <= len(inside) <= 50:
             few = right.filter(is_inside)
-            square = (separations(few, few, None) ** 2).sum() / (len(few) * (len(few) - 1))
-            if square > 15**2 and (area := np.pi * square / 3600**2) < gaps.sum() / 8:
+            between = separations(few, few, None)
+            square, distinct = (between**2).sum() / (len(few) * (len(few) - 1)), []
+            for row in np.argsort(theirs[is_inside]):
+                if (between[row, distinct] > min(15, np.sqrt(square) / 4)).all():
+                    distinct.append(row)
+            area = np.pi * square / 3600**2
+            if len(distinct) >= 4 and square > 15**2 and area < gaps.sum() / 8:
                 return (len(few) - 1) / area
 
         def stretch(count):
@@ -303,3 +308,44 @@ def test_fields_of_a_few_rows_are_weighed_by_their_own_density(rows, width_arcse
     errors = {"sigma": 5, "error": error, "right_error": 1e-3}
     found = skyweave.match(*sides, **errors, prior=Prior(0.5), find="best", keep="left").to_arrow()
     assert pc.mean(found["p_any"]).as_py() == pytest.approx(is_seen.mean(), abs=0.05)
+
+
+def at_arcsec(offsets):
+    ra, dec = offsets.T / 3600
+    return {"id": np.arange(len(offsets)), "ra": 40 + ra, "dec": 1 + dec}
+
+
+@pytest.mark.parametrize(("rows", "width_arcsec"), [(3, 180), (30, 10), (300, 10), (2, 30)])
+def test_a_density_that_the_rows_cannot_show_is_asked_for(sky, name, rows, width_arcsec):
+    random = np.random.default_rng(1)
+    left, right = (at_arcsec(width_arcsec * random.random((count, 2))) for count in (200, rows))
+    sky.ingest(name, right, error=1e-3)
+    asked = {"sigma": 5, "error": width_arcsec / rows**0.5 / 6}
+    for table, errors in [(right, {"right_error": 1e-3}), (name, {})]:
+        with pytest.raises(InvalidInput, match="give the density yourself"):
+            sky.match(left, table, prior=Prior(0.5), **asked, **errors).to_arrow()
+    assert sky.match(
+        left, name, prior=Prior(0.5, rows / (width_arcsec / 3600) ** 2), **asked
+    ).count()
+
+
+@pytest.mark.parametrize(("places", "detections"), [(3, 1), (1, 1), (1, 30), (3, 4)])
+def test_a_few_stars_whose_pairs_are_sure_at_any_density_need_none(places, detections):
+    random = np.random.default_rng(1)
+    centres = 100 * random.random((places, 2))
+    left, right = (random.normal(np.repeat(centres, count, 0), 0.1) for count in (1, detections))
+    asked = {"sigma": 5, "find": "best", "error": 0.1, "right_error": 0.1}
+    pairs = skyweave.match(at_arcsec(left), at_arcsec(right), prior=Prior(0.5), **asked).to_arrow()
+    assert len(pairs) == places
+    assert pc.min(pairs["p_any"]).as_py() > 0.99
+
+
+@pytest.mark.parametrize("detections", [2, 4])
+def test_two_stars_that_were_each_seen_several_times_are_no_crowded_field(detections):
+    """They are 60 arcseconds apart, in a sparse survey."""
+    random = np.random.default_rng(1)
+    first = 3600 * np.c_[np.arange(100), np.zeros(100)] + 1000 * random.random((100, 2))
+    right = random.normal(np.repeat(np.r_[first, np.add(first, [60, 0])], detections, 0), 0.1)
+    asked = {"sigma": 5, "find": "best", "error": 30, "right_error": 0.1}
+    pairs = skyweave.match(at_arcsec(first), at_arcsec(right), prior=Prior(0.5), **asked)
+    assert pc.min(pairs.to_arrow()["p_any"]).as_py() > 0.95

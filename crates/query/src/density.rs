@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use skyweave_ledger::Segment;
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, Crowding};
 
 use crate::{Plan, Side, Slice, Usage};
 
@@ -37,6 +37,19 @@ impl Plan {
                 }
             }
         }
+        widening.table_rows = self.count_right_rows(Crowding::MOST_ROWS_OF_TINY_FIELDS);
         right[0].usage = Some(Arc::new(Usage::Widened(widening)));
+    }
+
+    /// About how many right rows there are, or any number above `most` if they are more.
+    fn count_right_rows(&self, most: u64) -> u64 {
+        let (right, mut rows) = (&self.sources[Side::Right as usize], 0);
+        for segment in right.segments.iter() {
+            rows += right.estimate_rows(segment).min(segment.committed_rows().into());
+            if rows > most {
+                break;
+            }
+        }
+        rows
     }
 }

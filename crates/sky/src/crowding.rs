@@ -8,8 +8,10 @@
 use std::f64::consts::PI;
 use std::ops::RangeInclusive;
 
+use skyweave_error::{Result, invalid};
+
 use crate::probability::{SQUARE_ARCSEC_PER_SQUARE_DEGREE, square_degrees};
-use crate::{Angle, Cell, Key, Position};
+use crate::{Agreement, Angle, Cell, Key, Position};
 
 /// Narrower gaps, as between the detections of one star, say nothing of how far apart stars usually are.
 const LEAST_WIDE_GAP_ARCSEC2: f64 = 16.0;
@@ -48,6 +50,72 @@ const ROWS_OF_A_HUDDLE: RangeInclusive<usize> = 4..=50;
 /// in one pixel of about 150, and more rows far more seldom.
 const LARGEST_HUDDLE: f64 = 1.0 / 8.0;
 
+/// A table may be no more than a few tiny fields if one pixel has one in so many of its rows.
+const MOST_TINY_FIELDS: u64 = 8;
+
+/// So few rows may not show where their field ends, however far apart they are.
+const MOST_ROWS_OF_A_FEW: usize = 12;
+
+/// The detections of one star are two errors apart, by their mean square. These are a little more.
+const ERRORS_ACROSS_ONE_STAR: f64 = 3.0;
+
+/// A probability is unknown if it changes by more than this with the size of the field.
+const MOST_DOUBT: f64 = 0.25;
+
+/// How far apart some rows are.
+#[derive(Clone, Copy, Debug)]
+pub struct Spread {
+    rows: usize,
+    /// The mean square of their separations.
+    square_arcsec2: f64,
+}
+
+impl Spread {
+    /// That of two `keys` or more. A sample stands for many.
+    fn of(keys: &[Key]) -> Option<Self> {
+        let step = keys.len().div_ceil(*ROWS_OF_A_HUDDLE.end()).max(1);
+        let places = Vec::from_iter(keys.iter().step_by(step).map(|&key| place(key)));
+        let rows = Some(places.len()).filter(|&rows| rows > 1)?;
+        let pairs = (0..rows).flat_map(|one| (0..one).map(move |other| (one, other)));
+        let squares =
+            pairs.map(|(one, other)| places[one].separation(places[other]).arcsec().powi(2));
+        let square_arcsec2 = squares.sum::<f64>() / (rows * (rows - 1) / 2) as f64;
+        Some(Self { rows: keys.len(), square_arcsec2 })
+    }
+
+    /// A disc's area is π times the mean square of the distances between its points.
+    fn square_degrees(self) -> f64 {
+        PI * self.square_arcsec2 / SQUARE_ARCSEC_PER_SQUARE_DEGREE
+    }
+
+    fn could_be_one_star(self) -> bool {
+        self.square_arcsec2 <= NEAREST_NEIGHBOUR_ARCSEC.powi(2)
+    }
+
+    /// The rows per square degree, if their field ends where they do.
+    pub fn density(self) -> f64 {
+        (self.rows - 1) as f64 / self.square_degrees()
+    }
+
+    /// Succeeds if it hardly matters to a left row where the field ends. Its `p_any` is `measured`,
+    /// or else `if_tiny`, and its likeliest candidate has this `agreement`.
+    pub fn check_is_harmless(
+        self,
+        agreement: Agreement,
+        measured: f64,
+        if_tiny: f64,
+    ) -> Result<()> {
+        let is_one_star = self.square_arcsec2 <= ERRORS_ACROSS_ONE_STAR.powi(2) * agreement.area;
+        if is_one_star || measured - if_tiny <= MOST_DOUBT {
+            return Ok(());
+        }
+        Err(invalid!(
+            "the prior cannot measure a density, because the right table's rows are too few or too close together to show how much sky was observed: a probability is {measured:.2} if {} of them are all that their pixel has, and {if_tiny:.2} if their field ends where they do; give the density yourself, as the right rows per square degree of the field",
+            self.rows
+        ))
+    }
+}
+
 /// How the rows of one pixel are spread.
 pub struct Crowding {
     /// The pixel's first key, those of its rows in order, and its end.
@@ -60,6 +128,9 @@ pub struct Crowding {
 }
 
 impl Crowding {
+    /// A table with more rows is taken for a survey, and never for [tiny fields](Self::tiny_field).
+    pub const MOST_ROWS_OF_TINY_FIELDS: u64 = 4000;
+
     /// That of the rows with these `keys`, which are all in `pixel`.
     pub fn of(pixel: Cell, keys: impl IntoIterator<Item = Key>) -> Self {
         let ends = pixel.keys();
@@ -73,6 +144,18 @@ impl Crowding {
         let mut crowding = Self { edges, wide, has_holes: false, huddle };
         crowding.has_holes = !crowding.holes(&crowding.wide, MEDIANS_PER_SURE_HOLE).is_empty();
         crowding
+    }
+
+    /// The spread of the rows, if they may be a field that is too small to be measured.
+    ///
+    /// By themselves they look just like a sparse survey's, or like one star's detections. But a
+    /// survey has many pixels, and so its table would have far more than these `table_rows`.
+    pub fn tiny_field(&self, table_rows: u64) -> Option<Spread> {
+        let keys = &self.edges[1..self.edges.len() - 1];
+        let most_rows = Self::MOST_ROWS_OF_TINY_FIELDS.min(MOST_TINY_FIELDS * keys.len() as u64);
+        let spread =
+            (self.huddle.is_none() && table_rows <= most_rows).then(|| Spread::of(keys))??;
+        (spread.rows <= MOST_ROWS_OF_A_FEW || spread.could_be_one_star()).then_some(spread)
     }
 
     /// The rows per square degree around `key`.
@@ -145,17 +228,25 @@ fn density(gaps: usize, keys: u64) -> f64 {
     gaps as f64 / (keys as f64 * square_degrees(Cell::DEEPEST_ORDER))
 }
 
-/// A disc's area is π times the mean square of the distances between its points.
 fn density_of_huddle(pixel: Cell, keys: &[Key]) -> Option<f64> {
-    let rows = Some(keys.len()).filter(|rows| ROWS_OF_A_HUDDLE.contains(rows))?;
-    let places = Vec::from_iter(keys.iter().map(|&key| place(key)));
-    let pairs = (0..rows).flat_map(|one| (0..one).map(move |other| (one, other)));
-    let squares = pairs.map(|(one, other)| places[one].separation(places[other]).arcsec().powi(2));
-    let mean_square = squares.sum::<f64>() / (rows * (rows - 1) / 2) as f64;
-    let area = PI * mean_square / SQUARE_ARCSEC_PER_SQUARE_DEGREE;
-    let is_huddle = mean_square > NEAREST_NEIGHBOUR_ARCSEC.powi(2)
-        && area < LARGEST_HUDDLE * square_degrees(pixel.order());
-    is_huddle.then(|| (rows - 1) as f64 / area)
+    let spread = ROWS_OF_A_HUDDLE.contains(&keys.len()).then(|| Spread::of(keys))??;
+    let is_huddle = !spread.could_be_one_star()
+        && spread.square_degrees() < LARGEST_HUDDLE * square_degrees(pixel.order())
+        && count_stars(keys, spread) >= *ROWS_OF_A_HUDDLE.start();
+    is_huddle.then(|| spread.density())
+}
+
+/// A row that is close to an earlier star, even for rows of this `spread`, is another detection of it.
+fn count_stars(keys: &[Key], spread: Spread) -> usize {
+    let close =
+        Angle::from_arcsec(NEAREST_NEIGHBOUR_ARCSEC.min(spread.square_arcsec2.sqrt() / 4.0));
+    let mut stars = Vec::<Position>::new();
+    for here in keys.iter().map(|&key| place(key)) {
+        if stars.iter().all(|star| star.separation(here) > close) {
+            stars.push(here);
+        }
+    }
+    stars.len()
 }
 
 fn place(key: Key) -> Position {

@@ -39,7 +39,7 @@ pub use angle::{Angle, Radius};
 pub use astrometry::{Astrometry, Extent, Quantity, YEARS, are_all_within};
 pub use cell::{Cell, EVERY_KEY, Key};
 pub use covariance::Agreement;
-pub use crowding::Crowding;
+pub use crowding::{Crowding, Spread};
 pub use extremes::{Extremes, MOST_OUTLIERS, Outliers};
 pub use keys::keys_of;
 pub use margin::{margin_copies, rows_near};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Float64Array};
 use skyweave_error::Result;
 use skyweave_sky::join::{MOST_MEASURED, Neighbour, RunRow};
-use skyweave_sky::{Angle, Cell, Crowding, Key, Prior, rows_in};
+use skyweave_sky::{Agreement, Angle, Cell, Crowding, Key, Prior, Spread, rows_in};
 
 use super::nearest::{Ranked, Row};
 use super::{Effort, Job, halves};
@@ -18,7 +18,7 @@ const CANDIDATES_PER_PIECE: usize = 1 << 18;
 struct Candidate {
     row: u32,
     partner: Neighbour,
-    sigma: f64,
+    agreement: Agreement,
     log_likelihood: f64,
     /// It is not if a self-match has the pair the other way round. It is weighed all the same.
     is_given: bool,
@@ -118,9 +118,9 @@ impl Job<'_> {
                     let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
                     let at = RunRow { run, row: pairs.searched[pair] };
                     let agreement = comparison.agreement(sides, [row, at.row], separation);
-                    let (sigma, log_likelihood) = (agreement.sigma, agreement.log_likelihood());
+                    let log_likelihood = agreement.log_likelihood();
                     let (partner, is_given) = (Neighbour { separation, at }, are_given[pair]);
-                    Candidate { row, partner, sigma, log_likelihood, is_given }
+                    Candidate { row, partner, agreement, log_likelihood, is_given }
                 }));
                 (done, measured) = (pairs.rows_done, measured + pairs.measured);
                 if all.len() >= CANDIDATES_PER_PIECE {
@@ -165,7 +165,13 @@ impl Job<'_> {
             }
             chances.clear();
             chances.extend(own.iter().map(|candidate| candidate.log_likelihood));
-            let p_any = prior.weigh(&mut chances, densities.next().unwrap_or_default());
+            let (density, tiny_field) = densities.next().unwrap_or_default();
+            let if_tiny =
+                tiny_field.map(|it| (it, prior.weigh(&mut chances.clone(), it.density())));
+            let p_any = prior.weigh(&mut chances, density);
+            if let Some((field, if_tiny)) = if_tiny {
+                field.check_is_harmless(own[0].agreement, p_any, if_tiny)?;
+            }
             let mut each = own.iter().zip(&chances);
             if join.find == Find::Best {
                 let tied = (0..own.len())
@@ -175,20 +181,28 @@ impl Job<'_> {
                 each = own[best..=best].iter().zip(&chances[best..]);
             }
             for (candidate, &p_match) in each.filter(|(candidate, _)| candidate.is_given) {
-                weighed.push((row, Some(candidate.partner)), [candidate.sigma, p_match, p_any]);
+                weighed.push(
+                    (row, Some(candidate.partner)),
+                    [candidate.agreement.sigma, p_match, p_any],
+                );
             }
         }
         right.failure.get().cloned().map_or(Ok(weighed), Err)
     }
 
-    /// The right rows per square degree around each left row that has `candidates`, in order.
-    fn densities(&self, candidates: &[Candidate], prior: &Prior) -> Result<Vec<f64>> {
+    /// The right rows per square degree around each left row that has `candidates`, in order. With
+    /// each comes the spread of those rows, if they may be a field too tiny to be measured.
+    fn densities(
+        &self,
+        candidates: &[Candidate],
+        prior: &Prior,
+    ) -> Result<Vec<(f64, Option<Spread>)>> {
         let left = self.left.points();
         let rows = candidates.chunk_by(|a, b| a.row == b.row);
         let keys = Vec::from_iter(rows.map(|own| left.keys[own[0].row as usize]));
         let pixel_of = |key: &Key| Cell::containing(*key, prior.order);
         let (None, Some(first)) = (prior.density, keys.first().map(pixel_of)) else {
-            return Ok(vec![prior.density.unwrap_or_default(); keys.len()]);
+            return Ok(vec![(prior.density.unwrap_or_default(), None); keys.len()]);
         };
         let slices = self.right.slices.iter().enumerate();
         let counted = slices.filter(|(_, slice)| slice.usage.as_deref() == Some(&Usage::Counted));
@@ -204,10 +218,11 @@ impl Job<'_> {
             });
             if prior.looks_for_holes() {
                 let crowding = Crowding::of(pixel, inside);
-                densities.extend(keys.iter().map(|&key| crowding.density_at(key)));
+                let tiny_field = crowding.tiny_field(self.widening()?.table_rows);
+                densities.extend(keys.iter().map(|&key| (crowding.density_at(key), tiny_field)));
             } else {
                 densities.extend(repeat_n(
-                    prior.mean_density(known + inside.count() as u64),
+                    (prior.mean_density(known + inside.count() as u64), None),
                     keys.len(),
                 ));
             }
