@@ -10,6 +10,8 @@ And in FITS, VOTable and ECSV, a partner whose id is the empty text was taken fo
 **Fix.** A group that nobody claims is now split at its borderline pairs, in each way in turn, until its parts are all claimed. Every format's empty id is text if its row has a separation.
 
 **What remains.** The search doubles with each pair, so it leaves out only the first 16 of a group, and fewer of a large one. It does not go back on its choice for an earlier group. It never accepts a wrong answer.
+To try every choice is a partition problem, for which no quick way is known. So a later fix changed the verdict: groups are called wrong only if some group fails under every choice, and otherwise
+`verify` says that it cannot decide, and gives the remedy. A pair whose ids are each in just one claimed group needs no search, so that never happens unless ids repeat.
 In a file with no `sep_arcsec`, an empty id and no partner are the same bytes, so no fix is possible.
 
 **Test.** `crates/reference/tests/groups.rs`, and `test_verify_tells_an_empty_id_in_a_csv_from_a_missing_partner` in `tests/files/test_meanings.py`.

@@ -53,6 +53,9 @@ pub struct GroupReport {
     pub groups: usize,
     /// How many pairs rounding could put in or leave out. Their rows may be linked or not.
     pub borderline: usize,
+    /// Whether the mistakes may all be the reference's own, for it could not try every choice of
+    /// those pairs. That takes rows that share an id.
+    pub is_undecided: bool,
     /// True groups that were not claimed.
     pub missing: Mistakes<String>,
     /// Claimed groups that are not true.
@@ -64,8 +67,24 @@ pub struct GroupReport {
 /// A catalog and an id, which is all that an answer tells of a row. Several rows may have the same.
 type Name<'a> = (&'a str, &'a Id);
 
-/// Each row's partners, and whether each is surely within the radius.
+/// Each row's partners, and whether each is surely in its group.
 type Links = Vec<Vec<(usize, bool)>>;
+
+/// How many groups there are of each list of names.
+type Counts<'a> = HashMap<Vec<Name<'a>>, usize>;
+
+fn are_among<'a>(claimed: &Counts<'a>, wanted: &Counts<'a>) -> bool {
+    wanted.iter().all(|(names, count)| claimed.get(names) >= Some(count))
+}
+
+/// Takes the `wanted` groups from those that are `claimed`, if they are all there.
+fn take<'a>(claimed: &mut Counts<'a>, wanted: Counts<'a>) -> bool {
+    let are_claimed = are_among(claimed, &wanted);
+    for (names, count) in wanted.into_iter().filter(|_| are_claimed) {
+        claimed.entry(names).and_modify(|left| *left -= count);
+    }
+    are_claimed
+}
 
 impl Membership {
     fn name(&self) -> Name<'_> {
@@ -78,10 +97,12 @@ impl<'a> Grouping<'a> {
     pub fn check(&self, claims: &'a [Membership]) -> GroupReport {
         let (links, borderline) = self.links(claims);
         let mut unclaimed = BTreeMap::<_, usize>::new();
-        for rows in self.groups_most_like(claims, &links) {
+        let (groups, is_undecided) = self.groups_most_like(claims, &links);
+        for rows in groups {
             *unclaimed.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
         }
-        let mut report = GroupReport { rows: claims.len(), borderline, ..GroupReport::default() };
+        let mut report =
+            GroupReport { rows: claims.len(), borderline, is_undecided, ..GroupReport::default() };
         let mut claims = Vec::from_iter(claims);
         claims.par_sort_unstable_by_key(|&claim| &claim.group_id);
         for group in claims.chunk_by(|one, other| one.group_id == other.group_id) {
@@ -107,36 +128,43 @@ impl<'a> Grouping<'a> {
 
     /// The components of the `links`. A claimed group may have had only the names of a borderline
     /// pair, and not its rows. So a component that is not claimed is split at such pairs, if its parts are.
-    fn groups_most_like(&self, claims: &'a [Membership], links: &Links) -> Vec<Vec<usize>> {
+    ///
+    /// It also says whether a choice of pairs that was not tried might give just the claimed groups.
+    fn groups_most_like(&self, claims: &'a [Membership], links: &Links) -> (Vec<Vec<usize>>, bool) {
         let is_sure = |rows: &Vec<usize>| rows.iter().flat_map(|&row| &links[row]).all(|it| it.1);
         let (mut groups, doubtful): (Vec<_>, Vec<_>) = components(links).partition(is_sure);
         if doubtful.is_empty() {
-            return groups;
+            return (groups, false);
         }
-        let (mut members, mut claimed) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, usize>::new());
+        let (mut members, mut claimed) = (HashMap::<_, Vec<_>>::new(), Counts::new());
         for claim in claims {
             members.entry(&claim.group_id).or_default().push(claim.name());
         }
         for names in members.into_values() {
             *claimed.entry(sorted(names.into_iter())).or_default() += 1;
         }
-        let mut take_claims = |parts: &[Vec<usize>]| {
-            let mut wanted = HashMap::<_, usize>::new();
+        let names_of = |parts: &[Vec<usize>]| {
+            let mut counts = Counts::new();
             for rows in parts {
-                *wanted.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
+                *counts.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
             }
-            let are_claimed = wanted.iter().all(|(names, count)| claimed.get(names) >= Some(count));
-            for (names, count) in wanted.into_iter().filter(|_| are_claimed) {
-                claimed.entry(names).and_modify(|left| *left -= count);
-            }
-            are_claimed
+            counts
         };
-        groups.chunks(1).for_each(|group| _ = take_claims(group));
+        let sure = groups.chunks(1).filter(|group| !take(&mut claimed, names_of(group)));
+        let (mut is_wrong, mut is_open, for_all) = (sure.count() > 0, false, claimed.clone());
         for rows in doubtful {
-            let parts = ways_to_split(&rows, links).find(|parts| take_claims(parts));
+            let ((mut ways, are_all), mut fits_alone) = (ways_to_split(&rows, links), false);
+            let parts = ways.find(|parts| {
+                let wanted = names_of(parts);
+                fits_alone |= are_among(&for_all, &wanted);
+                take(&mut claimed, wanted)
+            });
+            drop(ways);
+            is_open |= parts.is_none();
+            is_wrong |= are_all && !fits_alone;
             groups.extend(parts.unwrap_or_else(|| vec![rows]));
         }
-        groups
+        (groups, is_open && !is_wrong)
     }
 
     /// Each row's partners, and the number of borderline pairs. Those count if a claimed group has both ends.
@@ -168,6 +196,9 @@ impl<'a> Grouping<'a> {
         let mut links = vec![Vec::new(); self.rows.len()];
         for &([one, other], is_sure) in &pairs {
             if is_sure || !groups_of[&self.name(one)].is_disjoint(&groups_of[&self.name(other)]) {
+                // If each name is in only one claimed group, the pair is in that or the claims are wrong.
+                let is_sure = is_sure
+                    || [one, other].iter().all(|&row| groups_of[&self.name(row)].len() == 1);
                 links[one].push((other, is_sure));
                 links[other].push((one, is_sure));
             }
@@ -177,13 +208,16 @@ impl<'a> Grouping<'a> {
 }
 
 /// The parts of a component without each choice of its borderline pairs. The first leaves it whole.
-fn ways_to_split(rows: &[usize], links: &Links) -> impl Iterator<Item = Vec<Vec<usize>>> {
+/// It also says whether those are all the choices.
+fn ways_to_split(rows: &[usize], links: &Links) -> (impl Iterator<Item = Vec<Vec<usize>>>, bool) {
     let places: HashMap<usize, usize> = rows.iter().copied().zip(0..).collect();
     let pairs = rows.iter().flat_map(|&row| links[row].iter().map(move |&link| (row, link)));
     let doubtful = pairs.filter(|&(row, (other, is_sure))| !is_sure && row < other);
-    let doubtful = doubtful.map(|(row, (other, _))| (row, other)).take(MOST_PAIRS_IN_DOUBT);
-    let bits: HashMap<_, u32> = doubtful.zip(0..).collect();
-    (0..1_u32 << bits.len()).take((MOST_ROWS_TRIED / rows.len()).max(2)).map(move |left_out| {
+    let mut doubtful = doubtful.map(|(row, (other, _))| (row, other));
+    let bits: HashMap<_, u32> = doubtful.by_ref().take(MOST_PAIRS_IN_DOUBT).zip(0..).collect();
+    let (choices, most) = (1_usize << bits.len(), (MOST_ROWS_TRIED / rows.len()).max(2));
+    let are_all = doubtful.next().is_none() && choices <= most;
+    let ways = (0..choices.min(most)).map(move |left_out| {
         let kept = |&row: &usize| {
             let is_kept = |other: usize| {
                 bits.get(&(row.min(other), row.max(other)))
@@ -194,7 +228,8 @@ fn ways_to_split(rows: &[usize], links: &Links) -> impl Iterator<Item = Vec<Vec<
         };
         let kept: Links = rows.iter().map(kept).collect();
         components(&kept).map(|part| part.into_iter().map(|place| rows[place]).collect()).collect()
-    })
+    });
+    (ways, are_all)
 }
 
 /// The rows of each connected component, by a search in breadth.

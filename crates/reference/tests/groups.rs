@@ -1,6 +1,6 @@
 //! Claimed groups are judged rightly where a pair lies at the very radius and ids repeat.
 
-use skyweave_reference::{Grouping, Membership, Source};
+use skyweave_reference::{GroupReport, Grouping, Membership, Source};
 
 /// Two rows are close together, and two more with the same ids are just the radius apart.
 fn is_correct(group_ids: [i32; 4]) -> bool {
@@ -24,4 +24,29 @@ fn a_pair_at_the_radius_may_be_left_out_though_another_group_has_its_ids() {
     for wrong in [[0, 1, 2, 3], [0, 0, 0, 0], [0, 0, 0, 1], [0, 1, 0, 1]] {
         assert!(!is_correct(wrong), "{wrong:?}");
     }
+}
+
+/// The report on a line of rows that are each just the radius from the next.
+fn judge_line(ids: impl Fn(i32) -> i32, group_ids: impl Fn(i32) -> i32) -> GroupReport {
+    let rows =
+        Vec::from_iter((0..40).map(|row| Source::new(ids(row), 10.0, f64::from(row) / 3600.0)));
+    let claim = |(row, number): (&Source, i32)| Membership {
+        catalog: "stars".into(),
+        id: row.id.clone(),
+        group_id: group_ids(number).into(),
+        group_size: None,
+    };
+    let claims = Vec::from_iter(rows.iter().zip(0..).map(claim));
+    Grouping { rows: &rows, catalogs: &["stars"; 40], radius_arcsec: 1.0, motion: None }
+        .check(&claims)
+}
+
+#[test]
+fn groups_are_called_wrong_only_if_no_choice_of_borderline_pairs_gives_them() {
+    let twos = judge_line(|row| row % 2, |row| row / 2);
+    assert!(twos.is_undecided && !twos.is_correct());
+    assert!(judge_line(|row| row, |row| row / 2).is_correct());
+    assert!(judge_line(|row| row % 2, |_| 0).is_correct());
+    let with_a_stranger = judge_line(|row| row, |row| i32::from(row >= 30 && row != 39));
+    assert!(!with_a_stranger.is_undecided && !with_a_stranger.is_correct());
 }

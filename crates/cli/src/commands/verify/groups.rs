@@ -64,6 +64,11 @@ impl Groups {
                 (grouping.radius.angle().arcsec(), year.map(|year| (year, &stars[..])));
             Ok(Grouping { rows: &rows, catalogs: &catalogs, radius_arcsec, motion }.check(&claims))
         })?;
+        if report.is_undecided {
+            return Err(invalid!(
+                "these groups can be neither confirmed nor refuted, because rows that share an id have too many pairs at the very radius, which rounding may put in or leave out; group and verify with a slightly different radius, or give each row its own id"
+            ));
+        }
         terminal::print(&report)?;
         watch.summarize(format_args!("checked {}", terminal::rows(report.rows as u64)));
         Ok(report.is_correct())
