@@ -5,8 +5,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import requests
 
+import skyweave
 from tests.local_cluster import eventually
+from tests.skies import crowds
+from tests.web.sites import serve
 
 # A catalog's columns are looked up before this file is read, and its version is pinned afterwards.
 TARGETS = "ra,dec\n10.0,20.0\n" + "200.5,-30.5\n" * 100_000
@@ -50,3 +54,17 @@ def magnitudes_beside_a_widening(site, catalog, ask):
 def test_a_new_rows_value_is_never_cut_to_the_old_type(anonymous, name, ask):
     for _ in range(6):
         assert magnitudes_beside_a_widening(anonymous, name, ask) - {19.75} == {18}
+
+
+def test_the_map_by_cells_leaves_out_retracted_rows_that_have_been_merged(tmp_path):
+    with skyweave.open(tmp_path / "store") as sky:
+        for number in range(40):
+            sky.ingest("seen", crowds(number, 300, 1000 * number), key=str(number))
+    with skyweave.open(tmp_path / "store") as sky:
+        sky.ingest("other", crowds(0))
+        for key in "3458":
+            sky.retract("seen", key)
+        rows = sky.search("seen").count()
+    with serve(tmp_path / "store", "--anonymous-read") as served:
+        cells = requests.get(f"{served['http']}/console/cells?catalog=seen").json()
+    assert sum(cells["rows"]) == pytest.approx(rows)

@@ -155,16 +155,33 @@ fn homes(catalog: &Catalog) -> impl Iterator<Item = &Segment> {
     catalog.segments.iter().filter(move |segment| segment.home_rows > 0 && !is_retracted(segment))
 }
 
+/// The ledger knows how many rows are retracted, but not which merged segment has them. So those that
+/// may have some share the rows that the others leave.
+fn rows_shown_by_segment(catalog: &Catalog) -> impl Iterator<Item = (&Segment, f64)> {
+    let latest = catalog.at(catalog.last_changed());
+    let (mut whole, mut mixed) = (Vec::new(), Vec::new());
+    for segment in homes(catalog) {
+        let sized = (segment, f64::from(segment.committed_rows()));
+        match latest.retracted_among(segment.versions)[..] {
+            [] => whole.push(sized),
+            [gone] if gone.shared_with(segment.versions) == Some(segment.versions) => {}
+            _ => mixed.push(sized),
+        }
+    }
+    let sum = |sized: &[(&Segment, f64)]| sized.iter().map(|(_, rows)| rows).sum::<f64>();
+    let share = (shown_rows(catalog) as f64 - sum(&whole)).max(0.0) / sum(&mixed).max(1.0);
+    whole.into_iter().chain(mixed.into_iter().map(move |(segment, rows)| (segment, rows * share)))
+}
+
 fn density(state: &State, name: &str) -> Result<Density> {
     let catalog = state.catalogs.at(name, state.version())?;
     catalog.check_has_positions()?;
     let mut totals: BTreeMap<Cell, f32> = BTreeMap::new();
-    for segment in homes(catalog) {
+    for (segment, rows) in rows_shown_by_segment(catalog) {
         for &home in segment.homes() {
             // The footprint of a log segment may be finer than the tiling.
             let whole = home.min(state.tiling.home(home.keys().start));
-            *totals.entry(whole).or_default() +=
-                segment.committed_rows() as f32 / segment.homes().len() as f32;
+            *totals.entry(whole).or_default() += rows as f32 / segment.homes().len() as f32;
         }
     }
     let cells: Vec<Cell> = state.tiling.cells(|_| true).collect();
