@@ -19,15 +19,12 @@ A fix that has no such paragraph has been checked only by its author and its tes
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
 - [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
-- [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [A remark that gives two columns one unit reaches only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
-- [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
 - [A store that two processes keep open frees nothing](bug-shared_store_frees_nothing.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
@@ -511,6 +508,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The console showed no saved table, and had three small flaws](bug-console_lacks_saved_tables.md)
 - [`verify` could call a right answer wrong](bug-verify_calls_right_groups_wrong.md)
 - [The root of a negative variance paired a row with its neighbours only](bug-negative_variance_loses_far_pairs.md)
+- [Times that are declared in text lost their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
+- [Counting a join on a declared time could be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
+- [A prior was too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
+- [Two stars that were each seen twice passed for a small field](bug-repeated_detections_pass_for_a_small_field.md)
+- [The console's map by cell counted retracted rows](bug-map_by_cell_counts_retracted_rows.md)
+- [A pile of rows costs the square of their number, but is bounded](bug-piles_cost_the_square_of_their_rows.md)
 - [A result could differ when it was read again](bug-result_differs_when_read_again.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
@@ -896,6 +899,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Old rows are weighed before they are converted](0530-old-rows-are-weighed-before-they-are-converted.md)
 - [A condition's names are bound first, and its terms guard each other](0531-names-are-bound-before-terms-are-placed.md)
 - [A prior leaves out the sky that was not observed](0532-the-density-of-a-small-field.md)
+- [Declared times stay text](0660-declared-times-stay-text.md)
+- [A density that cannot be measured is asked for](0661-a-density-that-cannot-be-measured.md)
 - [A result reads the same twice](0600-a-result-reads-the-same-twice.md)
 - [Reading a table as its writer meant it](0540-reading-a-table-as-it-was-meant.md)
 - [Real files, against astropy's reading](0590-real-files-against-astropy.md)

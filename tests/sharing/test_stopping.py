@@ -13,7 +13,15 @@ import pytest
 
 import skyweave
 from tests.local_cluster import eventually
-from tests.sharing.crowd import ENDLESS_ARCSEC, are_nodes_idle, crowded, endless, stalled
+from tests.sharing.crowd import (
+    ENDLESS_ARCSEC,
+    are_nodes_idle,
+    crowded,
+    endless,
+    own_mib,
+    processor_seconds,
+    stalled,
+)
 from tests.skies import all_sky
 
 COUNTER = f"""
@@ -59,6 +67,33 @@ def test_a_client_that_is_interrupted_killed_or_frozen_leaves_no_work(cluster, s
     with counting(cluster, sky) as client:
         client.send_signal(blow)
         eventually(lambda: not sky.queries() and are_nodes_idle(cluster))
+
+
+@pytest.mark.parametrize("find", ["nearest", "best", "groups"])
+def test_work_on_a_pile_that_gives_few_rows_takes_little_memory_and_ends_with_its_caller(
+    cluster, sky, name, find
+):
+    """Each of these goes through all the crowd's pairs, which would fill terabytes."""
+    rows, prior = sky.search("crowd").to_arrow(), skyweave.Prior(0.5) if find == "best" else None
+    sky.ingest(name, rows, error=3)
+    pile = (
+        sky.group(name, ENDLESS_ARCSEC)
+        if find == "groups"
+        else sky.match(name, name, sigma=3, find=find, prior=prior)
+    )
+    servers = cluster.processes(role="node") + cluster.processes(role="gateway")
+    with ThreadPoolExecutor() as threads:
+        answer = threads.submit(pile.to_arrow, timeout=120)
+        eventually(lambda: answer.done() or sky.queries())
+        before = sum(map(processor_seconds, servers))
+        eventually(lambda: answer.done() or sum(map(processor_seconds, servers)) > before + 6)
+        most_mib = max(map(own_mib, servers))
+        for query in sky.queries():
+            sky.cancel(query.id)
+        with pytest.raises(skyweave.Cancelled):
+            answer.result()
+    assert most_mib < 1536
+    eventually(lambda: not sky.queries() and are_nodes_idle(cluster))
 
 
 def test_dropping_an_iterator_ends_its_query(sky):
