@@ -189,6 +189,12 @@ def _to_arrow(
     if isinstance(table, pa.RecordBatch):
         return pa.Table.from_batches([table])
     if isinstance(table, Result):
+        if table.missing:
+            raise InvalidInput(
+                f"{argument} is a partial result, and what is made from it would not say what it "
+                "lacks; ask for it again once all is reachable, or pass its to_arrow() to do "
+                "without the missing sky"
+            )
         # Through Arrow's C interface, its errors would keep their words but lose their kinds.
         return pa.RecordBatchReader.from_batches(table.schema, table.batches())
     if is_instance(table, "pandas", "DataFrame"):

@@ -167,6 +167,21 @@ def test_a_partial_answer_lacks_exactly_what_it_says_is_missing(damaged):
     assert pairs.count() == len(expected)
 
 
+def test_a_partial_answer_is_not_taken_for_a_whole_table(damaged):
+    pairs = damaged.match("left", "right", 3, columns=["left.ra", "left.dec"], allow_partial=True)
+    roles, star = {"id": "left_id", "ra": "left_ra", "dec": "left_dec"}, LEFT[:1]
+    for use in (
+        lambda table: damaged.sql("SELECT * FROM t", tables={"t": table}).count(),
+        lambda table: damaged.match(table, star, 1, find="nearest", keep="left", **roles).count(),
+        lambda table: damaged.ingest("copy", table, **roles).rows,
+    ):
+        with pytest.raises(skyweave.InvalidInput, match=r"partial result.*to_arrow"):
+            use(pairs)
+        assert use(pairs.to_arrow()) == pairs.count() > 0
+    whole = damaged.search("copy", allow_partial=True)
+    assert damaged.sql("SELECT * FROM t", tables={"t": whole}).count() == pairs.count()
+
+
 @pytest.mark.parametrize("how", ["overwritten", "emptied"])
 def test_damage_after_a_first_read_is_an_error_and_spares_what_was_read(tmp_path, how):
     with skyweave.open(tmp_path) as sky:
