@@ -9,13 +9,13 @@
 **Fix.** Numbers of several widths get that mark too. Codes of one width sort rightly, so they only note their width. A comparison of two widths is refused, and a later batch of another width marks the column.
 Making numbers of them all was the other choice, but `007` would become the same as `7`, and stored catalogs would clash with their next file.
 
-A catalog does not know the width of its integers, only whether some batch had several. So it cannot tell `1200` and then `009` from `1001` and then `0930`, which is a sound column of times.
-That case is still open.
+At first a catalog knew only whether some batch of its integers had several widths, and guessed that the others had the width of the codes that came later. So `10` and `99`, and then `007`, sorted by letters.
+It now notes the one width that all of them have, in spare values of the byte that says what a column has held. If that is unknown, as in an earlier release's catalog, the column is marked when it becomes text.
+Marking it always would have refused `1001` and then `0930`, which is a sound column of times.
 
 **Tests.** `test_numbers_of_several_widths_are_not_put_in_order_as_text` and `test_codes_are_compared_only_with_codes_of_their_width`, in [`test_mixed_columns.py`](../tests/files/test_mixed_columns.py).
 
 **Cost.** To order such a column by its characters needs `as_text` or a cast.
 
-**The open case** is shown by [`padded_numbers_sort_by_letters.py`](../tests/known_issues/padded_numbers_sort_by_letters.py), which is expected to fail.
-
 **Independent check.** The cast that the refusal advises did not help if it was selected and then sorted by its name, because a cast keeps its operand's marks. The guard now follows such a column back to its cast.
+A second check found that a key which is written twice in `GROUP BY` lent its cast to the next column. `test_a_key_that_is_written_twice_lends_its_cast_to_no_other` shows it.

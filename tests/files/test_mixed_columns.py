@@ -70,6 +70,12 @@ def test_it_can_be_read_and_each_remedy_works(store, path):
         [("009", "950"), ("1200",)],
         [("009", "950"), ("010", "1200")],
         [("950", "1200"), ("009",)],
+        [("1200",), ("009", "950")],
+        [("10", "99"), ("007", "108")],
+        [("1", "9"), ("01", "10")],
+        [("98", "99"), ("100", "101"), ("007", "008")],
+        [("100", "101"), ("98", "99"), ("100", ""), ("007", "008")],
+        [("-12",), ("-3",), ("007",)],
     ],
 )
 def test_numbers_of_several_widths_are_not_put_in_order_as_text(sky, name, tmp_path, files):
@@ -80,7 +86,9 @@ def test_numbers_of_several_widths_are_not_put_in_order_as_text(sky, name, tmp_p
     ):
         sky.sql(f"SELECT max(n) FROM {name}").to_arrow()
     most = sky.sql(f"SELECT max(CAST(n AS DOUBLE)) AS n FROM {name}").to_arrow()
-    assert most["n"].to_pylist() == [max(int(field) for fields in files for field in fields)]
+    assert most["n"].to_pylist() == [
+        max(int(field) for fields in files for field in fields if field)
+    ]
 
 
 def test_codes_are_compared_only_with_codes_of_their_width(select, tmp_path):
@@ -106,3 +114,21 @@ def test_a_cast_to_text_lifts_the_refusal_wherever_it_stands(sky, name, tmp_path
     assert found["f"].to_pylist() == ["007", "10", "9"]
     with pytest.raises(skyweave.InvalidInput, match="kept as they were written"):
         sky.sql(form.format(f"SELECT n AS f FROM {name}")).to_arrow()
+
+
+def test_a_catalog_remembers_the_one_width_of_its_integers(tmp_path):
+    for fields in [("1001", "2359"), ("",), ("1130",), ("0930",)]:
+        with skyweave.open(tmp_path / "sky") as sky:
+            send_as_csv(sky, "t", tmp_path / "a.csv", *fields)
+            least = sky.sql("SELECT min(n) FROM t").to_arrow()[0][0].as_py()
+    assert least == "0930"
+
+
+def test_a_key_that_is_written_twice_lends_its_cast_to_no_other(store, tmp_path):
+    (path := tmp_path / "a.csv").write_text("m,n\n9,9\n007,007\n10,10\n")
+    text = "SELECT CAST(m AS TEXT) c, n FROM u GROUP BY {} ORDER BY {}"
+    for keys in "1, 1, 2", "2, 2, 1":
+        with pytest.raises(skyweave.InvalidInput, match="'n' has numbers that are kept"):
+            store.sql(text.format(keys, 2), tables={"u": path}).to_arrow()
+        found = store.sql(text.format(keys, 1), tables={"u": path}).to_arrow()
+        assert found["c"].to_pylist() == ["007", "10", "9"]

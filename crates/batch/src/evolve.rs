@@ -13,7 +13,7 @@ use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
 
 use crate::Noted;
 use crate::intake::MOST_COLUMNS;
-use crate::mixtures::{new_mixture, newly_uneven, unmarked};
+use crate::mixtures::{becomes_uneven, new_mixture, newly_uneven, unmarked};
 use crate::units::{
     clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
 };
@@ -311,6 +311,9 @@ fn join(
                 }
             },
         );
+        if theirs.into_iter().chain([ours]).any(|it| becomes_uneven(it, &fields[column])) {
+            seen[column] = seen[column].with(Seen::UNEVEN);
+        }
         // A batch has our marks too, unless its sender has said that the column is text.
         let is_text = |it: Column<'_>| !it.is_guessed() && !is_numeric_text(it.field);
         if is_numeric_text(&fields[column]) && theirs.is_some_and(is_text) {

@@ -66,20 +66,31 @@ pub(crate) fn unmarked(field: &Field) -> FieldRef {
     Arc::new(field)
 }
 
-/// Whether these `values`, which were `given` by a text file and are to be `stored` so, are numbers of
-/// several widths.
-pub(crate) fn are_uneven(values: &ArrayRef, [given, stored]: [&Field; 2]) -> bool {
+/// What was `seen` in these `values`, with how wide their numbers are. They were `given` by a text
+/// file, and are to be `stored` so.
+pub(crate) fn with_widths(seen: Seen, values: &ArrayRef, [given, stored]: [&Field; 2]) -> Seen {
     if let Some(numbers) = values.as_primitive_opt::<Int64Type>() {
-        let [least, most] = [min(numbers), max(numbers)].map(Option::unwrap_or_default);
-        return least < 0 || least.max(1).ilog10() != most.max(1).ilog10();
+        let digits = |number: Option<i64>| Some(u64::try_from(number?).ok()?.max(1).ilog10() + 1);
+        let width = digits(min(numbers)).filter(|&least| Some(least) == digits(max(numbers)));
+        return width.map_or(seen, |width| seen.of_width(width as u8));
     }
-    let width = stored.metadata().get(PADDED_TO).and_then(|width| width.parse::<usize>().ok());
-    let has_other_width = width.zip(values.as_string_opt::<i32>()).is_some_and(|(width, texts)| {
-        texts
-            .iter()
-            .flatten()
-            .any(|text| text.len() != width && text.parse().is_ok_and(f64::is_finite))
-    });
-    has_other_width
-        || given.metadata().get(NUMBERS_AND_WORDS).is_some_and(|it| it == UNEVEN_NUMBERS)
+    let has_other_width =
+        padding(stored).zip(values.as_string_opt::<i32>()).is_some_and(|(width, texts)| {
+            let mut numbers = texts.iter().flatten().filter(|text| text.len() != width);
+            numbers.any(|text| text.parse().is_ok_and(f64::is_finite))
+        });
+    let is_marked = given.metadata().get(NUMBERS_AND_WORDS).is_some_and(|it| it == UNEVEN_NUMBERS);
+    if has_other_width || is_marked { seen.with(Seen::UNEVEN) } else { seen }
+}
+
+/// Whether a `column` has integers that become text in `joined`, and are not known to be of its width.
+pub(crate) fn becomes_uneven(column: Column<'_>, joined: &Field) -> bool {
+    joined.data_type().is_string()
+        && column.field.data_type().is_integer()
+        && !column.is_empty()
+        && column.seen.width().is_none_or(|width| Some(width) != padding(joined))
+}
+
+fn padding(field: &Field) -> Option<usize> {
+    field.metadata().get(PADDED_TO)?.parse().ok()
 }

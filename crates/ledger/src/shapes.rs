@@ -65,45 +65,92 @@ impl Places {
 
 /// What kinds of value a column has ever held. This decides which other types could hold them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seen(u8);
+#[serde(from = "u8", into = "u8")]
+pub struct Seen {
+    kinds: u8,
+    /// How many digits each value has, if that is known and the only kind is [`Seen::VALUE`]. Otherwise 0.
+    digits: u8,
+}
+
+/// Every other kind comes with [`Seen::VALUE`], so the small even bytes are free to stand for digits.
+impl From<u8> for Seen {
+    fn from(byte: u8) -> Self {
+        match (byte / 2, byte % 2) {
+            (digits @ 1..=Self::MOST_DIGITS, 0) => Self { digits, ..Self::VALUE },
+            _ => Self::of(byte),
+        }
+    }
+}
+
+impl From<Seen> for u8 {
+    fn from(seen: Seen) -> Self {
+        if seen.digits == 0 { seen.kinds } else { 2 * seen.digits }
+    }
+}
 
 impl Seen {
     /// Only nulls.
-    pub const NOTHING: Self = Self(0);
+    pub const NOTHING: Self = Self::of(0);
     /// A value that is not null.
-    pub const VALUE: Self = Self(1);
+    pub const VALUE: Self = Self::of(1);
     /// A value whose type its sender declared, as a CSV file does not.
-    pub const DECLARED: Self = Self(2);
+    pub const DECLARED: Self = Self::of(2);
     /// An integer beyond 2^53, which a float may not hold exactly, or a time that nanoseconds cannot count.
-    pub const LARGE_INTEGER: Self = Self(4);
+    pub const LARGE_INTEGER: Self = Self::of(4);
     /// Text other than the likes of `NA` and `---`, which may only stand for missing numbers.
-    pub const WORD: Self = Self(8);
+    pub const WORD: Self = Self::of(8);
     /// The integers inside a struct, a list or a time were looked at too, which earlier builds did not do.
-    pub const INNER_NOTED: Self = Self(16);
+    pub const INNER_NOTED: Self = Self::of(16);
     /// Text that is no number, as `0930` is one.
-    pub const NO_NUMBER: Self = Self(32);
+    pub const NO_NUMBER: Self = Self::of(32);
     /// Nulls that were floats, before its first values made it a column of integers.
-    pub const NULL_FLOAT: Self = Self(64);
+    pub const NULL_FLOAT: Self = Self::of(64);
     /// Numbers of several widths from a text file, which as text would not sort by their values.
-    pub const UNEVEN: Self = Self(128);
+    pub const UNEVEN: Self = Self::of(128);
     /// What is assumed where nothing was noted.
-    pub const ANYTHING: Self = Self(u8::MAX);
+    pub const ANYTHING: Self = Self::of(u8::MAX);
+
+    /// Longer integers may be [large](Self::LARGE_INTEGER).
+    const MOST_DIGITS: u8 = 15;
+
+    const fn of(kinds: u8) -> Self {
+        Self { kinds, digits: 0 }
+    }
+
+    /// The same, where each value is an integer of so many `digits` from a text file.
+    #[must_use]
+    pub fn of_width(self, digits: u8) -> Self {
+        if self == Self::VALUE && digits <= Self::MOST_DIGITS {
+            Self { digits, ..self }
+        } else {
+            self
+        }
+    }
+
+    /// The one width of all its integers, if that is known.
+    pub fn width(self) -> Option<usize> {
+        (self.digits > 0).then_some(self.digits.into())
+    }
 
     /// All that either has seen.
     #[must_use]
     pub fn with(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        match (self, other) {
+            (Self::NOTHING, only) | (only, Self::NOTHING) => only,
+            _ if self == other => self,
+            _ => Self::of(self.kinds | other.kinds),
+        }
     }
 
     /// This, but not `other`.
     #[must_use]
     pub fn without(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
+        Self::of(self.kinds & !other.kinds)
     }
 
     /// Whether this includes `other`.
     pub fn has(self, other: Self) -> bool {
-        self.with(other) == self
+        self.kinds & other.kinds == other.kinds
     }
 }
 

@@ -17,6 +17,7 @@ use skyweave_error::{Error, invalid};
 use skyweave_query::{WIDE_KEY, carry, check_is_no_mixture, check_orders_no_mixture};
 
 use crate::exact::NAMED;
+use crate::lineage::columns_of;
 
 /// Refuses the rest, in a plan that is still as it was written.
 pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
@@ -76,7 +77,7 @@ fn is_cast(plan: &LogicalPlan, place: usize) -> bool {
     let [input] = plan.inputs()[..] else { return false };
     let made = match plan {
         P::Projection(projection) => projection.expr.get(place),
-        P::Aggregate(aggregate) => aggregate.group_expr.get(place),
+        P::Aggregate(aggregate) => columns_of(aggregate).nth(place).map(|(_, value)| value),
         P::SubqueryAlias(_)
         | P::Filter(_)
         | P::Sort(_)
