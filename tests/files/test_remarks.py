@@ -19,8 +19,97 @@ def test_an_error_does_not_take_a_unit_that_is_meant_for_something_else(tmp_path
     assert skyweave.match(path, right, sigma=3, error="err", right_error=0.001).count() == 1
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md lists it")
-def test_a_line_of_totals_that_also_has_means_is_refused(tmp_path):
-    (path := tmp_path / "a.csv").write_text("id,ra,dec,n\na,1,1,2\nb,2,2,3\nTotal,1.5,1.5,5\n")
+def errors_under(folder, remark, name="a.csv"):
+    """Its errors of 200 mas reach one of the two stars of `pairs_of`, and 200 arcsec reach both."""
+    (path := folder / name).write_text(
+        f"# {remark}\nid,ra,dec,ra_err,dec_err,plx\n1,10.5,0.5,200,200,1\n"
+    )
+    return path
+
+
+def pairs_of(path, error=("ra_err", "dec_err")):
+    right = {"ra": [10.5, 10.51], "dec": [0.5001, 0.5]}
+    return skyweave.match(path, right, sigma=3, error=error, right_error=0.001).count()
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "ra_err, dec_err in mas",
+        "ra_err and dec_err are in mas",
+        "ra & dec [deg], ra_err & dec_err [mas]",
+        "ra, dec, ra_err, dec_err [deg, deg, mas, mas]",
+    ],
+)
+def test_a_remark_gives_its_unit_to_each_error_that_it_names(tmp_path, remark):
+    assert pairs_of(errors_under(tmp_path, remark)) == 1
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "pmra and pmdec in arcsec/yr",
+        "pmra, pmdec [arcsec / yr]",
+        "pmra (arcsec yr-1), pmdec (arcsec per year)",
+    ],
+)
+def test_a_remark_gives_its_unit_to_both_motions(tmp_path, remark):
+    text = f"# {remark}\nid,ra,dec,pmra,pmdec,ref_epoch\n1,10.0,0.0,3.6,3.6,2000.0\n"
+    (path := tmp_path / "a.csv").write_text(text)
+    assert skyweave.match(path, {"ra": [10.01], "dec": [0.01]}, 1, at_epoch=2010).count() == 1
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "ra_err, dec_err, plx [mas]",
+        "ra_err and dec_err are the formal errors, in mas",
+        "All errors are in milliarcseconds",
+    ],
+)
+def test_errors_that_a_remark_may_be_about_must_be_named_with_their_unit(tmp_path, remark):
+    errors_under(tmp_path, "no remark")
+    path = errors_under(tmp_path, remark, "b.csv")
+    for table in path, tmp_path:
+        with pytest.raises(skyweave.InvalidInput, match=r"comment.* 'ra_err:arcsec'"):
+            pairs_of(table)
+    assert pairs_of(path, ("ra_err:mas", "dec_err:mas")) == 1
+    assert pairs_of(path, ("ra_err:arcsec", "dec_err:arcsec")) == 2
+    assert skyweave.match(path, {"ra": [10.5], "dec": [0.5]}, 1).count() == 1
+
+
+def test_a_later_batch_is_doubted_by_its_own_remark_alone(sky, name, tmp_path):
+    path, both = errors_under(tmp_path, "errors in mas"), ("ra_err", "dec_err")
+    sky.ingest(name, path, error=("ra_err:arcsec", "dec_err:arcsec"))
+    with pytest.raises(skyweave.InvalidInput, match="comment"):
+        sky.ingest(name, path, key="doubted", error=both)
+    sky.ingest(name, errors_under(tmp_path, "no remark"), key="plain", error=both)
+    assert sky.search(name).schema.field("ra_err").metadata == {b"unit": b"arcsec"}
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "radius 5 arcmin",
+        "errors in arcsec, plx in mas",
+        "ra_err is rough; plx in mas",
+        "errors of the motions in mas / yr",
+        "id, ra [deg], dec [deg], ra_err, dec_err",
+    ],
+)
+def test_a_remark_on_something_else_leaves_the_errors_alone(tmp_path, remark):
+    assert pairs_of(errors_under(tmp_path, remark)) == 2
+
+
+@pytest.mark.parametrize(
+    ("names", "last"),
+    [
+        ("id,x,y,n", "Total,1.5,1.5,5"),
+        ("id,ra,dec,n", "Total,1.5,1.5,5"),
+        ("id,ra,dec,n", "Sum,1,2,2"),
+    ],
+)
+def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, names, last):
+    (path := tmp_path / "a.csv").write_text(f"{names}\na,1,1,2\nb,2,2,3\n{last}\n")
     with pytest.raises(skyweave.InvalidInput, match="totals"):
-        skyweave.match(path, path, 1).count()
+        select(path).count()

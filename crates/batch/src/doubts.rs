@@ -129,11 +129,11 @@ impl Doubts {
         let [ra, dec] = stored.map(|field| given.field_with_name(field.name()));
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
         let extent = unit_of(position[0]).is_none().then(Mutex::default);
+        let unsure = unsure_columns(given, layout);
         if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
             let refusal = check_later_position(position, stored)
                 .and_then(|()| check_epochs_are_kept(given, position[0], layout))
                 .err();
-            let unsure = unsure_columns(given, layout);
             return Ok(Self { refusal, unsure, has_weak_id: false, extent });
         }
         check_position(given, position)?;
@@ -141,7 +141,7 @@ impl Doubts {
         let has_weak_id = matches!(purpose, Purpose::Create(_))
             && names.id.is_none()
             && may_name_a_group(layout.schema.field(layout.id).name());
-        Ok(Self { refusal: None, unsure: Vec::new(), has_weak_id, extent })
+        Ok(Self { refusal: None, unsure, has_weak_id, extent })
     }
 
     /// Refuses a heading that may be used to repeat a batch, but not to add one.

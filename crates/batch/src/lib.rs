@@ -66,6 +66,7 @@ pub use layout::Joining;
 pub use log::{committed_rows, log_of};
 pub use measures::{Measures, scale_of};
 pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
+pub use motion_units::MAY_BE_IN;
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
 pub use objects::{Candidate, Settlement, check_candidates, settle};

@@ -6,9 +6,14 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
+use skyweave_sky::Quantity;
 
 use crate::declared::names_of;
 use crate::{ColumnNames, Declared, scale_of, unit_of};
+
+/// The key of a field's metadata that marks a column which has no unit, under a comment that may give it
+/// this one. It is not stored.
+pub const MAY_BE_IN: &str = "may_be_in";
 
 /// What the Gaia archive and VizieR call the errors of Gaia's positions, which are in mas.
 const GAIAS_ERRORS: &str = "ra_error dec_error e_RA_ICRS e_DE_ICRS";
@@ -52,15 +57,24 @@ pub(crate) fn check_errors_are_not_gaias(layout: &Layout) -> Result<()> {
     ))
 }
 
-/// The columns of a catalog's `layout` to which a table with the `given` ones may add only nulls, each
-/// with why. By itself it would be taken to have the usual unit there, and the catalog has another.
+/// The columns of `layout` to which a table with the `given` ones may add only nulls, each with why.
+/// By itself it would be taken to have the usual unit there, and its comments or its catalog have another.
 pub(crate) fn unsure_columns(given: &Schema, layout: &Layout) -> Vec<(usize, Error)> {
     let unsure = layout.motion.columns.iter().filter_map(|(&quantity, &column)| {
         let stored = layout.schema.field(column);
-        let (name, unit) = (stored.name(), unit_of(stored)?);
-        given.fields().find(name).filter(|(_, field)| unit_of(field).is_none())?;
+        let ([argument, _, usual], name) = (names_of(quantity), stored.name());
+        let (_, field) = given.fields().find(name).filter(|(_, field)| unit_of(field).is_none())?;
+        let has_unit = !matches!(quantity, Quantity::Epoch | Quantity::Correlation | Quantity::Direction);
+        if let Some(unit) = field.metadata().get(MAY_BE_IN).filter(|_| has_unit) {
+            let refusal = invalid!(
+                "column '{name}' has no unit, which means {usual}, but a comment of its file speaks of \
+                 '{unit:.40}'; add a comment such as `# {name} [{usual}]`, or name it with its unit in \
+                 {argument}, as in '{name}:{usual}'"
+            );
+            return Some((column, refusal));
+        }
+        let unit = unit_of(stored)?;
         scale_of(quantity, stored).ok().filter(|&scale| scale != 1.0)?;
-        let [argument, _, usual] = names_of(quantity);
         let refusal = invalid!(
             "column '{name}' has no unit, which means {usual}, but the catalog has it in '{unit}'; \
              if it is in that too, declare its unit, or name it as '{name}:{unit}' in {argument}"

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
-use skyweave_batch::{OTHER_FRAME, clashing_units, implied_frame, unit_in_description, unit_of};
+use skyweave_batch::{
+    MAY_BE_IN, OTHER_FRAME, clashing_units, implied_frame, unit_in_description, unit_of,
+};
 use skyweave_error::{Result, contain, invalid};
 
 use crate::batch::assemble;
@@ -171,8 +173,10 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
                 field.metadata_mut().insert("unit".into(), unit.into());
                 *unit_giver = file;
             }
-            if let Some(frame) = other.metadata().get(OTHER_FRAME) {
-                field.metadata_mut().insert(OTHER_FRAME.into(), frame.clone());
+            for key in [OTHER_FRAME, MAY_BE_IN] {
+                field
+                    .metadata_mut()
+                    .extend(other.metadata().get(key).map(|it| (key.into(), it.clone())));
             }
             // The table is judged by its labels, so it takes those of any file that casts a doubt.
             let doubts = |field: &Field| {

@@ -6,12 +6,13 @@ use std::iter::zip;
 
 use arrow::datatypes::{DataType, Field};
 use memchr::memchr_iter;
+use skyweave_batch::MAY_BE_IN;
 use skyweave_error::{Error, Result, invalid};
 
 use super::aligned::{align_units, check_units_are_placed};
 use super::commented::{Commented, fields_in};
 use super::first_line::{is_like_its_rows, may_be_a_row};
-use super::noted_units;
+use super::noted_units::{self, Remarked};
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{Line, Subheading, is_number, lines_after, unit_in};
 use crate::ecsv;
@@ -202,15 +203,23 @@ impl Layout {
     /// The columns of a table that is not ECSV, in the file's order, with all that the file says
     /// about them. `data_type` gives the type of the column at each position.
     pub(super) fn fields(&self, data_type: impl Fn(usize) -> DataType) -> Vec<Field> {
-        let remarks = noted_units::with_units(&self.comments, &self.names);
+        let remarks = noted_units::respelt(&self.comments);
+        let remarks = noted_units::with_units(&remarks, &self.names);
         let field = |(position, name): (usize, &String)| {
-            let unit = self.unit(position).or_else(|| noted_units::unit_after(name, &remarks));
+            let remarked = || noted_units::of_measure(name, &self.names, &remarks);
+            let (unit, other) = match self.unit(position).map(Remarked::Unit).or_else(remarked) {
+                Some(Remarked::Unit(unit)) => (Some(unit), None),
+                Some(Remarked::Doubt(unit)) => {
+                    (None, Some((MAY_BE_IN.to_owned(), unit.to_owned())))
+                }
+                None => (None, None),
+            };
             let description = self.descriptions.get(position).filter(|text| !text.is_empty());
             let doubt = || unit.map_or_else(|| noted_units::doubt_about(name, &remarks), |_| None);
             let description = description.cloned().or_else(doubt);
             let unit = unit.map(|unit| ("unit".to_owned(), unit.to_owned()));
             let description = description.map(|text| ("description".to_owned(), text));
-            let labels = unit.into_iter().chain(description).collect();
+            let labels = unit.into_iter().chain(description).chain(other).collect();
             Field::new(name, data_type(position), true).with_metadata(labels)
         };
         let mut fields: Vec<_> = self.names.iter().enumerate().map(field).collect();

@@ -16,7 +16,14 @@ use super::subheading::{is_usual, unit_in};
 
 /// The words that may stand between a column's name and its unit.
 const LINKS: &str =
-    "is are both all given in unit units of decimal right ascension declination j2000 icrs";
+    "and is are both all given in unit units of decimal right ascension declination j2000 icrs";
+
+/// The units that an error would not be taken to have.
+const OTHER_ANGLES: &str =
+    "mas milliarcsec milliarcsecond milliarcseconds uas arcmin arcminutes deg degrees rad radians";
+
+/// Those that a motion would not be taken to have.
+const OTHER_MOTIONS: &str = "arcsec/yr arcseconds/yr uas/yr arcmin/yr deg/yr rad/yr";
 
 /// So many comments are searched for each column's name, and so many words of each.
 const MOST_WORDS: usize = 200;
@@ -60,17 +67,74 @@ pub(super) fn listed_in(
     Ok(None)
 }
 
-/// The unit that some of the `comments` give right after the `name` of an error or a motion.
-pub(super) fn unit_after<'a>(name: &str, comments: &[Vec<&'a str>]) -> Option<&'a str> {
-    let units: &[_] = match name {
-        _ if is_named_as_motion(name) => &["arcsec/yr"],
-        _ if is_named_as_error(name) => &["mas", "arcmin", "deg", "arcsec/yr"],
+/// What the remarks say of an error or a motion that would otherwise be taken to be in the usual unit.
+pub(super) enum Remarked<'a> {
+    /// It is in this unit.
+    Unit(&'a str),
+    /// It may be.
+    Doubt(&'a str),
+}
+
+/// What the `remarks` say of the column `name`, which is one of `names`.
+///
+/// A unit is given only to the names that stand right before it. One that merely comes later in the
+/// same clause may be meant for something else, so it casts a doubt.
+pub(super) fn of_measure<'a>(
+    name: &str,
+    names: &[String],
+    remarks: &[Vec<&'a str>],
+) -> Option<Remarked<'a>> {
+    let kind_of = |name: &str| (is_named_as_motion(name), is_named_as_error(name));
+    let (subjects, other_units) = match kind_of(name) {
+        (true, _) => ("motion motions pm", OTHER_MOTIONS.to_owned()),
+        (_, true) => {
+            ("error errors uncertainty uncertainties", format!("{OTHER_ANGLES} {OTHER_MOTIONS}"))
+        }
         _ => return None,
     };
-    let (unit, next) = words_after(name, comments).find(|(word, _)| is_usual(word))?;
-    // Otherwise it is only the first of a list, or the start of a longer unit.
-    let is_whole = next.is_none_or(|next| !is_usual(next) && !["/", "per", "yr"].contains(&next));
-    (is_whole && units.contains(&unit)).then_some(unit)
+    let is_name = |word: &str| names.iter().any(|name| name.eq_ignore_ascii_case(word));
+    let mut doubt = None;
+    for words in remarks {
+        let words = Vec::from_iter(
+            words.iter().copied().filter(|word| is_name(word) || !is_in(LINKS, word)),
+        );
+        for (at, word) in words.iter().enumerate() {
+            let is_own = word.eq_ignore_ascii_case(name);
+            if !is_own && (is_name(word) || !is_in(subjects, word)) {
+                continue;
+            }
+            let before = words[..at].iter().rev().take_while(|word| is_name(word)).count();
+            let end = at + words[at..].iter().take_while(|word| is_name(word)).count();
+            let units = &words[end..][..words[end..].iter().take_while(|it| is_unit(it)).count()];
+            let given = match units {
+                _ if !is_own => None,
+                [unit] if words[at..end].iter().all(|it| kind_of(it) == kind_of(name)) => {
+                    Some(unit)
+                }
+                _ => units.get(before).filter(|_| units.len() == before + end - at),
+            };
+            match given {
+                Some(&unit) if !is_in(&other_units, unit) => return None,
+                Some(&unit) if is_usual(unit) => return Some(Remarked::Unit(unit)),
+                _ => {}
+            }
+            let rest = words[at + 1..].iter().copied().take_while(|&word| word != ";");
+            let mut units = rest.skip_while(|word| !is_unit(word)).take_while(|word| is_unit(word));
+            doubt = doubt.or(units.find(|unit| is_in(&other_units, unit)));
+        }
+    }
+    doubt.map(Remarked::Doubt)
+}
+
+fn is_unit(word: &str) -> bool {
+    is_usual(word)
+        || [OTHER_ANGLES, OTHER_MOTIONS, "arcsecond arcseconds"]
+            .iter()
+            .any(|units| is_in(units, word))
+}
+
+fn is_in(list: &str, word: &str) -> bool {
+    list.split(' ').any(|listed| listed.eq_ignore_ascii_case(word))
 }
 
 /// A description for the column `name`, if they say that it is in hours or radians. A remark may be
@@ -79,7 +143,7 @@ pub(super) fn doubt_about(name: &str, comments: &[Vec<&str>]) -> Option<String> 
     let is_axis = ["ra", "dec"].iter().any(|axis| axis.eq_ignore_ascii_case(name));
     let of_both = ["positions", "coordinates", "coords", "angles"].into_iter().filter(|_| is_axis);
     let words = of_both.chain([name]).flat_map(|subject| words_after(subject, comments));
-    let mut words = words.map(|(word, _)| word.to_lowercase());
+    let mut words = words.map(str::to_lowercase);
     words.find_map(|word| match &*word {
         "rad" | "radian" | "radians" => Some("in radians".into()),
         "hr" | "hrs" | "hours" => Some("in hours".into()),
@@ -87,32 +151,41 @@ pub(super) fn doubt_about(name: &str, comments: &[Vec<&str>]) -> Option<String> 
     })
 }
 
-/// The words of each of the `comments` that has a unit which is not among the `names` of the columns.
-pub(super) fn with_units<'a>(comments: &'a str, names: &[String]) -> Vec<Vec<&'a str>> {
-    let words_of = |line: &'a str| {
-        let words = line.split(|mark: char| !mark.is_alphanumeric() && !"_/".contains(mark));
-        Vec::from_iter(words.filter(|word| !word.is_empty()).take(MOST_WORDS))
-    };
-    let is_unit = |word: &&str| is_usual(word) && !names.iter().any(|name| name == word);
-    // A remark on a conversion names the unit that the column no longer has.
-    let lines = comments.lines().take(MOST_WORDS).filter(|line| !line.contains("onvert"));
-    let lines = lines.map(words_of);
-    lines.filter(|words| words.iter().any(is_unit)).collect()
+/// The `comments` with each rate as one word, such as `mas/yr`, and each end of a clause as the word `;`.
+pub(super) fn respelt(comments: &str) -> String {
+    let spellings = [
+        (" / ", "/"),
+        (" per ", "/"),
+        ("/year", "/yr"),
+        (" yr-1", "/yr"),
+        (".yr-1", "/yr"),
+        (" yr^-1", "/yr"),
+        (". ", ";"),
+        (";", " ; "),
+    ];
+    let lines = Vec::from_iter(comments.lines().take(MOST_WORDS)).join("\n");
+    spellings.into_iter().fold(lines, |text, (theirs, ours)| text.replace(theirs, ours))
 }
 
-/// The two words that follow each mention of a `subject`, past any links.
-fn words_after<'a>(
-    subject: &str,
-    comments: &[Vec<&'a str>],
-) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
-    let is_link = |word: &&str| LINKS.split(' ').any(|link| link.eq_ignore_ascii_case(word));
+/// The words of each of the [`respelt`] `comments` that has a unit which is not among the `names` of
+/// the columns.
+pub(super) fn with_units<'a>(comments: &'a str, names: &[String]) -> Vec<Vec<&'a str>> {
+    let words_of = |line: &'a str| {
+        let words = line.split(|mark: char| !mark.is_alphanumeric() && !"_/;".contains(mark));
+        Vec::from_iter(words.filter(|word| !word.is_empty()).take(MOST_WORDS))
+    };
+    let is_only_a_unit = |word: &&str| is_unit(word) && !names.iter().any(|name| name == word);
+    // A remark on a conversion names the unit that the column no longer has.
+    let lines = comments.lines().filter(|line| !line.contains("onvert")).map(words_of);
+    lines.filter(|words| words.iter().any(is_only_a_unit)).collect()
+}
+
+/// The word that follows each mention of a `subject`, past any links.
+fn words_after<'a>(subject: &str, comments: &[Vec<&'a str>]) -> impl Iterator<Item = &'a str> {
     let rests = comments
         .iter()
         .flat_map(|words| words.split(|word| word.eq_ignore_ascii_case(subject)).skip(1));
-    rests.filter_map(move |rest| {
-        let mut words = rest.iter().copied().skip_while(is_link);
-        Some((words.next()?, words.next()))
-    })
+    rests.filter_map(|rest| rest.iter().copied().find(|word| !is_in(LINKS, word)))
 }
 
 fn is_named_as_error(name: &str) -> bool {

@@ -1,7 +1,8 @@
 //! Notices the line of totals that a spreadsheet may have under its rows.
 //!
-//! A row may be called `total` too, as an eclipse is. So no other row may have its label, and at least
-//! half of its numbers must be the sums or the means.
+//! A row may be called `total` too, as an eclipse is. So no other row may have its label. In a table of
+//! positions that is enough, for a line of any statistics would pass for a star. In another, its numbers
+//! must show it.
 
 use std::borrow::Cow;
 use std::iter::zip;
@@ -9,6 +10,7 @@ use std::iter::zip;
 use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::Sheet;
+use crate::positions::names_a_position;
 
 const LABELS: [&str; 7] = ["total", "totals", "grand total", "subtotal", "sum", "mean", "average"];
 
@@ -71,10 +73,15 @@ pub(super) fn refusal(sheet: &Sheet, label: &str) -> Result<Option<Error>> {
     }
     let is_mean = matches!(label, "mean" | "average");
     let numbers = last.iter().filter(|field| field.parse().is_ok_and(|x: f64| x != 0.0)).count();
-    let results = zip(&tallies, &last).filter(|(tally, field)| tally.gives(field, is_mean)).count();
-    Ok((namesakes == 1 && results > 0 && 2 * results >= numbers).then(|| {
+    let results = |kinds: &[bool]| {
+        let columns = zip(&tallies, &last);
+        columns.filter(|(tally, field)| kinds.iter().any(|&kind| tally.gives(field, kind))).count()
+    };
+    let adds_up =
+        2 * results(&[is_mean]) >= numbers.max(1) || results(&[true, false]) >= numbers.max(1);
+    Ok((namesakes == 1 && (adds_up || names_a_position(&sheet.layout.names))).then(|| {
         invalid!(
-            "the last row of {} seems to give the totals or the means of the others; \
+            "the last row of {} may give the totals or the means of the others; \
              delete it or, if it is a row like them, move it further up",
             sheet.file
         )
