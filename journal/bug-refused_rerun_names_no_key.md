@@ -1,9 +1,14 @@
-# The refusal of a rerun no longer names the earlier key
+# The refusal of a rerun no longer named the earlier key
 
-**This is open.** **Found by** four existing tests.
+**Found by** four existing tests.
 
-**How it shows.** If a file was stored under your own key, its rerun without one is rightly refused, but the message may not name that key or its version.
+**How it showed.** A file that was stored under its sender's own key was rightly refused when it came again without one. But the message lacked the version, and the key too if that was old.
 
-**Cause.** The client's search for stored rows now refuses a single file before the gateway can. This is a regression from [refusing grown files](bug-grown_file_is_stored_twice.md). Three cases in `tests/test_evolve.py` now expect the client's message.
+**Cause.** Since [grown files are refused](bug-grown_file_is_stored_twice.md), the client's search for stored rows came before the gateway's comparison, which alone knows every batch.
 
-**Test.** One in [`tests/test_old_keys.py`](../tests/test_old_keys.py), which is expected to fail.
+**Fix.** Before the client refuses for rows that it has found, it sends them in a call that may only repeat, and so cannot store them. If the gateway knows them as one batch, its refusal is given.
+
+**Tests.** `test_a_file_whose_record_is_filed_is_still_not_ingested_twice` and `test_the_command_knows_rows_that_came_before_a_change` are as they were before the regression, and fail without the fix.
+A file with ids such as `+12`, which `5727d02d` stored as integers, was also sent again after an upgrade. It is refused, with its key.
+
+**Cost.** Such a file is sent to a gateway before it is refused, as it was in `5727d02d`.

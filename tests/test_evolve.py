@@ -297,7 +297,7 @@ def test_the_command_knows_rows_that_came_before_a_change(tmp_path, later, simil
 
     first = "x\n1,1.5,2.5,7"
     assert [ingest(first, "--key", "first").returncode, ingest(later).returncode] == [0, 0]
-    assert "already has the rows that begin at line 2 of rows.csv" in ingest(first).stderr
+    assert "has had these rows since version 1, with the key 'first'" in ingest(first).stderr
     # The first batch's columns could hold this row only by dropping a part of it.
     assert ingest(similar).returncode == 0
     with skyweave.open(tmp_path / "sky") as sky:

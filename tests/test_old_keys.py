@@ -93,9 +93,7 @@ def test_a_file_whose_record_is_filed_is_still_not_ingested_twice(tmp_path):
         fill(sky)
     assert "by hand" not in unfiled_keys(tmp_path / "store", tmp_path / "vault")
     again = subprocess.run(line, capture_output=True, text=True, check=False)
-    assert again.returncode == CONFLICT
-    if "'by hand'" not in again.stderr:
-        pytest.xfail("docs/known-issues.md lists that this refusal names no key")
+    assert again.returncode == CONFLICT and "'by hand'" in again.stderr
     subprocess.run(
         [BINARY, "verify", "stars", "stars", "-r60", "--at=1", *line[4:]],
         check=True,

@@ -122,3 +122,21 @@ def test_one_file_of_a_stored_folder_is_refused_though_its_ra_was_wrapped(sky, n
     for file in files:
         with pytest.raises(skyweave.Conflict, match=f"line 2 of .*{file.name}"):
             sky.ingest(name, file)
+
+
+@pytest.mark.parametrize("key", [None, "dr1"])
+def test_a_file_may_replace_its_own_batch_but_only_once(sky, name, stars, key):
+    first = latest = sky.ingest(name, write_stars(stars, [1, 2, 3]), key=key)
+    for numbers in [1, 2, 3], [1, 2, 3], [4], [1, 2, 3]:
+        before, latest = latest, sky.ingest(name, write_stars(stars, numbers), replaces=latest.key)
+        assert sorted(sky.search(name).to_arrow()["id"].to_pylist()) == numbers
+    for replaces in None, first.key, before.key:
+        with pytest.raises(skyweave.Conflict):
+            sky.ingest(name, write_stars(stars, [3, 2, 1]), replaces=replaces)
+    assert sky.search(name).count() == 3
+
+
+def test_a_rerun_is_refused_though_an_earlier_release_read_its_ids_as_integers(sky, name, stars):
+    sky.ingest(name, write_stars(stars, [12, 13]), key="by an earlier release")
+    with pytest.raises(skyweave.Conflict, match="by an earlier release"):
+        sky.ingest(name, write_stars(stars, ["+12", "+13"]))

@@ -6,7 +6,7 @@ use arrow::datatypes::FieldRef;
 use skyweave_batch::epochs_differ;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Table;
-use skyweave_ledger::{columns_changed, key_taken_meanwhile};
+use skyweave_ledger::{columns_changed, conflict, key_taken_meanwhile};
 use skyweave_protocol::{Ingest, Receipt};
 use tokio::task::spawn_blocking;
 
@@ -38,6 +38,20 @@ impl Sky {
     ) -> Result<Receipt> {
         let (ingest, may_be_resent, input) = batch.into_request(spare_key)?;
         self.send_and_conclude(ingest, may_be_resent, input, call)
+    }
+
+    /// Has a gateway refuse `batch` if all its rows are those of one earlier batch, which only a gateway
+    /// can name. This never stores it.
+    pub(crate) fn check_is_no_rerun(&self, batch: &Batch, mut call: Call) -> Result<()> {
+        let (ingest, _, input) = batch.clone().into_request(String::new())?;
+        let (session, ingest) = (&self.0.session, Ingest { must_repeat: true, ..ingest });
+        let asking = Ingesting::new(session, ingest, false, &input, &call);
+        let sent = asking.send(&asking.ingest, &asking.doubt, &input);
+        let unstored = conflict(&batch.catalog, &asking.ingest.key);
+        match self.0.runtime.wait(&mut call, sent) {
+            Err(refusal @ Error::Conflict(_)) if refusal != unstored => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn send_and_conclude(

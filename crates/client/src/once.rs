@@ -32,7 +32,7 @@ impl Sky {
         self.ingest(batch, call)
     }
 
-    /// The first half of that, which sends nothing. It gives back what is left of the `call`.
+    /// The first half of that, which stores nothing. It gives back what is left of the `call`.
     pub fn keyed_by_rows(&self, mut batch: Batch, mut call: Call) -> Result<(Batch, Call)> {
         if batch.key.is_some() || batch.part.is_some() {
             return Ok((batch, call));
@@ -52,15 +52,25 @@ impl Sky {
         if whole.rows == 0 {
             return Ok((batch, call));
         }
-        batch.key_of_rows = Some((whole.to_string(), version));
-        // If the whole batch is there, the gateway says so.
-        let Some(known) = known.filter(|_| !earlier.contains(&whole)) else {
-            return Ok((batch, call));
+        let replaced = StringArray::from_iter_values(BTreeSet::from_iter(&batch.replaces));
+        let key = match batch.replaces.is_empty() {
+            true => whole.to_string(),
+            false => whole.instead_of(hash_in_any_order(&[Arc::new(replaced)])),
         };
+        // If the whole batch is there, the gateway says so.
+        let known = known.filter(|known| !known.latest_keys.contains(&key));
+        batch.key_of_rows = Some((key, version));
+        let Some(known) = known else { return Ok((batch, call)) };
         let call = Shared::new(call);
-        let included = earlier.iter().find(|key| sums.include(**key));
+        let is_included =
+            |key: &&String| KeyOfRows::parse(key).is_some_and(|key| sums.include(key));
+        let included = known.latest_keys.iter().find(is_included);
         let included = included.map(|key| format!("some of these rows, with the key '{key}'"));
-        match self.stored_rows_of(&batch, &known, &call)?.or(included) {
+        let stored = self.stored_rows_of(&batch, &known, &call)?;
+        if stored.is_some() && included.is_none() {
+            self.check_is_no_rerun(&batch, call.part()?)?;
+        }
+        match stored.or(included) {
             None => Ok((batch, call.rest())),
             Some(rows) => Err(Error::Conflict(format!(
                 "nothing was added, for catalog '{}' already has {rows}; send only the new files or \
@@ -136,12 +146,12 @@ impl Sums {
         let wanted = key.hash.wrapping_sub(self.declared);
         let begins_it =
             |(row, sum): (&u64, &u64)| sum_before(row + key.rows) == Some(sum.wrapping_add(wanted));
-        key.rows < self.rows && self.before.iter().any(begins_it)
+        key.rows <= self.rows && self.before.iter().any(begins_it)
     }
 }
 
 /// Keys that were made from this are in stores, so it must never change.
-fn hash_values(batch: &RecordBatch) -> Result<u64> {
+pub(crate) fn hash_values(batch: &RecordBatch) -> Result<u64> {
     let mut named = Vec::from_iter(batch.schema_ref().fields().iter().zip(batch.columns()));
     named.sort_by_key(|(field, _)| field.name());
     // The gateway refuses a column that cannot be stored, and names it.

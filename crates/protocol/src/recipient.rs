@@ -27,9 +27,18 @@ pub struct KeyOfRows {
 }
 
 impl KeyOfRows {
+    const INSTEAD: &str = "-for-";
+
+    /// Its spelling for a batch that replaces those whose keys have this `hash`. One of them may have
+    /// the same rows.
+    pub fn instead_of(self, hash: u64) -> String {
+        format!("{self}{}{hash:016x}", Self::INSTEAD)
+    }
+
     /// The one that is spelled `key`, if that has the form.
     pub fn parse(key: &str) -> Option<Self> {
         let (rows, hash) = key.split_once("-rows-")?;
+        let hash = hash.split_once(Self::INSTEAD).map_or(hash, |(hash, _)| hash);
         Some(Self { rows: rows.parse().ok()?, hash: u64::from_str_radix(hash, 16).ok()? })
     }
 }

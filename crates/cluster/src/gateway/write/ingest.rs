@@ -146,11 +146,15 @@ impl Gateway {
             let state = self.roster.ledger.known();
             return Ok(Stored::new(state, version, fingerprint.rows));
         }
-        if ingest.must_repeat {
+        if ingest.must_repeat && !ingest.must_be_new {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
         let sorted = self.sort(incoming, &self.scratch).await?;
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
+        // Its sender only asks which batch has these rows.
+        if ingest.must_repeat {
+            return Err(conflict(&ingest.catalog, &ingest.key));
+        }
         stopwatch.lap("sort");
         let grouped =
             self.commit_in_group((ingest, &target), (&sorted, &sorted.seen), &layout, stopwatch);

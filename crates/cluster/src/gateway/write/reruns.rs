@@ -38,7 +38,7 @@ impl Gateway {
         if !ingest.must_be_new {
             return Ok(());
         }
-        let (state, Ingest { catalog, key, .. }) = (self.latest().await?, ingest.clone());
+        let (state, Ingest { catalog, key, replaces, .. }) = (self.latest().await?, ingest.clone());
         let Some(catalog) = state.catalogs.get(&catalog).cloned() else { return Ok(()) };
         let (layout, runs) = (layout.clone(), runs.to_vec());
         let sent_as = move |theirs: &Arc<Layout>| -> Result<Option<Fingerprint>> {
@@ -60,7 +60,8 @@ impl Gateway {
         let search = move || {
             let mut by_shape = HashMap::<_, Option<Fingerprint>>::new();
             for Record { key: other, batch, .. } in filed.iter().chain(catalog.unfiled_records()) {
-                if batch.fingerprint.rows != sent.rows || **other == *key {
+                let is_replaced = || replaces.iter().any(|replaced| **other == **replaced);
+                if batch.fingerprint.rows != sent.rows || **other == *key || is_replaced() {
                     continue;
                 }
                 let shape = batch.shapes.first().copied().unwrap_or_default();
