@@ -15,5 +15,5 @@ Only the last option was built.
 
 The planner already knew which parts may vary, and now says so when a statement is prepared. The client keeps the first whole reading of such a statement, and later readings, counts and saves use those rows.
 
-**What it does not cover.** An answer of over 64 MiB is not kept, since streaming promises little memory. A save that comes before any reading computes rows of its own, and so does one of over 1,000 columns.
+**What it did not cover,** until [a later decision](0650-a-large-result-reads-the-same-twice.md). An answer of over 64 MiB is not kept, since streaming promises little memory. A save that comes before any reading computes rows of its own, and so does one of over 1,000 columns.
 A Flight SQL ticket that is read twice is two runs. In those cases, save the answer and read the saved table.

@@ -1,9 +1,14 @@
-# A result with a very large row cannot be saved once it has been read
+# A result with a very large row could not be saved once it had been read
 
-**This is open.** **Found by** an independent tester of the fixes to answers.
+**Found by** an independent tester of the fixes to answers.
 
-**How it shows.** A statement's result that has a row of over 8 MiB cannot be saved once you have read it. Save it first.
+**How it showed.** A statement's result with a row of over 8 MiB, as `array_agg` makes, could be saved only until it was read.
 
-**Cause.** A result that [keeps its rows](0600-a-result-reads-the-same-twice.md) is saved by uploading them, and `can_be_sent`, in `client/src/answer.rs`, does not heed an upload's limit on a row. This is a regression from that fix.
+**Cause.** A result that [keeps its rows](0600-a-result-reads-the-same-twice.md) is saved by uploading them, and an upload has a limit on its rows. This was a regression from that fix.
 
-**Test.** [`result_with_a_large_row_cannot_be_saved_once_read.py`](../tests/known_issues/result_with_a_large_row_cannot_be_saved_once_read.py), which is expected to fail.
+**Fix.** The statement that only stores such rows computes nothing, so it is free of an upload's limits on a row and on columns. Running the first statement again would have been simpler, and was done for over 1,000 columns,
+but it saves other rows than were read.
+
+**Test.** `test_rows_that_have_been_read_are_saved_though_no_upload_may_have_them`, in [`test_results_again.py`](../tests/test_results_again.py), fails without the fix.
+
+**Cost.** A cluster takes no message of over 32 MiB, so a result with a row of that size must still be saved before it is read.

@@ -107,3 +107,41 @@ def test_a_statement_with_several_right_answers_keeps_to_one(sky, wide, name, te
 def test_a_reading_that_is_broken_off_is_not_taken_for_the_whole(sky, wide):
     result = sky.sql(f"SELECT id FROM {wide} LIMIT 50000")
     assert len(result.head()) == 5 and len(result.to_arrow()) == 50_000
+
+
+def test_a_result_that_is_too_large_for_memory_keeps_to_one_answer_too(sky, wide, name):
+    filling = ", ".join(f"'{'x' * 240}' AS c{number}" for number in range(5))
+    result = sky.sql(f"SELECT id, row_number() OVER (ORDER BY id % 2) place, {filling} FROM {wide}")
+    first = pa.table(result)
+    assert first.nbytes > 64 << 20
+    for _ in range(3):
+        assert result.to_arrow() == first and pa.table(result) == first
+    result.save(name)
+    saved = sky.sql(f"SELECT id, place FROM {name}").to_arrow()
+    assert rows(saved) == rows(first.select(["id", "place"]))
+
+
+def test_a_reading_that_is_overtaken_by_another_agrees_with_it_or_fails(sky, wide):
+    for _ in range(5):
+        result = sky.sql(f"SELECT id, row_number() OVER (ORDER BY id % 2) AS place FROM {wide}")
+        slow = result.batches()
+        begun, first = [next(slow)], result.to_arrow()
+        try:
+            assert rows(pa.Table.from_batches([*begun, *slow])) == rows(first)
+        except skyweave.InvalidInput as refusal:
+            assert "other rows" in str(refusal)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"SELECT array_agg(id) AS ids, array_agg('{'x' * 150}') AS filling FROM {{}}",
+        f"SELECT id, {', '.join(f'ra AS c{n}' for n in range(1001))} FROM {{}} LIMIT 70",
+    ],
+    ids=["large row", "many columns"],
+)
+def test_rows_that_have_been_read_are_saved_though_no_upload_may_have_them(sky, wide, name, text):
+    result = sky.sql(text.format(wide))
+    first = result.to_arrow()
+    result.save(name)
+    assert rows(sky.search(name).to_arrow()) == rows(first)

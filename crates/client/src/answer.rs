@@ -17,7 +17,7 @@ use futures::stream::{
     self, BoxStream, FuturesUnordered, SelectAll, StreamExt, TryStreamExt, select_all,
 };
 use skyweave_error::{Error, Result};
-use skyweave_formats::{Table, write_file_while};
+use skyweave_formats::{Batches, write_file_while};
 use skyweave_ledger::{Digest, Origin, Version};
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::{Question, Statement};
@@ -211,33 +211,41 @@ impl Answer {
 
     /// Counts the rows, without building or sending them.
     pub fn count(&self, mut call: Call) -> Result<u64> {
-        match self.held.rows() {
-            Some(batches) => Ok(batches.iter().map(|batch| batch.num_rows() as u64).sum()),
-            None => Ok(self.whole(Want::Count, &mut call)?.rows),
-        }
+        self.held.count().map_or_else(|| Ok(self.whole(Want::Count, &mut call)?.rows), Ok)
+    }
+
+    /// The same answer for a caller who will read it only once, and so needs no copy of its rows.
+    #[must_use]
+    pub fn for_one_use(self) -> Self {
+        Self { held: Held::default(), ..self }
     }
 
     /// All the rows, in memory. If a gateway fails half-way, this begins again on another.
     pub fn collect(&self, mut call: Call) -> Result<Vec<RecordBatch>> {
-        if let Some(batches) = self.held.rows() {
-            return Ok(batches.clone());
+        if self.held.rows().is_none() {
+            let batches = contiguous(self.whole(Want::Rows, &mut call)?.batches);
+            let Some(mut recording) = self.held.record(&self.schema) else { return Ok(batches) };
+            recording.add(&batches)?;
+            match recording.finish() {
+                // Another thread's reading has ended first.
+                Err(_) if self.held.rows().is_some() => {}
+                verdict => return verdict.map(|()| batches),
+            }
         }
-        let batches = contiguous(self.whole(Want::Rows, &mut call)?.batches);
-        let mut recording = self.held.record();
-        recording.add(&batches);
-        recording.finish();
-        // Another thread's reading may have ended first.
-        Ok(self.held.rows().cloned().unwrap_or(batches))
+        self.rows(call).collect::<Result<_>>().map(contiguous)
     }
 
     /// The rows, computed only as fast as they are read. Once some have come, a failure is final.
     pub fn rows(&self, call: Call) -> Rows {
         let (answer, pulse) = (self.for_one_reading(), Pulse::new());
-        let (flow, batches) = match self.held.rows() {
-            Some(batches) => (Flow::Over, batches.clone().into()),
-            None => (Flow::NotBegun, VecDeque::new()),
-        };
-        Rows { flow, batches, recording: self.held.record(), call, answer, pulse }
+        Rows {
+            flow: Flow::NotBegun,
+            batches: VecDeque::new(),
+            recording: None,
+            call,
+            answer,
+            pulse,
+        }
     }
 
     /// Writes the rows to a file of any format, which appears only if it is whole, and counts them.
@@ -258,17 +266,20 @@ impl Answer {
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
     pub fn save(&self, name: &str, call: Call) -> Result<Version> {
         let answer = self.of_held_rows().unwrap_or_else(|| self.clone());
-        self.saved_as.save(name, |doubt, earlier| answer.try_to_save(name, (doubt, earlier), call))
+        self.saved_as.save(name, |doubt, earlier| {
+            // A save that is in doubt began before the reading, and must be settled.
+            if earlier.is_empty() {
+                self.held.check_none_is_lost()?;
+            }
+            answer.try_to_save(name, (doubt, earlier), call)
+        })
     }
 
     /// The same answer, as a statement that is sent the rows that have been read already.
     fn of_held_rows(&self) -> Option<Self> {
-        let table = Table::from_batches(self.schema(), self.held.rows()?.clone());
-        let statement =
-            Statement { uploads: vec!["t".into()], ..Statement::new("SELECT * FROM t") };
-        let question = Question::from(statement).pinned(self.version);
-        let can_be_sent = self.schema.fields().len() <= Statement::MOST_UPLOADED_COLUMNS;
-        can_be_sent.then(|| Self { question, uploads: vec![table.into()], ..self.clone() })
+        let uploads = vec![self.held.rows()?.clone().into()];
+        let question = Question::from(Statement::echo()).pinned(self.version);
+        Some(Self { question, uploads, ..self.clone() })
     }
 
     fn try_to_save(
@@ -383,7 +394,9 @@ impl Answer {
 
     fn send(&self, gateway: &GatewayPeer, run: Run, progress: &SharedProgress) -> Replies {
         progress.restart(&self.uploads);
-        let uploads = self.uploads.iter().map(|input| input.rows(progress)).collect();
+        let is_echo = matches!(&self.question, Question::Statement(it) if it.is_echo());
+        let uploads =
+            self.uploads.iter().map(|input| input.rows_of_size(is_echo, progress)).collect();
         let progress = progress.clone();
         let replies = stream::once(gateway.far.clone().run(run, uploads)).try_flatten();
         let note = move |reply: &Result<Reply>| match reply {
@@ -398,7 +411,7 @@ impl Answer {
 pub struct Rows {
     flow: Flow,
     batches: VecDeque<RecordBatch>,
-    recording: Recording,
+    recording: Option<Recording>,
     call: Call,
     answer: Answer,
     pulse: Pulse,
@@ -407,6 +420,7 @@ pub struct Rows {
 enum Flow {
     NotBegun,
     From(SelectAll<Replies>),
+    Held(Batches),
     Over,
 }
 
@@ -414,6 +428,11 @@ impl Rows {
     fn next_reply(&mut self) -> Result<Option<Reply>> {
         let mut replies = match std::mem::replace(&mut self.flow, Flow::Over) {
             Flow::NotBegun => {
+                if let Some(rows) = self.answer.held.rows() {
+                    self.flow = Flow::Held(rows.read()?);
+                    return self.next_reply();
+                }
+                self.recording = self.answer.held.record(&self.answer.schema);
                 let deadline = self.call.deadline;
                 let stripes = self.answer.stripes(Want::Rows, &self.call.progress).into_iter();
                 let alone = stripes.len() == 1;
@@ -422,15 +441,20 @@ impl Rows {
                 }))
             }
             Flow::From(replies) => replies,
+            Flow::Held(mut batches) => {
+                let Some(batch) = batches.next().transpose()? else { return Ok(None) };
+                self.flow = Flow::Held(batches);
+                return Ok(Some(Reply { batches: vec![batch], ..Reply::default() }));
+            }
             Flow::Over => return Ok(None),
         };
         let reply = self.answer.sky.0.runtime.wait(&mut self.call, replies.try_next())?;
         match &reply {
             Some(reply) => {
-                self.recording.add(&reply.batches);
+                self.recording.iter_mut().try_for_each(|it| it.add(&reply.batches))?;
                 self.flow = Flow::From(replies);
             }
-            None => std::mem::take(&mut self.recording).finish(),
+            None => self.recording.take().map_or(Ok(()), Recording::finish)?,
         }
         Ok(reply)
     }
@@ -463,6 +487,7 @@ mod tests {
     use std::sync::Arc;
 
     use skyweave_cluster::{Gateway, Limits, Settings, Upkeep, Workers};
+    use skyweave_formats::Table;
     use skyweave_ledger::{EmbeddedLog, Ledger};
     use skyweave_protocol::{Peer, Service};
     use skyweave_query::{Query, Source};

@@ -108,6 +108,11 @@ impl Input {
 
     /// The rows as a stream, which reads nothing until it is polled.
     pub(crate) fn rows(&self, progress: &SharedProgress) -> Rows {
+        self.rows_of_size(false, progress)
+    }
+
+    /// The same, where a row `may_be_large` if it has come from a gateway.
+    pub(crate) fn rows_of_size(&self, may_be_large: bool, progress: &SharedProgress) -> Rows {
         let (table, progress) = (self.table.clone(), progress.clone());
         // A thread would cost more than reading such a table does, and a crowd of them would start many.
         let is_quick =
@@ -115,7 +120,8 @@ impl Input {
         let next = move |batches: Option<Batches>| {
             let table = table.clone();
             let read = move || {
-                let mut batches = batches.map_or_else(|| read_for_sending(table), Ok)?;
+                let mut batches =
+                    batches.map_or_else(|| read_for_sending(table, may_be_large), Ok)?;
                 Ok(batches.next().transpose()?.map(|batch| (batch, Some(batches))))
             };
             async move {
@@ -133,10 +139,13 @@ impl Input {
 }
 
 /// The table's rows in batches that each make a small message.
-fn read_for_sending(table: Table) -> Result<Batches> {
+fn read_for_sending(table: Table, may_be_large: bool) -> Result<Batches> {
     let (batches, mut next_row) = (table.read()?, 0);
     let parts = batches.flat_map(move |batch| -> Batches {
         let batch = match batch {
+            Ok(row) if may_be_large && row.num_rows() == 1 => {
+                return Box::new(once(for_sending(&row)));
+            }
             Ok(batch) => batch,
             Err(error) => return Box::new(once(Err(error))),
         };

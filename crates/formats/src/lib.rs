@@ -65,4 +65,5 @@ pub use output::{is_closed_pipe, write_csv, write_file, write_file_while};
 pub use periods::{spell, spelt_schema};
 pub use positions::valid_positions;
 pub use sending::{ParquetStream, write_fits};
+pub use spool::Keeper;
 pub use table::Table;

@@ -15,6 +15,7 @@ use arrow::ipc::writer::StreamWriter;
 use skyweave_error::{Error, Result};
 use skyweave_store::batch_bytes;
 
+use crate::Table;
 use crate::batch::{Batches, assemble};
 use crate::source::{Memory, Selection, Source};
 
@@ -23,35 +24,69 @@ const BLOCK_BYTES: usize = 1 << 18;
 
 pub(crate) fn keep(
     schema: SchemaRef,
-    mut batches: impl Iterator<Item = Result<RecordBatch>>,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<Arc<dyn Source>> {
-    let (mut held, mut held_bytes) = (Vec::new(), 0);
-    while held_bytes <= IN_MEMORY_BYTES {
-        let Some(batch) = batches.next().transpose()? else {
-            return Ok(Arc::new(Memory { schema, batches: held }));
-        };
-        held_bytes += batch_bytes(&batch);
-        held.push(batch);
+    let mut keeper = Keeper::new(schema);
+    for batch in batches {
+        keeper.add(batch?)?;
+    }
+    keeper.into_source()
+}
+
+/// Gathers rows into a table: in memory up to 64 MiB, and beyond that in an unlinked temporary file.
+pub struct Keeper {
+    schema: SchemaRef,
+    held: Vec<RecordBatch>,
+    file: Option<StreamWriter<BufWriter<Blocks>>>,
+    rows: u64,
+    bytes: usize,
+}
+
+impl Keeper {
+    /// One that has no rows yet.
+    pub fn new(schema: SchemaRef) -> Self {
+        Self { schema, held: Vec::new(), file: None, rows: 0, bytes: 0 }
     }
 
-    let failed = |cause| match cause {
+    /// Takes the next rows. After an error it is of no more use.
+    pub fn add(&mut self, batch: RecordBatch) -> Result<()> {
+        self.rows += batch.num_rows() as u64;
+        self.bytes += batch_bytes(&batch);
+        self.held.push(batch);
+        if self.bytes > IN_MEMORY_BYTES && self.file.is_none() {
+            let file = tempfile::tempfile().map_err(|cause| unwritten(cause.into()))?;
+            let blocks =
+                BufWriter::with_capacity(BLOCK_BYTES, Blocks { file, written: Vec::new() });
+            self.file = Some(StreamWriter::try_new(blocks, &self.schema).map_err(unwritten)?);
+        }
+        let Some(file) = &mut self.file else { return Ok(()) };
+        self.held.drain(..).try_for_each(|batch| file.write(&compact(&batch)?).map_err(unwritten))
+    }
+
+    /// How large the rows are so far.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The rows, which can be read any number of times.
+    pub fn finish(self) -> Result<Table> {
+        self.into_source().map(Table::whole)
+    }
+
+    fn into_source(self) -> Result<Arc<dyn Source>> {
+        let Self { schema, held, file, rows, .. } = self;
+        let Some(file) = file else { return Ok(Arc::new(Memory { schema, batches: held })) };
+        let blocks = file.into_inner().map_err(unwritten)?.into_inner();
+        let blocks = blocks.map_err(|cause| unwritten(cause.into_error().into()))?;
+        Ok(Arc::new(Spool { schema, rows, blocks: Arc::new(blocks) }))
+    }
+}
+
+fn unwritten(cause: ArrowError) -> Error {
+    match cause {
         ArrowError::IoError(_, cause) => Error::writing(&temp_dir(), &cause),
         other => Error::internal(other),
-    };
-    let file = tempfile::tempfile().map_err(|cause| Error::writing(&temp_dir(), &cause))?;
-    let mut blocks = Blocks { file, written: Vec::new() };
-    let buffered = BufWriter::with_capacity(BLOCK_BYTES, &mut blocks);
-    let mut writer = StreamWriter::try_new(buffered, &schema).map_err(failed)?;
-    let mut rows = 0;
-    for batch in held.into_iter().map(Ok).chain(batches) {
-        let batch = batch?;
-        rows += batch.num_rows() as u64;
-        writer.write(&compact(&batch)?).map_err(failed)?;
     }
-    writer.finish().map_err(failed)?;
-    writer.flush().map_err(failed)?;
-    drop(writer);
-    Ok(Arc::new(Spool { schema, rows, blocks: Arc::new(blocks) }))
 }
 
 /// Without this, each slice of a view column would be written with the text of all the others.

@@ -110,7 +110,7 @@ impl Table {
         Self::whole(Arc::new(Generated { schema, rows, generate }))
     }
 
-    fn whole(source: Arc<dyn Source>) -> Self {
+    pub(crate) fn whole(source: Arc<dyn Source>) -> Self {
         let schema = source.schema();
         let columns = (0..schema.fields().len()).collect();
         Self {

@@ -43,12 +43,19 @@ pub enum Language {
 }
 
 impl Statement {
-    /// DataFusion finds columns by name, which takes time in the square of their number.
-    pub const MOST_UPLOADED_COLUMNS: usize = 1000;
-
     /// A statement about the latest version of what is stored.
     pub fn new(text: impl Into<String>) -> Self {
         Self { text: text.into(), uploads: Vec::new(), at: None, language: Language::Sql }
+    }
+
+    /// The statement by which a client sends back the rows of an answer, to save them.
+    pub fn echo() -> Self {
+        Self { uploads: vec!["rows_as_read".into()], ..Self::new("SELECT * FROM rows_as_read") }
+    }
+
+    /// Whether it is that one. It computes nothing, so its table may have larger rows than others may.
+    pub fn is_echo(&self) -> bool {
+        self.text == Self::echo().text
     }
 }
 

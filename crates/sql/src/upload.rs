@@ -23,7 +23,11 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_query::{Statement, carry};
 use skyweave_store::{Scratch, ScratchRows, batch_bytes, detach};
 
-const MOST_COLUMNS: usize = Statement::MOST_UPLOADED_COLUMNS;
+/// DataFusion finds columns by name, which takes time in the square of their number.
+const MOST_COLUMNS: usize = 1000;
+
+/// The rows of an answer may have as many as a catalog.
+const MOST_ECHOED_COLUMNS: usize = 10_000;
 
 /// Operators work on a whole batch at once, and count all of its memory against each slice of it.
 const BATCH_ROWS: usize = 8192;
@@ -35,18 +39,21 @@ const LEAST_KEPT_BYTES: usize = 1 << 20;
 pub struct Upload {
     pub(crate) name: String,
     pub(crate) schema: SchemaRef,
+    is_echo: bool,
     /// Each batch, with the share of scratch space that it is charged to.
     kept: Vec<Arc<(ScratchRows, Scratch)>>,
 }
 
 impl Upload {
-    /// A table with these columns, and no rows yet.
-    pub fn new(name: &str, given: &Schema) -> Result<Self> {
-        if !(1..=MOST_COLUMNS).contains(&given.fields().len()) {
-            return Err(invalid!("give the table '{name}' from 1 to {MOST_COLUMNS} columns"));
+    /// A table of `statement` with these columns, and no rows yet.
+    pub fn new(statement: &Statement, name: &str, given: &Schema) -> Result<Self> {
+        let is_echo = statement.is_echo();
+        let most = if is_echo { MOST_ECHOED_COLUMNS } else { MOST_COLUMNS };
+        if !(1..=most).contains(&given.fields().len()) {
+            return Err(invalid!("give the table '{name}' from 1 to {most} columns"));
         }
         check_heading(given)?;
-        Ok(Self { name: name.to_owned(), schema: stored_schema(given)?, kept: Vec::new() })
+        Ok(Self { name: name.to_owned(), schema: stored_schema(given)?, is_echo, kept: Vec::new() })
     }
 
     /// Takes in its rows.
@@ -63,7 +70,10 @@ impl Upload {
             let rows =
                 RecordBatch::try_new(self.schema.clone(), columns).map_err(Error::internal)?;
             // Items that take no memory count too, for joined lists need offsets that count them all.
-            let bytes = check_rows(&rows, batch_bytes(&rows))?;
+            let bytes = batch_bytes(&rows);
+            if !self.is_echo {
+                check_rows(&rows, bytes)?;
+            }
             waiting_bytes += bytes.max(rows.get_array_memory_size());
             waiting.push(rows);
             if waiting_bytes >= LEAST_KEPT_BYTES {
@@ -200,7 +210,7 @@ mod tests {
     fn received(parts: Vec<ArrayRef>) -> Upload {
         let batch = |part| RecordBatch::try_from_iter([("x", part)]).unwrap();
         let batches = Vec::from_iter(parts.into_iter().map(batch));
-        let mut upload = Upload::new("t", &batches[0].schema()).unwrap();
+        let mut upload = Upload::new(&Statement::new(""), "t", &batches[0].schema()).unwrap();
         let (batches, scratch) = (stream::iter(batches).map(Ok).boxed(), Scratch::in_memory());
         upload.receive(batches, &scratch).now_or_never().unwrap().unwrap();
         upload

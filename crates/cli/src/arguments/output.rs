@@ -44,10 +44,11 @@ impl OutputOptions {
     /// Computes `answer` while a bar says `doing`, and describes what became of it.
     pub(crate) fn deliver(
         &self,
-        mut answer: Answer,
+        answer: Answer,
         doing: &'static str,
         watch: &Watch,
     ) -> Result<String> {
+        let mut answer = answer.for_one_use();
         if self.allow_partial {
             answer = answer.allow_partial(watch.call())?;
         }

@@ -1,56 +1,133 @@
 //! Keeping the rows of a statement that has several right answers, so that it gives only one.
 //!
 //! The order in which the nodes answer decides which rows a bare `LIMIT` takes, how ties are broken,
-//! and the last bits of a sum. journal/0600-a-result-reads-the-same-twice.md has the other options.
+//! and the last bits of a sum. So the first whole reading is kept. One that cannot come from that copy
+//! must have the same digest, or it fails. journal/0650-a-large-result-reads-the-same-twice.md says why.
 
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use skyweave_store::batch_bytes;
+use arrow::datatypes::SchemaRef;
+use skyweave_error::{Result, invalid};
+use skyweave_formats::{Keeper, Table};
 
-/// A larger answer is computed for each reading, so that streaming it takes little memory.
-const MOST_HELD_BYTES: usize = 64 << 20;
+use crate::once::hash_values;
 
-/// The rows of an answer's first whole reading. An answer that cannot vary never has any.
+/// A larger answer is computed for each reading, so that streaming it does not fill a disk.
+const MOST_HELD_BYTES: usize = 1 << 30;
+
+/// An answer's first whole reading. An answer that cannot vary never has one.
 #[derive(Clone, Default)]
-pub(super) struct Held(Option<Arc<OnceLock<Vec<RecordBatch>>>>);
+pub(super) struct Held(Option<Arc<OnceLock<Reading>>>);
+
+struct Reading {
+    digest: Digest,
+    /// There are none if they were too many to keep.
+    rows: Option<Table>,
+}
+
+/// Stands for some rows, in whatever order they come.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Digest {
+    rows: u64,
+    hash: u64,
+}
 
 impl Held {
     pub(super) fn new(may_vary: bool) -> Self {
         Self(may_vary.then(Arc::default))
     }
 
-    pub(super) fn rows(&self) -> Option<&Vec<RecordBatch>> {
+    fn first(&self) -> Option<&Reading> {
         self.0.as_ref()?.get()
     }
 
-    pub(super) fn record(&self) -> Recording {
-        Recording { held: self.clone(), ..Recording::default() }
+    pub(super) fn rows(&self) -> Option<&Table> {
+        self.first()?.rows.as_ref()
+    }
+
+    pub(super) fn count(&self) -> Option<u64> {
+        Some(self.first()?.digest.rows)
+    }
+
+    /// Refuses a save that would have to compute rows that have been read already.
+    pub(super) fn check_none_is_lost(&self) -> Result<()> {
+        if self.first().is_none_or(|first| first.rows.is_some()) {
+            return Ok(());
+        }
+        Err(invalid!(
+            "this result has been read, but was too large to keep (over 1 GiB, or more than TMPDIR \
+             holds), and its statement may give other rows now; make it again, and save it first"
+        ))
+    }
+
+    /// There is nothing to record if the answer cannot vary.
+    pub(super) fn record(&self, schema: &SchemaRef) -> Option<Recording> {
+        let keeper = self.first().is_none().then(|| Keeper::new(schema.clone()));
+        let (first, digest) = (self.0.clone()?, Digest::default());
+        Some(Recording { first, digest, keeper, most_bytes: MOST_HELD_BYTES })
     }
 }
 
-/// A reading whose rows will be held, if it comes to its end and they are few enough.
-#[derive(Default)]
+/// A reading that is being computed.
 pub(super) struct Recording {
-    held: Held,
-    batches: Vec<RecordBatch>,
-    bytes: usize,
+    first: Arc<OnceLock<Reading>>,
+    digest: Digest,
+    keeper: Option<Keeper>,
+    most_bytes: usize,
 }
 
 impl Recording {
-    pub(super) fn add(&mut self, batches: &[RecordBatch]) {
-        if self.held.0.is_some() {
-            self.bytes += batches.iter().map(batch_bytes).sum::<usize>();
-            self.batches.extend_from_slice(batches);
+    pub(super) fn add(&mut self, batches: &[RecordBatch]) -> Result<()> {
+        for batch in batches {
+            self.digest.rows += batch.num_rows() as u64;
+            self.digest.hash = self.digest.hash.wrapping_add(hash_values(batch)?);
+            // A full disk need not fail this reading, and the digest guards the next.
+            self.keeper.take_if(|keeper| {
+                keeper.add(batch.clone()).is_err() || keeper.bytes() > self.most_bytes
+            });
         }
-        if self.bytes > MOST_HELD_BYTES {
-            *self = Self::default();
-        }
+        Ok(())
     }
 
-    pub(super) fn finish(self) {
-        if let Some(first) = self.held.0 {
-            first.get_or_init(|| self.batches);
+    /// Fails if another reading has ended before this one, with other rows.
+    pub(super) fn finish(self) -> Result<()> {
+        let Self { first, digest, keeper, .. } = self;
+        let rows = keeper.and_then(|keeper| keeper.finish().ok());
+        let first = first.get_or_init(|| Reading { digest, rows });
+        match first.rows {
+            _ if first.digest == digest => Ok(()),
+            Some(_) => Err(invalid!(
+                "this statement has several right answers, and another reading at the same time got \
+                 other rows; read the result again, and it will give those"
+            )),
+            None => Err(invalid!(
+                "this statement has several right answers, and an earlier reading got other rows, which \
+                 were too large to keep (over 1 GiB, or more than TMPDIR holds); make the result again, \
+                 save it, and read the saved table"
+            )),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+
+    use super::*;
+
+    #[test]
+    fn an_answer_that_is_too_large_to_keep_is_read_again_only_if_it_has_the_same_rows() {
+        let held = Held::new(true);
+        let read = |ids: &[i64]| {
+            let ids: ArrayRef = Arc::new(Int64Array::from(ids.to_vec()));
+            let rows = RecordBatch::try_from_iter([("id", ids)]).unwrap();
+            let mut recording = Recording { most_bytes: 8, ..held.record(&rows.schema()).unwrap() };
+            recording.add(&[rows]).and_then(|()| recording.finish())
+        };
+        assert_eq!((held.check_none_is_lost(), read(&[1, 2, 3])), (Ok(()), Ok(())));
+        assert!(held.rows().is_none() && held.check_none_is_lost().is_err());
+        assert!(read(&[1, 2, 4]).is_err() && read(&[1, 2]).is_err());
+        assert_eq!((read(&[3, 1, 2]), held.count()), (Ok(()), Some(3)));
     }
 }

@@ -249,5 +249,9 @@ fn empty_uploads<'a>(
             "{tables} tables came with the statement; give each a name of its own"
         ));
     }
-    names.iter().zip(headings).map(|(name, heading)| Upload::new(name, &heading.schema)).collect()
+    names
+        .iter()
+        .zip(headings)
+        .map(|(name, heading)| Upload::new(statement, name, &heading.schema))
+        .collect()
 }
