@@ -20,6 +20,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 - [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
 - [A remark that gives two columns one unit reaches only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
+- [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
+- [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
@@ -27,8 +29,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
+- [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
-- [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
 
 ### Fixed, and checked independently
 
@@ -390,7 +392,11 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
+- [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
+- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
+- [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
@@ -399,8 +405,11 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
+- [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
+- [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
+- [A remark that gave two columns one unit reached only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
@@ -918,3 +927,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Some handovers in the simulation are late](0626-late-handovers-in-the-simulation.md)
 - [The latest state as a type](0640-the-latest-state-as-a-type.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
+- [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)
