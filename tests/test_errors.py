@@ -157,6 +157,17 @@ def test_each_form_of_error_means_what_it_says(errors, sep_sigma):
     assert pairs["sep_sigma"].to_pylist() == [pytest.approx(sep_sigma)]
 
 
+@pytest.mark.parametrize("minor", [1e-6, 1e-8, 1e-9])
+def test_ellipses_as_thin_as_lines_agree_along_them_and_not_across(minor):
+    ellipse = {"ellipse": (1, minor, 45), "right_ellipse": (1, minor, 45)}
+    steps = np.array([[0, 0], [1, 1], [1, -1]]) / 3600
+    right = {"id": [0, 1, 2], "ra": 10 + steps[:, 0], "dec": steps[:, 1]}
+    pairs = skyweave.match({"ra": [10.0], "dec": [0.0]}, right, sigma=3, **ellipse)
+    pairs = pairs.to_arrow().sort_by("right_id")
+    assert pairs["right_id"].to_pylist() == [0, 1]
+    assert pairs["sep_sigma"].to_pylist() == pytest.approx([0, 1], abs=0.03)
+
+
 def test_two_rows_at_one_position_are_no_sigma_apart():
     poles = {"id": [1, 2, 3], "ra": [0.0, 77.0, 10.0], "dec": [90.0, -90.0, 0.0]}
     pairs = skyweave.match(poles, dict(poles), sigma=1, ellipse=(2, 1, 30), right_error=1)

@@ -12,6 +12,9 @@ const FLAT_RADIANS: f64 = 1e-5;
 /// Two unit vectors that are closer than this differ only by rounding.
 const SAME_RADIANS: f64 = 1e-15;
 
+/// A variance of under this part of the other axis's is lost in rounding. The axes are then ten million to one.
+const THINNEST_VARIANCE: f64 = 1e-14;
+
 /// A covariance along two axes at right angles, in square arcseconds. A row's own are east and north.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Covariance {
@@ -44,6 +47,22 @@ impl Covariance {
             a * c * self.first + (a * d + b * c) * self.mixed + b * d * self.second
         };
         Self { first: between(one, one), second: between(other, other), mixed: between(one, other) }
+    }
+
+    #[inline(always)]
+    fn determinant(self) -> f64 {
+        self.first * self.second - self.mixed * self.mixed
+    }
+
+    /// The same, unless it is so thin that rounding could make its width zero or negative.
+    #[inline(always)]
+    fn with_some_width(self) -> Self {
+        let trace = self.first + self.second;
+        let least = THINNEST_VARIANCE * trace;
+        match self.determinant() < least * trace {
+            true => self + Self { first: least, second: least, mixed: 0.0 },
+            false => self,
+        }
     }
 
     fn is_circular(self) -> bool {
@@ -114,13 +133,14 @@ impl Agreement {
             covariance.is_circular()
                 && east.abs() + north.abs() + separation.radians() < FLAT_RADIANS
         };
-        let Covariance { first, second, mixed } = match rows.into_iter().all(is_simple) {
+        let sum = match rows.into_iter().all(is_simple) {
             true => rows[0].covariance + rows[1].covariance,
             false => summed_at_midpoint(rows),
         };
-        let determinant = first * second - mixed * mixed;
+        let sum = sum.with_some_width();
+        let determinant = sum.determinant();
         Self {
-            sigma: separation.arcsec() * (second / determinant).sqrt(),
+            sigma: separation.arcsec() * (sum.second / determinant).sqrt(),
             area: determinant.sqrt(),
         }
     }
