@@ -665,6 +665,13 @@ SELECT id FROM a WHERE CAST(t AS DATE) BETWEEN '20210101' AND '9999-12-31'
 VALUES (CAST(1.5 AS DECIMAL(3, 1))), ('17.355')
   -- VALUES (1.5), (17.355)
 
+-- A time may leave out its seconds, and may share a column with a date of any year.
+SELECT id FROM a WHERE t > TIMESTAMP '2021-01-01 04:00'
+SELECT id FROM a WHERE CAST(t AS TIMESTAMP) > '2021-01-01T04:00'
+SELECT id, coalesce(CAST(t AS TIMESTAMP(6)), DATE '9999-12-31') FROM a
+SELECT id, CASE WHEN n > 2 THEN DATE '1066-10-14' ELSE CAST(t AS TIMESTAMP(6)) END FROM a
+SELECT CAST(t AS TIMESTAMP(6)) FROM a UNION SELECT DATE '9999-12-31'
+
 -- A * has a column that a join shares in the first table's place, whatever the tables are called.
 SELECT * FROM b JOIN a USING (id)
 SELECT * FROM (SELECT id, n FROM a) z JOIN (SELECT id, dec FROM b) y USING (id) UNION ALL SELECT * FROM (SELECT id, n FROM a) x JOIN (SELECT id, dec FROM c) y USING (id)

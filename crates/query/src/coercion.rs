@@ -174,7 +174,21 @@ pub fn types_to_mix_in(types: &[DataType]) -> Result<Vec<DataType>> {
     {
         return Ok(vec![TIME_BESIDE_DATE; types.len()]);
     }
-    Ok(types_to_meet_in(types))
+    Ok(type_beside_dates(types).map_or_else(|| types_to_meet_in(types), |of| vec![of; types.len()]))
+}
+
+/// If dates meet times, a type with room for both. DataFusion's nanoseconds would end in 2262.
+fn type_beside_dates(types: &[DataType]) -> Option<DataType> {
+    let mut units = Vec::new();
+    for of in types.iter().map(unpacked) {
+        match of {
+            DataType::Timestamp(unit, _) => units.push(*unit),
+            other if is_date(other) || other.is_null() => {}
+            _ => return None,
+        }
+    }
+    let unit = units.into_iter().max()?.max(TimeUnit::Microsecond);
+    types.iter().map(unpacked).any(is_date).then_some(DataType::Timestamp(unit, None))
 }
 
 /// As [`types_to_mix_in`], but DataFusion would also round a text to the places of a decimal.

@@ -18,7 +18,7 @@ use arrow::temporal_conversions::date32_to_datetime;
 use chrono::NaiveDateTime;
 use datafusion::common::metadata::FieldMetadata;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
+use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr, lit};
 
 use crate::coercion::constant_text;
 use crate::numbers::UTC;
@@ -140,11 +140,23 @@ pub(crate) fn map_times<Value, Values: FromIterator<Option<Value>>>(
     times.map(|time| Ok(time?.map(&convert))).collect()
 }
 
-pub(crate) fn respelled(texts: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let spell = |text: &str| match read(text) {
+/// Lets a constant that is `wanted` as a time be written in any way that a declared time may.
+pub(crate) fn respell_constant(value: &mut Expr, wanted: &DataType) {
+    if matches!(wanted, DataType::Timestamp(..))
+        && let Some(text) = constant_text(value).and_then(spell)
+    {
+        *value = lit(text);
+    }
+}
+
+fn spell(text: &str) -> Option<String> {
+    match read(text) {
         Ok(time) => time.map(|time| time.format("%Y-%m-%dT%H:%M:%S%.f").to_string()),
         Err(_) => Some(text.to_owned()),
-    };
+    }
+}
+
+pub(crate) fn respelled(texts: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let texts = cast(texts, &DataType::Utf8View)?;
     Ok(Arc::new(StringArray::from_iter(texts.as_string_view().iter().map(|text| spell(text?)))))
 }

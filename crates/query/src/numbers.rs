@@ -33,7 +33,7 @@ use skyweave_store::Lazy;
 use crate::calendar::later;
 use crate::carry;
 use crate::coercion::unpacked;
-use crate::declared_times::{map_times, respelled};
+use crate::declared_times::{map_times, respell_constant, respelled};
 use crate::fields::FIELD;
 use crate::fractions::nans_as_nulls;
 use crate::intervals::{self, WIDE_INTERVAL};
@@ -236,6 +236,7 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
             return Ok(NumberFunction::TimeOrDate.call([std::mem::take(&mut **expr)]));
         }
         Expr::Cast(Cast { expr, field }) => {
+            respell_constant(expr, field.data_type());
             read_as_utc(expr, field.data_type(), schema)?;
             Vec::new()
         }
