@@ -523,6 +523,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Two stars that were each seen twice passed for a small field](bug-repeated_detections_pass_for_a_small_field.md)
 - [The console's map by cell counted retracted rows](bug-map_by_cell_counts_retracted_rows.md)
 - [A pile of rows costs the square of their number, but is bounded](bug-piles_cost_the_square_of_their_rows.md)
+- [Ellipses that are as thin as lines lost their pairs](bug-thin_ellipses_lose_their_pairs.md)
+- [A far date beside a time, and a time with no seconds, were refused](bug-far_date_beside_a_time_is_refused.md)
+- [Which steps refuse a statement that has very little memory](bug-statements_refused_with_little_memory.md)
+- [A saved search forgets which columns were its catalog's position](bug-saved_search_forgets_its_roles.md)
 - [A result could differ when it was read again](bug-result_differs_when_read_again.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)

@@ -8,6 +8,9 @@
 
 **Cause.** Planning is stopped between its steps, and between the operators of an optimiser's pass. The work on one operator with thousands of columns is a single call into DataFusion.
 
+A later profile put about 40% of that statement's planning in `push_projection_dedupl`, in DataFusion's SQL planner. It formats every selected column's name once for each other column, and calls no code of ours, so no check can be put into it.
+The other steps that it showed took 0.5 s at most.
+
 **What bounds it.** A statement's length, its columns and its plan's size are limited, and such work [holds up only its own user](bug-compiling_a_condition_cuts_a_node_off.md).
 
 **What was tried.** Sums as long as a statement may have were timed out at several moments, and went on for 0.5 s at most. So [the fix for conditions](bug-compiling_outlives_its_call.md), which stops between terms, would gain little here.
