@@ -101,7 +101,7 @@ const REACHED: &[(&str, u64)] = &[
     ("groups of several", 800),
     ("logs with void rows", 400),
     ("groups void", 250),
-    ("groups held up", 20),
+    ("groups held up", 25),
     ("requests for several matches", 800),
     ("flushes of several logs", 1000),
     ("flushes void", 500),
