@@ -156,11 +156,18 @@ impl Log for Waylaid {
         let is_resent = matches!(&*self.world.holdup.lock(),
             Holdup::Holding(_, held) if keys.iter().any(|key| held.contains(key)));
         let is_holding = || matches!(*self.world.holdup.lock(), Holdup::Holding(..));
-        if is_resent || (matches!(entry.bare(), Entry::File(..)) && is_holding()) {
+        let would_overtake = is_resent || (matches!(entry.bare(), Entry::File(..)) && is_holding());
+        if would_overtake && self.world.has_overtaking {
+            let what = if is_resent { "resends that overtook" } else { "filings that overtook" };
+            self.world.trace.count(what, 1);
+        } else if would_overtake {
             while is_holding() {
                 sleep(Duration::from_millis(50)).await;
             }
             sleep(Duration::from_secs(1)).await;
+        }
+        if self.world.has_late_objects && matches!(entry.bare(), Entry::Associate(_)) {
+            sleep(Duration::from_millis(self.world.dice.within(0..900))).await;
         }
         let_a_rival_be_filed(&self.world, entry.clone()).await;
         if let Some(faulty) = self.world.bug.and_then(|bug| with_bug(bug, entry.clone())) {

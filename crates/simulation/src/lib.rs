@@ -49,7 +49,10 @@ use tracing_subscriber::fmt::time::FormatTime;
 pub use crate::checkers::Promise;
 use crate::dice::Dice;
 pub use crate::peak::{Blow, Night};
-pub use crate::setup::{FIRST_LARGE_SEED, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS};
+pub use crate::setup::{
+    FIRST_LARGE_SEED, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS, SEEDS_WITH_OVERTAKING,
+    SEEDS_WITH_TURNS,
+};
 pub use crate::trace::Outcome;
 use crate::trace::Trace;
 

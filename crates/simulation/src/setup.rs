@@ -19,6 +19,12 @@ pub const FIRST_LARGE_SEED: u64 = 1_000_000;
 /// With these seeds, two of the catalogs have objects.
 pub const SEEDS_WITH_OBJECTS: Range<u64> = 500_000..FIRST_LARGE_SEED;
 
+/// With these too, and their entries are late, so that groups keep losing and join the queue.
+pub const SEEDS_WITH_TURNS: Range<u64> = 900_000..FIRST_LARGE_SEED;
+
+/// With these seeds, an entry is always held up, and filings and resent batches may overtake it.
+pub const SEEDS_WITH_OVERTAKING: Range<u64> = 498_000..SEEDS_SHORT_OF_RACKS.start;
+
 /// With these seeds, a cluster has fewer than five racks, and nobody has accepted that.
 pub const SEEDS_SHORT_OF_RACKS: Range<u64> = 499_000..SEEDS_WITH_OBJECTS.start;
 

@@ -51,7 +51,7 @@ impl Story {
             Scenario::Rollback => return story.roll_back(working_ms),
             Scenario::ShortOfRacks => return story.work(working_ms, &[]),
             Scenario::Storm | Scenario::Ruin => {
-                let kind = world.dice.one_in(6).then(|| {
+                let kind = (world.has_overtaking || world.dice.one_in(6)).then(|| {
                     world.dice.pick(&[Kind::Commit, Kind::Merge, Kind::Group, Kind::Flush])
                 });
                 if let Some(kind) = world.bug.and_then(Bug::forgets_when).or(kind) {

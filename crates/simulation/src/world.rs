@@ -16,8 +16,8 @@ use crate::ledger::Machine;
 use crate::network::Network;
 use crate::requests::Requests;
 use crate::setup::{
-    FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS, Scenario,
-    Setup,
+    FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_TURNS, Scenario, Setup,
 };
 use crate::trace::Trace;
 use crate::{Bug, Night};
@@ -34,6 +34,10 @@ pub(crate) struct World {
     has_objects: bool,
     /// Whether a visit's handover is sometimes late. It is not where visits' waits are measured.
     pub(crate) has_late_handovers: bool,
+    /// Whether other entries may void one that is held up.
+    pub(crate) has_overtaking: bool,
+    /// Whether entries that found objects are late.
+    pub(crate) has_late_objects: bool,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -69,6 +73,8 @@ impl World {
             setup.scenario = Scenario::Rollback;
         } else if bug == Some(Bug::AssumesWeakerPromise) || SEEDS_SHORT_OF_RACKS.contains(&seed) {
             setup = setup.short_of_racks();
+        } else if SEEDS_WITH_OVERTAKING.contains(&seed) {
+            setup.scenario = Scenario::Storm;
         }
         let of_objects = [Bug::TrustsOldObjects, Bug::ShowsObjectNumbers];
         let of_revisions = [Bug::KeepsReplaced, Bug::TrustsOldColumns];
@@ -78,6 +84,8 @@ impl World {
             has_objects: SEEDS_WITH_OBJECTS.contains(&seed)
                 || bug.is_some_and(|bug| of_objects.contains(&bug)),
             has_late_handovers: true,
+            has_overtaking: SEEDS_WITH_OVERTAKING.contains(&seed),
+            has_late_objects: SEEDS_WITH_TURNS.contains(&seed),
             ..Self::plain(setup, dice, bug, trace)
         })
     }
@@ -106,6 +114,8 @@ impl World {
             has_revisions: false,
             has_objects: false,
             has_late_handovers: false,
+            has_overtaking: false,
+            has_late_objects: false,
             dice,
             trace,
         }

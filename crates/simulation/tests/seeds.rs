@@ -8,7 +8,7 @@ use std::process::Command;
 
 use skyweave_simulation::{
     Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    reach, run, run_all, run_peak,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_TURNS, reach, run, run_all, run_peak,
 };
 
 #[global_allocator]
@@ -158,6 +158,19 @@ fn catalogs_with_objects_keep_every_promise_too() {
         SEEDS_WITH_OBJECTS.start..SEEDS_WITH_OBJECTS.start + 100,
         &reached,
     );
+}
+
+#[test]
+fn entries_that_are_overtaken_while_they_are_held_up_keep_every_promise_too() {
+    let reached = [("filings that overtook", 15), ("resends that overtook", 6)];
+    let first = SEEDS_WITH_OVERTAKING.start;
+    assert_keep_promises_and_reach(first..first + 60, &reached);
+}
+
+#[test]
+fn groups_that_queue_for_their_objects_keep_every_promise_too() {
+    let reached = [("turns asked for", 8), ("turns ended with no commit", 1)];
+    assert_keep_promises_and_reach(SEEDS_WITH_TURNS.start..SEEDS_WITH_TURNS.start + 60, &reached);
 }
 
 #[test]
