@@ -11,7 +11,7 @@ import pytest
 import skyweave
 from tests.local_cluster import Cluster, eventually
 
-ROWS = 20_000
+ROWS = 100_000
 
 
 def stars():
@@ -36,7 +36,7 @@ def has_bytes(pack, expected):
     return False
 
 
-@pytest.mark.parametrize("column", ["mag", "ra"])
+@pytest.mark.parametrize("column", ["mag", "id", "ra"])
 def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
     table, options = stars(), ["--nodes=5", "--repair-after=600", "--collect-after=6"]
     with Cluster(tmp_path, *options) as cluster, cluster.connect() as sky:
@@ -50,9 +50,9 @@ def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
         copies = eventually(lambda: len(found := packs()) == 3 and found)
         whole = copies[0][1].read_bytes()
         assert len(whole) < 42 * ROWS
-        # The pack begins with a compressed block of magnitudes. Positions are stored plain.
+        # The pack begins with a compressed block of magnitudes. Ids and positions are plain.
         star = sky.search("stars").to_arrow().slice(0, 1)
-        place = 500 if column == "mag" else whole.index(star["ra"].to_numpy().tobytes())
+        place = 500 if column == "mag" else whole.index(star[column].to_numpy().tobytes())
 
         def look_up(**options):
             return sky.search("stars", where=f"id = {star['id'][0]}", **options).to_arrow()
@@ -63,11 +63,15 @@ def test_a_damaged_block_is_refused_read_elsewhere_and_mended(tmp_path, column):
             look_up(timeout=5)
 
         flip(copies[0][1], place)
-        os.utime(copies[0][1])
+        # If the file's time stays, only the next scrub finds it sound, which may take a minute.
+        if column != "id":
+            os.utime(copies[0][1])
         assert look_up() == star
         eventually(lambda: not any(pack.exists() for _, pack in copies[1:]))
         eventually(lambda: cluster.status()["healthy"])
-        eventually(lambda: sum(has_bytes(pack, whole) for _, pack in packs()) >= 3)
+        # Each of the three nodes has just one copy again, though a stand-in may have one first.
+        mended = [(node, True) for node, _ in copies]
+        eventually(lambda: [(node, has_bytes(pack, whole)) for node, pack in packs()] == mended)
         cluster.send([copies[0][0]])
         assert look_up() == star
         assert sky.search("stars").to_arrow().sort_by("id") == table.sort_by("id")
