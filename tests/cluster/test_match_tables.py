@@ -30,8 +30,8 @@ def roomy(tmp_path):
 def test_a_visit_that_goes_straight_to_the_nodes_gets_the_same_tables(roomy):
     cluster, sky = roomy
     sky.ingest("stars", STARS)
-    rows, wanted = visit(2, 12_000, spread_arcsec=60)[3800:], every_kind(2, ["stars", "night"])
-    rows = rows.filter(rows["dec"].to_numpy() > 89)  # A visit in many places would be relayed.
+    # A visit in so many places would be relayed if it had under 250 rows for each of its orders.
+    rows, wanted = visit(2, 7800, spread_arcsec=60)[2500:], every_kind(2, ["stars", "night"])
 
     def send():
         receipt = sky.ingest("night", rows, match=wanted)
