@@ -10,7 +10,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
 use skyweave_ledger::{Change, Entry};
 use skyweave_protocol::{Heading, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
-use skyweave_sky::{Angle, Position, Radius, Region};
+use skyweave_sky::{Angle, Cell, Position, Radius, Region};
 use tokio::time::sleep;
 
 use crate::groups::{pairs, send, tail};
@@ -19,9 +19,17 @@ use crate::site::Site;
 const ROWS: usize = 900;
 const STEP_DEG: f64 = 4.0 / 3600.0;
 
+/// Where a line begins that crosses from one district into another, and one that does not.
+const ACROSS_AN_EDGE: f64 = 1.0;
+const WITHIN_A_DISTRICT: f64 = 10.0;
+
 /// Rows along a degree of a parallel, so many arcseconds north of it, with so many more columns.
-fn line(north_arcsec: f64, more: usize) -> Rows {
-    rows_at((0..ROWS).map(|row| 10.0 + row as f64 * STEP_DEG), 1.0 + north_arcsec / 3600.0, more)
+fn line(west_deg: f64, north_arcsec: f64, more: usize) -> Rows {
+    rows_at(
+        (0..ROWS).map(|row| west_deg + row as f64 * STEP_DEG),
+        1.0 + north_arcsec / 3600.0,
+        more,
+    )
 }
 
 fn rows_at(ra_deg: impl Iterator<Item = f64>, dec_deg: f64, more: usize) -> Rows {
@@ -38,9 +46,9 @@ fn rows_at(ra_deg: impl Iterator<Item = f64>, dec_deg: f64, more: usize) -> Rows
 }
 
 /// Twelve nodes and small cells, of which a line crosses many. "stars" has one line, already cut.
-async fn site(more: usize) -> Site {
+async fn site(west_deg: f64, more: usize) -> Site {
     let site = Site::of(12, |settings| settings.tiling.shallowest_order = 10);
-    site.ingest("first", line(0.0, more)).await.unwrap();
+    site.ingest("first", line(west_deg, 0.0, more)).await.unwrap();
     site
 }
 
@@ -94,33 +102,43 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_one
 
 #[tokio::test(start_paused = true)]
 async fn a_match_fetches_each_recent_row_about_once_and_a_light_curve_next_to_none() {
-    let (site, recorder) = (site(5).await, PrometheusBuilder::new().build_recorder());
-    let _recording = metrics::set_default_local_recorder(&recorder);
-    for visit in 1..=3 {
-        let receipt = send(&site, &visit.to_string(), line(0.2 * visit as f64, 5)).await.unwrap();
-        assert_eq!(pairs(&receipt), visit * ROWS);
-    }
-    let for_matches = rows_fetched(&recorder);
-    assert!((1..2 * 3 * ROWS).contains(&for_matches), "{for_matches}");
+    for west_deg in [ACROSS_AN_EDGE, WITHIN_A_DISTRICT] {
+        let (site, recorder) = (site(west_deg, 5).await, PrometheusBuilder::new().build_recorder());
+        let _recording = metrics::set_default_local_recorder(&recorder);
+        for visit in 1..=3 {
+            let receipt = send(&site, &visit.to_string(), line(west_deg, 0.2 * visit as f64, 5))
+                .await
+                .unwrap();
+            assert_eq!(pairs(&receipt), visit * ROWS);
+        }
+        let for_matches = rows_fetched(&recorder);
+        assert!((1..2 * 3 * ROWS).contains(&for_matches), "{for_matches}");
 
-    for row in (0..ROWS).step_by(30) {
-        let star = Position::new(10.0 + row as f64 * STEP_DEG, 1.0).unwrap();
-        let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
-        let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
-        assert_eq!(count(&site, curve).await, 4);
+        for row in (0..ROWS).step_by(30) {
+            let star = Position::new(west_deg + row as f64 * STEP_DEG, 1.0).unwrap();
+            let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
+            let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
+            assert_eq!(count(&site, curve).await, 4);
+        }
+        let for_each_curve = (rows_fetched(&recorder) - for_matches) / 30;
+        assert!((1..3 * ROWS / 20).contains(&for_each_curve), "{for_each_curve}");
     }
-    let for_each_curve = (rows_fetched(&recorder) - for_matches) / 30;
-    assert!((1..3 * ROWS / 20).contains(&for_each_curve), "{for_each_curve}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_columns_there_are() {
-    for more in [0, 997] {
-        let site = site(more).await;
+    for (west_deg, more) in
+        [ACROSS_AN_EDGE, WITHIN_A_DISTRICT].into_iter().flat_map(|at| [(at, 0), (at, 997)])
+    {
+        let site = site(west_deg, more).await;
         for visit in 1..=2 {
             site.ingest(
                 &visit.to_string(),
-                rows_at((0..100).map(|row| 10.0 + f64::from(9 * row + 1) * STEP_DEG), 1.0, more),
+                rows_at(
+                    (0..100).map(|row| west_deg + f64::from(9 * row + 1) * STEP_DEG),
+                    1.0,
+                    more,
+                ),
             )
             .await
             .unwrap();
@@ -128,19 +146,26 @@ async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_column
         // Each new row has three partners in the line, and one in the other visit.
         let expected = (ROWS - 1 + 2 * 3 * 100 + 100) as u64;
         assert_eq!((tail(&site).await, own_pairs(&site).await), (2, expected));
+        // Each district is flushed by itself, and a log segment belongs to only one.
+        let state = site.state().await;
+        let logs = state.catalogs.get("stars").unwrap().segments.tail();
+        let districts =
+            BTreeSet::from_iter(logs.map(|log| Cell::containing(log.cell.keys().start, 1)));
+        assert!(districts.len() == 1 || west_deg == ACROSS_AN_EDGE);
         tokio::spawn(site.gateway().keep_watch());
         sleep(Duration::from_secs(7)).await;
         assert_eq!((tail(&site).await, own_pairs(&site).await), (0, expected));
         let state = site.state().await;
         let all = state.catalogs.get("stars").unwrap().segments.cut();
         let flushed = Vec::from_iter(all.filter(|it| it.versions.newest.0 > 1).map(|it| it.cell));
-        assert_eq!(BTreeSet::from_iter(&flushed).len(), flushed.len().max(10), "{flushed:?}");
+        let cells = BTreeSet::from_iter(&flushed).len();
+        assert_eq!(flushed.len(), districts.len() * cells.max(10), "{flushed:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn what_a_node_hands_back_of_an_excerpt_names_the_rows_of_the_whole_log_segment() {
-    let site = site(0).await;
+    let site = site(ACROSS_AN_EDGE, 0).await;
     // The pile has too many pairs for one piece, and is in the middle of its log segments.
     for key in ["a", "b"] {
         let piles = (0..1000)
@@ -160,7 +185,7 @@ async fn the_log_segments_of_a_dropped_catalog_are_not_said_to_wait_for_a_flush(
     let _recording = metrics::set_default_local_recorder(&recorder);
     tokio::spawn(site.gateway().keep_watch());
     for key in ["first", "logged"] {
-        site.ingest(key, line(0.0, 0)).await.unwrap();
+        site.ingest(key, line(WITHIN_A_DISTRICT, 0.0, 0)).await.unwrap();
     }
     sleep(Duration::from_secs(30)).await;
     assert!(recorder.handle().render().contains("skyweave_tail_segments 1\n"));
