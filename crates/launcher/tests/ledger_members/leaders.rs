@@ -11,9 +11,21 @@ use tokio::time::sleep;
 
 use crate::members::{ALL, Members, connect};
 
+/// When a member that was injured begins to return.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Healing {
+    BeforeTheNextBlow,
+    /// So only three members can choose the next leader, while a fourth returns.
+    AtTheNextBlow,
+}
+
 /// Injures the leader three times while writers append and a follower reads. No call may fail, and
 /// the log must be exactly what was acknowledged.
-async fn outlast_leaders(injure: fn(&mut Members, usize), heal: fn(&mut Members, usize)) {
+async fn outlast_leaders(
+    injure: fn(&mut Members, usize),
+    heal: fn(&mut Members, usize),
+    healing: Healing,
+) {
     let mut members = Members::unstarted().await;
     members.start(&ALL, true);
     members.until_voting(&ALL).await;
@@ -51,8 +63,13 @@ async fn outlast_leaders(injure: fn(&mut Members, usize), heal: fn(&mut Members,
             progress().await;
             let leader = members.leader().await;
             injure(&mut members, leader);
+            if let Some(victim) = last_victim.filter(|_| healing == Healing::AtTheNextBlow) {
+                heal(&mut members, victim);
+            }
             progress().await;
-            heal(&mut members, leader);
+            if healing == Healing::BeforeTheNextBlow {
+                heal(&mut members, leader);
+            }
             // This one may still be returning at the next blow. A third that is down is not promised.
             members.until_voting(last_victim.replace(leader).as_slice()).await;
         }
@@ -72,20 +89,26 @@ async fn outlast_leaders(injure: fn(&mut Members, usize), heal: fn(&mut Members,
 
 #[tokio::test]
 async fn the_log_is_what_was_acknowledged_when_leaders_are_killed() {
-    outlast_leaders(
-        |members, leader| members.kill(&[leader]),
-        |members, leader| members.start(&[leader], false),
-    )
-    .await;
+    for healing in [Healing::BeforeTheNextBlow, Healing::AtTheNextBlow] {
+        outlast_leaders(
+            |members, leader| members.kill(&[leader]),
+            |members, leader| members.start(&[leader], false),
+            healing,
+        )
+        .await;
+    }
 }
 
 #[tokio::test]
 async fn the_log_is_what_was_acknowledged_when_leaders_are_paused() {
-    outlast_leaders(
-        |members, leader| members.pause(&[leader]),
-        |members, leader| members.signal(&[leader], Signal::CONT),
-    )
-    .await;
+    for healing in [Healing::BeforeTheNextBlow, Healing::AtTheNextBlow] {
+        outlast_leaders(
+            |members, leader| members.pause(&[leader]),
+            |members, leader| members.signal(&[leader], Signal::CONT),
+            healing,
+        )
+        .await;
+    }
 }
 
 #[tokio::test]
