@@ -236,14 +236,24 @@ async fn old_files_that_return_after_a_move_are_deleted_only_if_they_go_no_furth
     }
 }
 
-/// Every call of a disk takes longer than the step from one try to the next.
 #[tokio::test(start_paused = true)]
 async fn a_move_loses_nothing_at_whichever_step_the_power_fails() {
-    for moment in (0..).step_by(29) {
+    interrupt_every_step_of_a_move(30).await;
+}
+
+/// Its members' steps are then as short as their messages take, and so fall in other orders.
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_move_on_quick_disks() {
+    interrupt_every_step_of_a_move(5).await;
+}
+
+/// Every call of a disk takes longer than the step from one try to the next.
+async fn interrupt_every_step_of_a_move(delay_ms: u64) {
+    for moment in (0..).step_by(delay_ms as usize - 1) {
         let world = World::new(11);
         let nemesis = nemesis_of(&world);
         let files = [(0, 10), (1, 10), (2, 20), (3, 10), (4, 10)].map(|(place, last)| {
-            world.disk(CLIENTS + place).set_delay(ms(30));
+            world.disk(CLIENTS + place).set_delay(ms(delay_ms));
             start_on_old_files(&world, place, last, 0)
         });
         sleep(ms(moment)).await;
@@ -252,6 +262,7 @@ async fn a_move_loses_nothing_at_whichever_step_the_power_fails() {
         (0..PLACES).for_each(|place| world.start(CLIENTS + place, false));
         until_all_vote(&nemesis).await.unwrap();
         assert_eq!(member_at(&nemesis, 0).committed_after(0).len(), 20, "at {moment} ms");
+        (0..PLACES).for_each(|place| world.kill(CLIENTS + place, false));
         if has_ended {
             break;
         }
