@@ -80,7 +80,7 @@ fn play_all(
 
 #[test]
 fn no_seed_breaks_a_promise() {
-    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..600".into());
+    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..900".into());
     let seeds = match seeds.split_once("..") {
         Some((first, end)) => first.parse().unwrap()..end.parse().unwrap(),
         None => {
@@ -106,7 +106,7 @@ fn no_seed_breaks_a_promise() {
     let (failures, totals) = (failures.into_inner(), totals.into_inner());
     println!("{totals:#?}");
     assert!(failures.is_empty(), "{failures:#?}");
-    if seeds.end - seeds.start >= 600 {
+    if seeds.start == 0 && seeds.end >= 900 {
         for what in [
             "acknowledged",
             "in doubt",
@@ -118,6 +118,8 @@ fn no_seed_breaks_a_promise() {
             "replacements that a member missed",
             "folders without their newest files",
             "late links",
+            "prompt blows",
+            "blows after a slow spell",
         ] {
             assert!(totals.get(what).is_some_and(|count| *count > 0), "no seed had {what}");
         }

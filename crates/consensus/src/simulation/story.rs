@@ -12,6 +12,12 @@ use super::world::{CLIENTS, PLACES, TUNING, World, ms};
 use crate::MemoryDisk;
 use crate::files::{Files, Found, Spares, recover};
 
+/// A client's patience and a member's pace both follow the network, and lag behind it by this much.
+const SLOWNESS_IS_FORGOTTEN_IN: Duration = Duration::from_millis(2600);
+
+/// From this seed on, the last leader fails as soon as all have come back.
+const FIRST_SEED_WITH_A_PROMPT_BLOW: u64 = 600;
+
 /// The issue of a run. Two runs that drew as many random numbers are all but surely the same.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Report {
@@ -85,7 +91,7 @@ async fn tell(world: &Arc<World>, seed: u64) -> Result<(), String> {
     // Messages that the weather delayed may still change who votes, but only for a moment.
     check_mending(&nemesis).await?;
     until_all_vote(&nemesis).await?;
-    check_failover(&nemesis, &follower).await?;
+    check_failover(&nemesis, &follower, seed >= FIRST_SEED_WITH_A_PROMPT_BLOW).await?;
     read_everything(&Follower::new(world, 1)).await
 }
 
@@ -151,14 +157,25 @@ async fn check_mending(nemesis: &Nemesis) -> Result<(), String> {
 }
 
 /// Writes resume within half a second of the leader's death or silence, and any three members serve.
-async fn check_failover(nemesis: &Nemesis, follower: &Follower) -> Result<(), String> {
+async fn check_failover(
+    nemesis: &Nemesis,
+    follower: &Follower,
+    is_prompt: bool,
+) -> Result<(), String> {
     let world = &nemesis.world;
-    // A client's patience and a member's pace both follow the network, which has been slow.
-    sleep(ms(2600)).await;
+    if !is_prompt {
+        sleep(SLOWNESS_IS_FORGOTTEN_IN).await;
+    }
     until_all_vote(nemesis).await?;
     read_everything(follower).await?;
     let leader = nemesis.leader().ok_or("nobody leads")?;
     let (machine, began) = (nemesis.machine(leader), Instant::now());
+    // Only a blow that comes just after a slow message may take longer, by what is left of that lag.
+    let last_slow = world.state.lock().last_slow_message.filter(|_| is_prompt);
+    let lag = last_slow.map_or(ms(0), |at| SLOWNESS_IS_FORGOTTEN_IN.saturating_sub(began - at));
+    if is_prompt {
+        world.count(if lag.is_zero() { "prompt blows" } else { "blows after a slow spell" });
+    }
     let how = world.below(5);
     tracing::info!("the leader m{leader} fails in way {how}");
     match how {
@@ -171,7 +188,7 @@ async fn check_failover(nemesis: &Nemesis, follower: &Follower) -> Result<(), St
     follower.append().await.ok_or("no entry was taken after the leader failed")?;
     let waited_ms = began.elapsed().as_millis() as u64;
     world.state.lock().counts.insert("longest failover in ms", waited_ms);
-    if waited_ms > 500 {
+    if ms(waited_ms) > ms(500) + lag {
         return Err(format!("a write waited {waited_ms} ms after the leader failed in way {how}"));
     }
     world.kill(nemesis.machine((leader + 1 + world.below(PLACES - 1)) % PLACES), true);

@@ -54,6 +54,8 @@ pub(super) struct State {
     pub(super) weather: Option<(Instant, u64)>,
     /// How late every message to or from each of these machines is.
     pub(super) delays: BTreeMap<usize, Duration>,
+    /// When a message last arrived that had taken longer than a tick.
+    pub(super) last_slow_message: Option<Instant>,
     /// Whether all the machines look alike to their members.
     pub(super) are_clones: bool,
     /// Whether bits flip in each entry that a returning member is given.
@@ -240,6 +242,7 @@ impl World {
 
     /// Takes as long as a message does, and says whether it arrives. Some outlast a cut, as under TCP.
     async fn travel(&self, from: usize, to: usize) -> bool {
+        let sent = Instant::now();
         let delay_of = |machine| self.state.lock().delays.get(&machine).copied();
         let delay = delay_of(from).max(delay_of(to)).unwrap_or_default();
         let chance = if self.is_unlucky() { self.span(6000) } else { ms(self.within(0..3)) };
@@ -252,7 +255,12 @@ impl World {
                     .map(|cut| cut.0)
             };
             match cut {
-                None => return !self.is_unlucky(),
+                None => {
+                    if sent.elapsed() > TUNING.tick {
+                        self.state.lock().last_slow_message = Some(Instant::now());
+                    }
+                    return !self.is_unlucky();
+                }
                 Some(_) if !self.one_in(3) => return false,
                 Some(until) => sleep_until(until + ms(self.within(0..20))).await,
             }
