@@ -270,6 +270,11 @@ impl Member {
         self.core.lock().running().map(Running::backlog_bytes)
     }
 
+    #[cfg(test)]
+    pub(crate) fn last_unsaved_ready(&self) -> Option<u64> {
+        self.core.lock().running()?.last_unsaved_ready()
+    }
+
     fn occupant(&self) -> Occupant {
         let Settings { seed, machine, .. } = self.settings;
         Occupant { process: xxh3_64(&seed.to_le_bytes()), machine }

@@ -145,6 +145,11 @@ impl Running {
         self.queued_bytes + self.log().bytes_put - oldest
     }
 
+    #[cfg(test)]
+    pub(super) fn last_unsaved_ready(&self) -> Option<u64> {
+        self.held.back().map(|(_, number, _)| *number)
+    }
+
     pub(super) fn enqueue(&mut self, name: Name, record: &Record, data: Bytes) {
         self.queued_bytes += data.len();
         self.queued.insert(name);

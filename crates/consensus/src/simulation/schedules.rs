@@ -6,6 +6,8 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
 use tokio::time::{sleep, timeout};
 
 use super::clients::Follower;
@@ -95,6 +97,20 @@ async fn a_follower_with_a_stuck_disk_stops_taking_entries_and_later_catches_up(
     disk.set_stuck(false);
     sleep(ms(3000)).await;
     assert!(member.last_index() >= last);
+}
+
+/// The library keeps a note of each `Ready` until the disk has caught up.
+#[tokio::test(start_paused = true)]
+async fn heartbeats_leave_no_notes_in_a_member_whose_disk_is_stuck() {
+    let (world, nemesis, follower) = founded(3).await;
+    let place = (nemesis.leader().unwrap() + 1) % PLACES;
+    let member = member_at(&nemesis, place);
+    world.disk(nemesis.machine(place)).set_stuck(true);
+    follower.append().await.unwrap();
+    sleep(ms(5000)).await;
+    let before = member.last_unsaved_ready().unwrap();
+    sleep(ms(60_000)).await;
+    assert_eq!(member.last_unsaved_ready(), Some(before));
 }
 
 #[tokio::test(start_paused = true)]
@@ -299,6 +315,7 @@ async fn a_move_waits_if_the_only_two_copies_of_the_newest_entries_differ() {
 struct Relapsing {
     joiner: OnceLock<Arc<Member>>,
     copies: Mutex<usize>,
+    has_seen_it_lead: Mutex<bool>,
 }
 
 #[async_trait]
@@ -339,7 +356,25 @@ impl Link for Relapsing {
         Ok(Answer(Said::Copy(copy.into())))
     }
 
-    fn send(&self, _: Request) {}
+    /// The two processes that were replaced still run, and vote for whoever asks them.
+    fn send(&self, request: Request) {
+        let Ask::Raft { ledger, epoch, message, commit_time, .. } = request.0 else { return };
+        let asked = Message::parse_from_bytes(&message).unwrap();
+        let msg_type = match asked.msg_type {
+            MessageType::MsgRequestPreVote => MessageType::MsgRequestPreVoteResponse,
+            MessageType::MsgRequestVote => MessageType::MsgRequestVoteResponse,
+            MessageType::MsgAppend => return *self.has_seen_it_lead.lock() = true,
+            _ => return,
+        };
+        for (place, identity) in [(3, 4), (4, 5)] {
+            let (to, term) = (asked.from, asked.term);
+            let vote = Message { msg_type, from: identity, to, term, ..Message::default() };
+            let message = vote.write_to_bytes().unwrap().into();
+            let vote = Request(Ask::Raft { ledger, epoch, from: place, message, commit_time });
+            let joiner = self.joiner.get().unwrap().clone();
+            tokio::spawn(async move { joiner.receive(vote) });
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -360,6 +395,7 @@ async fn a_joiner_runs_under_the_newest_roster_that_it_has_copied() {
     let joiner =
         source.joiner.get_or_init(|| Member::new(settings, links, Arc::new(MemoryDisk::default())));
     let _ = timeout(ms(1000), joiner.run()).await;
+    assert!(!*source.has_seen_it_lead.lock(), "replaced voters made it a second leader");
     assert_eq!(joiner.last_index(), 5);
     assert_eq!(joiner.status().unwrap().running.unwrap().roster.voters[1..], [2, 3, 14, 15]);
 }
