@@ -104,3 +104,16 @@ def test_a_backlog_for_one_gateway_is_all_stored_and_nodes_pass_its_groups_on(cl
             return cluster.counter("skyweave_groups_passed_on_total")
 
         eventually(is_passed_on)
+
+
+def test_a_receipt_times_the_commit_of_a_new_batch_and_only_the_check_of_a_repeat(cluster):
+    # With one gateway, no other can have stored the batch first.
+    url, rows = cluster.description["url"].split(",")[0], crowds(3, 300)
+    with skyweave.connect(url, token=cluster.description["token"]) as sky:
+        new, repeat = (
+            sky.ingest("night", rows, key="visit", match="optical", radius=2) for _ in range(2)
+        )
+    assert new.timings["commit"] > 0
+    assert repeat.timings["check"] > 0 and "commit" not in repeat.timings
+    for receipt in new, repeat:
+        brute_force.assert_same(receipt.matches["optical"], brute_force.match(rows, OPTICAL, 2))
