@@ -8,11 +8,12 @@ use futures::TryStreamExt;
 use skyweave_error::Result;
 use skyweave_security::{
     Credentials, GatewaySecrets, LEDGER_NAME, NodeSecrets, Role, check_exposure, client_tls,
-    create_secrets,
+    create_secrets, sender_tls,
 };
 use tempfile::TempDir;
-use tokio_rustls::TlsAcceptor;
+use tokio::net::TcpStream;
 use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tonic::Request;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::server::TcpIncoming;
@@ -162,17 +163,37 @@ async fn a_node_that_appends_a_gateways_certificate_is_still_a_node() {
     assert_eq!(call(ours.node.server_tls(), poser).await, Served(Some(Role::Node)));
 }
 
+/// Whether a server's own settings for calling nodes accept a listener with this identity.
+async fn takes_for_a_node(caller: &Credentials, listener: Identity) -> bool {
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = incoming.local_addr().unwrap();
+    let mut server =
+        Server::builder().tls_config(ServerTlsConfig::new().identity(listener)).unwrap();
+    tokio::spawn(server.add_service(health_reporter().1).serve_with_incoming(incoming));
+    let connector = TlsConnector::from(Arc::new(caller.mutual_client().unwrap()));
+    let socket = TcpStream::connect(address).await.unwrap();
+    connector.connect(NODE_NAME.try_into().unwrap(), socket).await.is_ok()
+}
+
 #[tokio::test]
 async fn only_a_node_can_answer_as_a_node() {
     let ours = Cluster::new();
+    let callers = [ours.gateway.to_nodes(), ours.node.to_nodes()];
+    for caller in &callers {
+        assert!(takes_for_a_node(caller, ours.identity("node/node")).await);
+    }
     for stranger in [
         Cluster::new().identity("node/node"),
         ours.identity("ledger/ledger"),
         ours.identity("gateway/to-clients"),
         ours.identity("gateway/to-nodes"),
     ] {
-        let server = ServerTlsConfig::new().identity(stranger);
-        assert_eq!(call(server, showing(ours.gateway.to_nodes())).await, Refused);
+        for caller in &callers {
+            assert!(!takes_for_a_node(caller, stranger.clone()).await);
+        }
+        let server = || ServerTlsConfig::new().identity(stranger.clone());
+        assert_eq!(call(server(), showing(ours.gateway.to_nodes())).await, Refused);
+        assert_eq!(call(server(), sender_tls(&ours.gateway.nodes_authority_pem())).await, Refused);
     }
 }
 
