@@ -223,6 +223,17 @@ def test_a_sender_who_may_not_read_can_send_a_table_with_units(cluster, name):
         assert sky.search(name).to_arrow()["ra"].to_pylist() == [180, 180, 180]
 
 
+def test_such_a_sender_converts_the_catalogs_positions_and_no_others(cluster, name):
+    url, token = cluster.description["url"], cluster.token("camera", "ingest")
+    columns = {"id": [1], "ra": [1.0], "dec": [1.0], "host_ra": [np.pi], "host_dec": [0.0]}
+    table = Table(columns, units=dict.fromkeys(["ra", "dec", "host_ra", "host_dec"], "rad"))
+    with skyweave.connect(url, token=token) as camera, cluster.connect() as sky:
+        camera.ingest(name, table, key="first", ra="host_ra", dec="host_dec")
+        camera.ingest(name, table, key="second")
+        stored = sky.search(name).to_arrow().to_pydict()
+    assert (stored["host_ra"], stored["ra"]) == ([180, 180], [1, 1])
+
+
 def test_gateways_that_relay_visits_let_none_go_directly(tmp_path):
     with Cluster(tmp_path, "--nodes=5", "--relay-visits") as cluster, cluster.connect() as sky:
         assert not any(is_direct(sky.ingest("night", VISIT)) for _ in range(20))
