@@ -34,6 +34,15 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: not item.nodeid.startswith(LONG_GROUPS))
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """A failure's report has the logs of the clusters that are up, for CI keeps no folder."""
+    report = yield
+    if report.failed:
+        report.sections += [("Cluster", cluster.account()) for cluster in Cluster.all_up]
+    return report
+
+
 @pytest.fixture(scope="session")
 def shared_folder(request, tmp_path_factory):
     """Lends a folder that outlasts a test, and empties it afterwards unless some test has failed.

@@ -11,14 +11,17 @@ import sys
 import time
 import traceback
 import urllib.request
+from collections import Counter
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import ClassVar
 
 import skyweave
 
 BINARY = Path(sys.executable).with_name("skyweave")
 BLOCK_PORTS = 32
+LAST_LINES_OF_A_LOG = 25
 
 
 def eventually(is_so, within_seconds=180, every_seconds=0.2):
@@ -67,20 +70,40 @@ def _has_obeyed(process, number):
 class Cluster:
     """Up for the length of a `with` block."""
 
+    all_up: ClassVar[list["Cluster"]] = []
+
     def __init__(self, folder, *options, binary=BINARY):
         self.folder, self.options, self.binary = folder, options, binary
         self._claims = []
 
     def __enter__(self):
         self.description = json.loads(self.command("up", "--json", *self.options))
+        self.all_up.append(self)
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, kind=None, *_):
         try:
+            if self in self.all_up:
+                self.all_up.remove(self)
+                if kind:
+                    print(self.account(), file=sys.stderr)
             self.command("down")
         finally:
             while self._claims:
                 self._claims.pop().close()
+
+    def account(self):
+        """What to keep of it when a test fails: who is dead or paused, and how each log ends."""
+        lines = [f"The cluster in {self.folder}, at a load of {os.getloadavg()[0]:.0f}:"]
+        for process in self.processes():
+            states = _states(process) if "pid" in process else None
+            state = f"has threads in {''.join(sorted(states))}" if states else "is dead"
+            lines.append(f"{process['name']} {state}. Its log ends:")
+            with suppress(OSError):
+                log = Path(self.folder, "logs", f"{process['name']}.log")
+                said = log.read_text(errors="replace").splitlines()[-LAST_LINES_OF_A_LOG:]
+                lines += [f"  {line[:400]}" for line in said]
+        return "\n".join(lines)
 
     def command(self, verb, *arguments):
         line = [self.binary, "cluster", verb, "--dir", self.folder, *arguments]
@@ -141,12 +164,15 @@ class Cluster:
 
     def counter(self, name, *, gateways=False):
         """A counter's sum over the first gateway and all the nodes or, if asked, all `gateways`."""
-        pages = [each["http"] for each in self.processes(role="gateway")]
-        return sum(self._counter_at(page, name) for page in (pages if gateways else pages[:1]))
+        count = len(self.processes(role="gateway")) if gateways else 1
+        return sum(sum(self.counts(name, number).values()) for number in range(count))
 
-    def _counter_at(self, page, name):
+    def counts(self, name, gateway=0):
+        """A counter as one gateway shows it, by its labels. The gateway's own count has none."""
+        page = self.processes(role="gateway")[gateway]["http"]
         headers = {"Authorization": f"Bearer {self.description['token']}"}
         request = urllib.request.Request(f"{page}/metrics", headers=headers)
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
             text = reply.read().decode()
-        return sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
+        lines = re.findall(rf"^{name}(?:{{(.*)}})? (\S+)$", text, re.MULTILINE)
+        return Counter({labels: float(count) for labels, count in lines})
