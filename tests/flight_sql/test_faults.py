@@ -36,16 +36,23 @@ def test_nodes_killed_in_mid_answer_cost_no_row(cluster, sky, cursor):
     sky.ingest("optical", crowds(1, 60_000))
     sky.ingest("infrared", crowds(2, 60_000))
     expected = digest(sky.match("optical", "infrared", 10).batches())
-    failovers = cluster.counter("skyweave_failovers_total")
+    before, failovers = cluster.counts("skyweave_units_total"), []
 
     def killing(batches):
         yield next(batches)
-        cluster.send(cluster.processes(role="node")[:2])
+        # A node whose disk has been slow gets no part in the answer, and would not be missed.
+        units, nodes = (
+            cluster.counts("skyweave_units_total") - before,
+            cluster.processes(role="node"),
+        )
+        nodes.sort(key=lambda node: -units[f'node="{node["name"]}"'])
+        failovers.append(cluster.counts("skyweave_failovers_total")[""])
+        cluster.send(nodes[:2])
         yield from batches
 
     cursor.execute(PAIRS.format("optical", "infrared", 10))
     assert digest(killing(cursor.fetch_record_batch())) == expected
-    assert cluster.counter("skyweave_failovers_total") > failovers
+    assert cluster.counts("skyweave_failovers_total")[""] > failovers[0]
 
 
 @pytest.mark.parametrize(
