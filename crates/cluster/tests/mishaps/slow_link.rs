@@ -120,6 +120,9 @@ impl Node for SlowLink {
     }
 
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
+        if errand.is_pressing {
+            self.reach("recut without rests").await;
+        }
         self.reach("recut").await.recut(errand).await
     }
 

@@ -1,14 +1,16 @@
-//! Flushing and folding go on, whatever the ledger's pace and the settings.
+//! A cluster's founding, its steward, flushing and folding, whatever the pace and the settings.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use skyweave_error::Error;
 use skyweave_protocol::{Ingest, Service};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::groups::tail;
-use crate::site::{Site, stars};
+use crate::site::{ROWS, Site, stars};
+use crate::slow_link::LOST;
 
 #[tokio::test(start_paused = true)]
 async fn the_log_is_folded_promptly_however_long_garbage_is_kept() {
@@ -38,4 +40,77 @@ async fn a_flush_is_not_made_again_because_the_ledger_is_slow_to_take_it() {
     site.take_merges(true);
     sleep(Duration::from_millis(10)).await;
     assert_eq!(tail(&site).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_takes_no_batch_until_all_its_nodes_have_answered() {
+    let (site, is_late) = (Site::of(6, |_| {}), Arc::new(AtomicBool::new(true)));
+    let is_silent = is_late.clone();
+    let gateway =
+        site.gateway_with_delays(
+            move |node, _| {
+                if node == "f" && is_silent.load(Relaxed) { LOST } else { 0 }
+            },
+        );
+    tokio::spawn(gateway.clone().keep_watch());
+    let send =
+        async || gateway.clone().ingest(Ingest::new("stars", "first"), stars()).await.map(drop);
+    sleep(Duration::from_secs(60)).await;
+    let refusal = send().await;
+    assert!(
+        matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("f has never answered")),
+        "{refusal:?}"
+    );
+    is_late.store(false, Relaxed);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!((send().await, site.read("stars").await), (Ok(()), Ok(ROWS)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_steward_is_replaced_in_half_the_time_for_which_garbage_is_kept() {
+    for (kept_seconds, lived_seconds) in [(12, 20), (12, 21), (600, 702), (600, 750)] {
+        let kept = Duration::from_secs(kept_seconds);
+        let site = Site::of(3, |settings| settings.upkeep.collect_after = kept);
+        let steward = async || site.state().await.term.steward;
+        let first = tokio::spawn(site.gateway().keep_watch());
+        sleep(Duration::from_secs(5)).await;
+        let second = tokio::spawn(site.another_gateway().keep_watch());
+        sleep(Duration::from_secs(lived_seconds - 5)).await;
+        assert_eq!(steward().await.as_deref(), Some("gateway"));
+        first.abort();
+        let died = Instant::now();
+        while steward().await.as_deref() != Some("another") {
+            // The others look at the ledger once a second.
+            assert!(died.elapsed() <= kept / 2 + Duration::from_secs(1), "{kept:?}");
+            sleep(Duration::from_millis(500)).await;
+        }
+        second.abort();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_crowded_cell_is_merged_without_rests_and_beside_a_silent_replica() {
+    for (batches, is_crowded) in [(20, false), (200, true)] {
+        let site = Site::without_groups(6, |settings| {
+            settings.upkeep.repair_after = Duration::from_hours(1)
+        });
+        for key in 0..batches {
+            site.ingest(&key.to_string(), stars()).await.unwrap();
+        }
+        let state = site.state().await;
+        let holder = state.catalogs.segments().next().unwrap().1.holders[0].node;
+        let (silent, hasty) =
+            (state.members.get(holder).name.clone(), Arc::new(AtomicUsize::new(0)));
+        let counted = hasty.clone();
+        let gateway = site.gateway_with_delays(move |node, call| {
+            counted.fetch_add((call == "recut without rests").into(), Relaxed);
+            if node == silent { LOST } else { 0 }
+        });
+        let watch = tokio::spawn(gateway.keep_watch());
+        sleep(Duration::from_secs(60)).await;
+        let left = site.state().await.catalogs.segments().count() as u64;
+        assert_eq!((left, hasty.load(Relaxed)), if is_crowded { (1, 3) } else { (batches, 0) });
+        assert_eq!(site.read("stars").await, Ok(batches * ROWS));
+        watch.abort();
+    }
 }
