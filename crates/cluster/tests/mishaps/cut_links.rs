@@ -77,7 +77,7 @@ async fn time_to_give_up_pieces(count: u32) -> Duration {
 }
 
 /// Work that needs a segment of another node.
-async fn work_on_anothers_rows() -> Work {
+pub(crate) async fn work_on_anothers_rows() -> Work {
     let state = Site::with_stars().await.state().await;
     let stars = state.catalogs.get("stars").unwrap();
     let segment = stars.segments.iter().next().unwrap();
@@ -166,7 +166,7 @@ async fn read_beside_a_full_queue() -> Result<u64> {
 }
 
 /// It has an empty disk, and no call that it makes is answered.
-fn node_that_is_cut_off() -> (Arc<StorageNode>, DiskId) {
+pub(crate) fn node_that_is_cut_off() -> (Arc<StorageNode>, DiskId) {
     node_that_calls(Arc::default())
 }
 

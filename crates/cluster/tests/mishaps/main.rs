@@ -17,6 +17,7 @@ mod merges;
 mod objects;
 mod overtaken;
 mod repeats;
+mod shortage;
 mod site;
 mod slow_link;
 mod stalls;

@@ -104,10 +104,14 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
     served
 }
 
+fn give_back_small_stretches() {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
+}
+
 /// Keeps the budget within what the machine has left, and gives freed memory back while it is tight.
 /// The allocator would keep that for some seconds, in which a busy server frees over a gigabyte.
 fn keep_watching_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
+    give_back_small_stretches();
     let mut last_look: Option<(Instant, usize)> = None;
     loop {
         if budget::is_tight() {
@@ -141,4 +145,31 @@ fn prepare_process(usual_level: LevelFilter) -> Result<()> {
         tracing::warn!(%cause, "cannot raise the limit on open files");
     }
     Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: crate::Allocator = crate::ALLOCATOR;
+
+    #[test]
+    fn one_array_that_is_in_use_does_not_keep_its_whole_huge_page() {
+        give_back_small_stretches();
+        let arrays = Vec::from_iter((0..2048).map(|_| vec![1_u8; 64 << 10]));
+        let addresses = Vec::from_iter(arrays.iter().map(|array| array.as_ptr().addr()));
+        let _in_use = Vec::from_iter(arrays.into_iter().step_by(32));
+        mimalloc::collect(true);
+        let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
+        let is_resident = |address: &&usize| {
+            let (mut entry, page) = ([0; 8], *address / 4096);
+            pages.read_exact_at(&mut entry, 8 * page as u64).unwrap();
+            u64::from_ne_bytes(entry) >> 63 == 1
+        };
+        let resident = addresses.iter().filter(is_resident).count();
+        assert!(resident < addresses.len() / 2, "{resident}");
+    }
 }
