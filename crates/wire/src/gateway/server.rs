@@ -107,15 +107,17 @@ fn has_series(request: &Request) -> bool {
     )
 }
 
+/// Takes a `place` for a batch, if there is a `seat` to wait in and one comes free soon.
+async fn wait_for(place: &mut Holding<User>, mut seat: Holding<User>) -> bool {
+    seat.try_take(1) && timeout(WAIT_FOR_A_PLACE, place.take(1)).await.is_ok()
+}
+
 impl Port {
     async fn place_for(&self, user: &User, request: &Request) -> Result<Holding<User>> {
         let mut place = self.batches.open(user.clone());
         let is_batch =
             matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_));
-        let mut seat = self.waiting.open(user.clone());
-        if is_batch
-            && (!seat.try_take(1) || timeout(WAIT_FOR_A_PLACE, place.take(1)).await.is_err())
-        {
+        if is_batch && !wait_for(&mut place, self.waiting.open(user.clone())).await {
             metrics::counter!("skyweave_overloads_total").increment(1);
             return Err(Error::overloaded(format!(
                 "{user} has too many batches at this gateway; try again, or send fewer at once"
@@ -220,4 +222,25 @@ fn send_acknowledgement(Acknowledgement { receipt, rest }: Acknowledgement) -> O
         other => (other, Vec::new()),
     });
     single(&receipt, &[]).chain(send_series(rest)).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_waits_at_most_half_a_second_for_a_place() {
+        for (freed_after_ms, expected) in [(490, (true, 490)), (510, (false, 500))] {
+            let [places, seats] = [1, 1].map(Stock::<User>::new);
+            let [mut taken, mut place] = ["ada", "vera"].map(|user| places.open(user.into()));
+            assert!(taken.try_take(1));
+            tokio::spawn(sleep(Duration::from_millis(freed_after_ms)).map(|()| drop(taken)));
+            let began = Instant::now();
+            let has_place = wait_for(&mut place, seats.open("vera".into())).await;
+            assert_eq!((has_place, began.elapsed().as_millis()), expected);
+        }
+    }
 }
