@@ -2,8 +2,10 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from threading import Event
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -81,6 +83,30 @@ def test_no_row_of_a_catalog_moves_for_a_visit_or_an_upload_however_wide_the_rad
         for table in receipt.matches["optical"], of_batch, of_upload:
             brute_force.assert_same(table, brute_force.match(rows, OPTICAL, 60, find=find))
     assert cluster.counter("skyweave_rows_fetched_total") == 0
+
+
+def test_a_wide_receipt_costs_little_more_than_its_pairs(tmp_path):
+    random = np.random.default_rng(0)
+
+    def field(rows):
+        ra, dec = 40 + random.uniform(0, 1, (2, rows))
+        return {"id": np.arange(rows), "ra": ra, "dec": dec}
+
+    options = "--nodes=5", "--gateways=1", "--rows-per-cell=5000"
+    with Cluster(tmp_path, *options) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", field(400_000))
+        sky.ingest("night", field(20))
+        sent_bytes = partial(cluster.counter, "skyweave_network_bytes_total")
+
+        def is_cheap():
+            before = sent_bytes()
+            pairs = sky.ingest("night", field(20), match="stars", radius=60).matches["stars"]
+            assert len(pairs) > 5000
+            return sent_bytes() - before < 30 * len(pairs)
+
+        # Upkeep may send some bytes meanwhile.
+        eventually(is_cheap, within_seconds=60)
+        assert cluster.counter("skyweave_rows_fetched_total") == 0
 
 
 @pytest.fixture
