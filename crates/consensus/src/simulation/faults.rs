@@ -226,10 +226,10 @@ impl Nemesis {
             17 => self.split_around_an_old_machine(places).await,
             18 => self.strand_a_leader(machines[0]).await,
             19 => self.go_back_to_an_old_address(places).await,
-            20 => self.replace_behind_a_members_back(places).await,
+            20 => self.interrupt_cold_starts(places).await,
             21 => self.lose_files_of_three(places).await,
             22 => self.delay_by_degrees(machines[0]),
-            _ => self.interrupt_cold_starts(places).await,
+            _ => self.replace_behind_a_members_back(places).await,
         }
     }
 
