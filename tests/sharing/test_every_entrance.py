@@ -25,6 +25,8 @@ MIB = 1 << 20
 USERS = "ada", "bob", "eve"
 STARS = all_sky(1, 20_000)
 UNION = " UNION ALL ".join(["SELECT * FROM cutouts"] * 30)
+# Its reader holds about 200 MiB, where a reader of the other holds 900.
+SHORT_UNION = " UNION ALL ".join(["SELECT * FROM cutouts"] * 7)
 LONG_LIST = f"SELECT count(*) FROM stars WHERE id IN ({','.join(['1'] * 130_000)})"
 
 
@@ -179,10 +181,13 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
             assert len(receipt.matches["sky"]) == len(STARS)
 
         def is_full():
-            """Chance decides which readers were ended. If too few are left, another comes."""
+            """Chance decides which readers were ended. If too few are left, another comes.
+
+            It is a small one, for a large one would be over the budget as soon as over the mark.
+            """
             if peaks["gateway"] <= 2048:
                 with suppress(skyweave.Unavailable):
-                    batches = cluster.connect(next(latecomers)).sql(UNION).batches()
+                    batches = cluster.connect(next(latecomers)).sql(SHORT_UNION).batches()
                     next(batches)
                     held.callback(lambda: batches)
             return peaks["gateway"] > 2048
