@@ -929,6 +929,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
 - [What the later fixes cost](0625-what-the-later-fixes-cost.md)
 - [Some handovers in the simulation are late](0626-late-handovers-in-the-simulation.md)
+- [The verdict on each test that was made easier](0670-the-tests-that-were-made-easier.md)
+- [Are this round's changes to fault tests as strict?](0671-checking-the-changed-fault-tests.md)
+- [Fixes that had no test](0672-fixes-that-had-no-test.md)
 - [The latest state as a type](0640-the-latest-state-as-a-type.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
 - [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)
