@@ -17,6 +17,7 @@ fn alone(test: impl Future<Output = ()>) {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         return runtime.enable_all().start_paused(true).build().unwrap().block_on(test);
     }
+    #[allow(clippy::disallowed_methods, reason = "a test program is in no wheel")]
     let mut again = Command::new(std::env::current_exe().unwrap());
     again.args(["--exact", std::thread::current().name().unwrap()]).env(IS_ALONE, "yes");
     let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
