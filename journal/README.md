@@ -463,6 +463,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
+- [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)

@@ -1,5 +1,7 @@
 """A restored store never uses the number of a version that was lost, and refuses to read one."""
 
+import re
+
 import pytest
 
 import skyweave
@@ -16,13 +18,14 @@ def ids(sky, at):
 
 
 def assert_is_lost(sky, version, restored):
+    target = "version" if version < 10**12 else "the last version that you saw, up to"
     for ask in [
         lambda: next(sky.follow("night", since=version, timeout=60)),
         lambda: sky.batches("night", since=version),
         lambda: sky.search("night", at=version).count(),
         lambda: sky.sql("SELECT count(*) FROM night", at=version).to_arrow(),
     ]:
-        with pytest.raises(skyweave.NotFound, match=f"restored .* go back to version {restored}$"):
+        with pytest.raises(skyweave.NotFound, match=f"restored .* go back to {target} {restored}$"):
             ask()
 
 
@@ -77,6 +80,33 @@ def test_a_second_restore_refuses_the_versions_of_the_first(vault, tmp_path):
     run(tmp_path / "one", "restore", vault)
     with skyweave.open(tmp_path / "one") as one:
         assert send(one, "next") == theirs + 1
+
+
+def test_a_consumer_that_does_as_it_is_told_misses_nothing_if_a_newer_back_up_follows_an_older(
+    tmp_path,
+):
+    handled, since = {}, 0
+
+    def consume(sky, last):
+        nonlocal handled, since
+        while since != last:
+            try:
+                change = next(sky.follow("night", since=since, timeout=60))
+                since, handled[change.version] = change.version, change.key
+            except skyweave.NotFound as refusal:
+                exactly, most = re.search(r"go back to (version )?\D*(\d+)$", str(refusal)).groups()
+                handled = {version: key for version, key in handled.items() if version <= int(most)}
+                since = int(most) if exactly else max(handled)
+
+    with skyweave.open(tmp_path / "sky") as sky:
+        for key in "abcd":
+            consume(sky, send(sky, key))
+            run(tmp_path / "sky", "backup", tmp_path / "vault")
+    for name, at, kept in ("older", "1", "a"), ("newer", "4", "abcd"):
+        run(tmp_path / name, "restore", tmp_path / "vault", "--at", at)
+        with skyweave.open(tmp_path / name) as sky:
+            consume(sky, send(sky, name))
+        assert list(handled.values()) == [*kept, name]
 
 
 def test_lost_versions_stay_lost_through_a_further_restore(vault, tmp_path):

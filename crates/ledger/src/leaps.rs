@@ -54,13 +54,20 @@ impl Leaps {
 
     /// Refuses a `version` that has been leapt over.
     pub fn check_not_lost(&self, version: Version) -> Result<()> {
-        match self.0.range(..version).next_back() {
-            Some((restored, &landing)) if version < landing => Err(Error::NotFound(format!(
-                "version {version} is not in this store, which was restored from a back-up of version {restored}; \
-                 what came after that back-up is not here, so go back to version {restored}"
-            ))),
-            _ => Ok(()),
-        }
+        let gap = self.0.range(..version).next_back().filter(|(_, landing)| version < **landing);
+        let Some((restored, _)) = gap else { return Ok(()) };
+        // A number that has leapt does not say from where, so its past may lack the back-up's version.
+        let remedy = if version.0 < LEAST_BLIND_LEAP {
+            format!("what came after that back-up is not here, so go back to version {restored}")
+        } else {
+            format!(
+                "it is of an earlier restore, which may have begun from an older back-up, \
+                 so go back to the last version that you saw, up to {restored}"
+            )
+        };
+        Err(Error::NotFound(format!(
+            "version {version} is not in this store, which was restored from a back-up of version {restored}; {remedy}"
+        )))
     }
 
     fn landing(&self, version: Version) -> Version {
