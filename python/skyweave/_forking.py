@@ -1,4 +1,4 @@
-"""Keeping `fork` from copying a lock that pyarrow holds while it imports pandas."""
+"""Keeping `fork` from copying a lock that a library holds while it makes something on first use."""
 
 # These two lock something for a fork, which that import may need. The hook that is registered last
 # runs first, so they must have been imported before this module registers its own.
@@ -10,10 +10,20 @@ from functools import cache
 
 import pyarrow as pa
 
+from skyweave import _native
+from skyweave._question import Grouping, Pairing, Question, Statement
+
 _no_fork = threading.Lock()
 os.register_at_fork(
     before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_no_fork.release
 )
+
+
+def prepare_extension(names: object) -> None:
+    """Has the extension module convert `names` and each kind of question. Only for the import."""
+    pairing = Pairing(0, None, "all", 1, "matched", None, None, None)
+    question = Question(0, pairing, None, [], [], None, None)
+    _native.make_first_uses(names, [question, Grouping([], 0, None, None), Statement("", [], None)])
 
 
 @cache

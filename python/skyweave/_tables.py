@@ -62,6 +62,9 @@ class Names(NamedTuple):
         return self._make(ours or theirs for ours, theirs in pairs)
 
 
+_forking.prepare_extension(Names())
+
+
 @contextmanager
 def sending(
     argument: str,

@@ -66,7 +66,6 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
     assert child.run(program, tmp_path).split() == ["True", "True", "0", "1400"]
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md lists it: the child sometimes hangs", strict=False)
 def test_a_child_that_is_forked_during_its_parents_first_ingest_can_ingest(tmp_path):
     program = """
         import os, signal, threading

@@ -4,12 +4,13 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, UInt64Type};
 use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, EVERY_KEY};
+use skyweave_store::Lazy;
 use skyweave_store::{SegmentId, StagingId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +33,7 @@ type Stored = (Arc<str>, Totals, Fingerprint, Vec<Fingerprint>, Vec<Shape>, Vec<
 impl FileKind {
     /// The columns of a file of this kind.
     pub fn layout(self) -> &'static Arc<Layout> {
-        static LAYOUTS: LazyLock<[Arc<Layout>; 2]> = LazyLock::new(|| {
+        static LAYOUTS: Lazy<[Arc<Layout>; 2]> = Lazy::new(|| {
             let records = [("version", DataType::UInt64), ("record", DataType::Binary)];
             let index = [("hash", DataType::UInt64), ("version", DataType::UInt64)];
             [records, index].map(|columns| {

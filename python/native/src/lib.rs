@@ -7,6 +7,7 @@ mod answer;
 mod batch;
 mod call;
 mod command;
+mod first_uses;
 mod grid;
 mod history;
 mod outbox;
@@ -23,11 +24,12 @@ mod _native {
     use crate::{
         answer::{Answer, Rows},
         command::run_command,
+        first_uses::make_first_uses,
         grid::cells_of_grid,
         history::Following,
         outbox::Outbox,
         region::{Region, arcsec_up_to_degrees},
-        sky::{Outgoing, Sky},
+        sky::{Outgoing, Sky, UnreadTable},
         table::{Feed, Table, frame_marks, noted_angles, position_columns},
     };
 

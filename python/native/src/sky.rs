@@ -311,7 +311,7 @@ impl Sky {
 
 /// The query for a table that did not come with its receipt.
 #[pyclass(frozen, module = "skyweave._native")]
-struct UnreadTable(Query);
+pub(crate) struct UnreadTable(Query);
 
 #[pymethods]
 impl UnreadTable {
@@ -324,7 +324,7 @@ impl UnreadTable {
 /// From one of those, from a `skyweave._question.Statement` or `Grouping`, or else from its `Question`.
 #[derive(FromPyObject)]
 #[allow(clippy::large_enum_variant, reason = "a call has only one question")]
-enum Asked<'py> {
+pub(crate) enum Asked<'py> {
     Unread(Bound<'py, UnreadTable>),
     Statement { text: String, uploads: Vec<String>, at: Option<u64>, is_filter: bool },
     Groups { catalogs: Vec<String>, radius_arcsec: f64, at_epoch: Option<String>, at: Option<u64> },
@@ -333,7 +333,7 @@ enum Asked<'py> {
 
 /// From a `skyweave._question.Question`.
 #[derive(FromPyObject)]
-struct Question<'py> {
+pub(crate) struct Question<'py> {
     left: NameOrUpload,
     batch: Option<String>,
     pairing: Option<Pairing>,
