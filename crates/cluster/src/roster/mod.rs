@@ -51,7 +51,7 @@ pub(crate) struct Roster {
     peers: Peers,
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
-    leases: Leases,
+    pub(crate) leases: Leases,
     sightings: Mutex<Sightings>,
     /// The highest position that any node has been told of.
     highest_position: Mutex<Position>,
@@ -293,7 +293,12 @@ impl Roster {
             state = self.ledger.latest().await?;
         }
         if state.cluster.is_none() {
-            state = self.record(&Entry::Found(ClusterId::fresh())).await?;
+            // If another process has got there first, this one is refused, for it has greeted no node.
+            let founded = self.record(&Entry::Found(ClusterId::fresh())).await;
+            state = self.ledger.known();
+            if state.cluster.is_none() {
+                state = founded?;
+            }
         }
         Ok((state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?, state))
     }

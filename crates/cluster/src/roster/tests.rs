@@ -1,6 +1,6 @@
 //! Machines that restart, or take one another's names and addresses.
 
-use skyweave_ledger::{Beat, Change, Decision, EmbeddedLog};
+use skyweave_ledger::{Beat, Change, Checkpoint, Decision, EmbeddedLog, Log, Stretch};
 use skyweave_protocol::Node;
 use skyweave_store::memory::Memory;
 use skyweave_store::{Scratch, Store};
@@ -26,11 +26,16 @@ const FOUNDERS: [&str; 4] = ["a", "b", "c", "d"];
 
 impl Machines {
     async fn founded() -> Self {
+        let machines = Self::unfounded();
+        machines.new_roster().call_roll().await.unwrap();
+        machines
+    }
+
+    fn unfounded() -> Self {
         let folder = TempDir::new().unwrap();
         let log = Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap());
         let machines = Self { at: Arc::default(), disks: Mutex::default(), log, _folder: folder };
         FOUNDERS.iter().for_each(|name| machines.install(name, name));
-        machines.new_roster().call_roll().await.unwrap();
         machines
     }
 
@@ -56,13 +61,17 @@ impl Machines {
     }
 
     fn roster_cut_off_from(&self, cut: &'static [&str]) -> Roster {
+        self.roster_on(self.log.clone(), cut)
+    }
+
+    fn roster_on(&self, log: Arc<dyn Log>, cut: &'static [&str]) -> Roster {
         let at = self.at.clone();
         let connect: Connect = Arc::new(move |address| {
             let node = at.lock().get(address).cloned().map(|node| node as Arc<dyn Node>);
             node.filter(|_| !cut.contains(&address))
                 .ok_or_else(|| Error::Unavailable("down".into()))
         });
-        Roster::new(Ledger::new(self.log.clone()), connect, FOUNDERS.map(String::from).into())
+        Roster::new(Ledger::new(log), connect, FOUNDERS.map(String::from).into())
     }
 
     /// Runs a process that stands by to be the steward, and that has lost its links to some nodes.
@@ -93,6 +102,51 @@ impl Machines {
 
     async fn address_of_the_first(&self) -> String {
         self.new_roster().call_roll().await.unwrap().members.get(NodeId(0)).address.clone()
+    }
+}
+
+/// A log in which a rival founds the cluster after it has been looked at so many times.
+struct Overtaken {
+    log: Arc<EmbeddedLog>,
+    rival: Roster,
+    looks_left: Mutex<i32>,
+}
+
+#[async_trait::async_trait]
+impl Log for Overtaken {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.log.append(entry).await
+    }
+
+    async fn pin(&self) -> Result<Position> {
+        *self.looks_left.lock() -= 1;
+        if *self.looks_left.lock() == -1 {
+            self.rival.call_roll().await?;
+        }
+        self.log.pin().await
+    }
+
+    async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
+        self.log.read(after, through).await
+    }
+
+    async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
+        self.log.fold(checkpoint).await
+    }
+
+    async fn absent_members(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_joins_the_cluster_that_another_founds_just_before_it() {
+    for looks in 0..6 {
+        let machines = Machines::unfounded();
+        let (log, rival) = (machines.log.clone(), machines.new_roster());
+        let log = Arc::new(Overtaken { log, rival, looks_left: Mutex::new(looks) });
+        let state = machines.roster_on(log, &[]).call_roll().await.unwrap();
+        assert_eq!(state.members.iter().len(), FOUNDERS.len());
     }
 }
 
