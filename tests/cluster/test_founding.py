@@ -1,9 +1,13 @@
 """A node can be replaced before a cluster has had its first batch."""
 
 import json
+import os
 import shutil
+import signal
 import socket
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 from tests.local_cluster import BINARY, Cluster, eventually
 from tests.skies import all_sky
@@ -54,3 +58,27 @@ def test_a_local_cluster_takes_its_own_nodes_back_though_all_have_new_disks(tmp_
         cluster.send(nodes := cluster.processes(role="node"))
         cluster.start(nodes, wiped=True)
         assert store_and_count("third") == 10
+
+
+def test_an_up_that_is_killed_before_it_has_recorded_a_process_leaves_none_running(tmp_path):
+    def running():
+        found = []
+        for link in Path("/proc").glob("[0-9]*/cwd"):
+            with suppress(OSError):
+                found += [int(link.parent.name)] * (link.readlink() == tmp_path)
+        return found
+
+    # It waits for ever to open this, which is the draft of the first process's record.
+    (tmp_path / "pids").mkdir()
+    os.mkfifo(tmp_path / "pids" / "ledger-0.new")
+    with subprocess.Popen([BINARY, "cluster", "up", "--dir", tmp_path]) as up:
+        try:
+            eventually(running)
+        finally:
+            up.kill()
+    subprocess.run([BINARY, "cluster", "down", "--dir", tmp_path], check=True)
+    try:
+        eventually(lambda: not running(), within_seconds=60)
+    finally:
+        for process in running():
+            os.kill(process, signal.SIGKILL)

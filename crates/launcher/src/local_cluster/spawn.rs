@@ -1,5 +1,6 @@
 //! Starting one process in the background, with the command line that an operator would give it.
 
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
@@ -9,19 +10,25 @@ use super::life::Life;
 use super::{LocalCluster, Process, Role, folder};
 use crate::ledger_member::Member;
 
+/// Becomes the program in its arguments once it has read a line, and ends if none comes. So a command
+/// that is killed before it has recorded a process leaves none that `down` does not know.
+const ONCE_RECORDED: &str = r#"read -r line && exec "$@" < /dev/null"#;
+
 impl LocalCluster {
     /// Starts `process` as this same program. The caller holds the lock.
     pub(super) fn spawn(&self, process: &Process) -> Result<()> {
         let log = || folder::append_to(&self.folder.log(process));
-        let mut command = self.command(process)?;
-        command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).current_dir(&self.folder.0);
+        let (wanted, mut command) = (self.command(process)?, Command::new("/bin/sh"));
+        command.args(["-c", ONCE_RECORDED, "sh"]).arg(wanted.get_program()).args(wanted.get_args());
+        command.stdin(Stdio::piped()).stdout(log()?).stderr(log()?).current_dir(&self.folder.0);
         let mut child = in_own_session(&mut command).spawn().map_err(|cause| {
             Error::Unavailable(format!("cannot start {} ({cause}); raise the limits", process.name))
         })?;
         // No life outlasts a loss of power, so its file need not.
-        let recorded = Life::of(child.id())
-            .and_then(|life| folder::write(&self.folder.life_file(process), &life, false));
-        recorded.inspect_err(|_| drop(child.kill()))
+        folder::write(&self.folder.life_file(process), &Life::of(child.id())?, false)?;
+        // If it has ended already, whoever waits for it says so.
+        let _ = child.stdin.take().map(|mut input| writeln!(input));
+        Ok(())
     }
 
     fn command(&self, process: &Process) -> Result<Command> {
