@@ -3,7 +3,7 @@
 import os
 import sqlite3
 import subprocess
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -50,6 +50,48 @@ def test_a_ledger_that_loses_a_page_is_as_good_as_new_for_all_its_users(tmp_path
     make_a_checkpoint_due(tmp_path)
     assert rows_in(tmp_path) == 300
     assert ask(tmp_path, newest) > mended_at
+
+
+@pytest.mark.parametrize("is_opened_meanwhile", [False, True])
+def test_a_ledger_that_is_cut_to_nothing_is_mended(tmp_path, is_opened_meanwhile):
+    fill(tmp_path, 2)
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        os.truncate(tmp_path / "ledger.sqlite", 0)
+        if is_opened_meanwhile:  # That gives the file its tables again.
+            with suppress(skyweave.Unavailable):
+                skyweave.open(tmp_path).close()
+        with skyweave.connect(served["url"], served["token"]) as sky:
+            assert sky.search("stars").count() == 200
+        eventually(lambda: check_health(served).returncode == 0)
+    fill(tmp_path, 1)
+    assert rows_in(tmp_path) == 300
+
+
+def test_memory_does_not_answer_for_an_emptied_ledger_unless_it_has_every_entry(tmp_path):
+    fill(tmp_path, 2)
+    with skyweave.open(tmp_path) as behind, skyweave.open(tmp_path) as writer:
+        writer.ingest("stars", all_sky(9, 100), key="later")
+        os.truncate(tmp_path / "ledger.sqlite", 0)
+        assert writer.search("stars").count() == 300
+        with pytest.raises(skyweave.Unavailable):
+            behind.search("stars").count()
+
+
+def test_a_process_that_is_behind_reads_on_though_the_page_of_checkpoints_is_lost(tmp_path):
+    fill(tmp_path, 2)
+    with skyweave.open(tmp_path) as behind:
+        fill(tmp_path, 1)
+        lose_page(tmp_path, "checkpoints")
+        assert behind.search("stars").count() == 300
+
+
+def test_a_server_that_is_behind_mends_the_page_of_checkpoints(tmp_path):
+    fill(tmp_path, 2)
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        fill(tmp_path, 1)
+        lose_page(tmp_path, "checkpoints")
+        eventually(lambda: check_health(served).returncode == 0, within_seconds=60)
+    assert rows_in(tmp_path) == 300
 
 
 def test_a_ledger_whose_last_entry_is_an_earlier_builds_is_mended_too(tmp_path):

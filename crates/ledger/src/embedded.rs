@@ -23,7 +23,7 @@ use skyweave_store::{Access, Anchor, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use self::database::{Database, real_paths};
-use self::tail::{Tail, is_damage};
+use self::tail::{Tail, is_blank, is_damage};
 use crate::log::check_reached;
 use crate::witness::{Mark, Note, Seen, Witness};
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
@@ -349,7 +349,11 @@ impl Log for EmbeddedLog {
         }
         let read = self.with(move |connection| {
             let transaction = connection.transaction()?;
-            let Stored { position, id, trimmed, checksum } = newest(&transaction)?;
+            let Stored { position, id, trimmed, checksum } = match newest(&transaction) {
+                // A follower needs only the new entries, and must have them to mend the file.
+                Err(cause) if after.0 > 0 && is_damage(&cause) => Stored::default(),
+                found => found?,
+            };
             let is_needed = after < trimmed || (after.0 == 0 && position > after);
             let state = is_needed.then(|| state_of(&transaction, id)).transpose()?;
             let is_sound = state.as_ref().is_none_or(|state| xxh3_64(state) as i64 == checksum);
@@ -407,12 +411,16 @@ fn find_head(
         }
         Ok(found.map(|(head, _)| head.position))
     });
-    read.or_else(|cause| match tail {
-        Some(tail) if is_damage(&cause) && tail.is_current(path, witness) => {
+    match tail {
+        Some(tail)
+            if !matches!(read, Ok(Ok(_)))
+                && (read.as_ref().is_err_and(is_damage) || is_blank(connection))
+                && tail.is_current(path, witness) =>
+        {
             Ok(Ok(tail.note.last.position))
         }
-        _ => Err(cause),
-    })
+        _ => read,
+    }
 }
 
 /// Appends `entry` to the log in the file at `path`, in a transaction of its own.

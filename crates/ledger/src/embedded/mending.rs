@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::checking::check_checkpoint;
 use super::database::real_paths;
-use super::tail::{Tail, is_damage};
+use super::tail::{Tail, is_blank, is_damage};
 use super::{
     CHUNK_BYTES, EmbeddedLog, HASHES, WRITERS, checked_head, last_position, note_of, set_up,
     writer_at,
@@ -59,6 +59,7 @@ impl EmbeddedLog {
 
 fn ends_in(damaged: &Connection, tail: &Tail, path: &Path, witness: Option<&Witness>) -> bool {
     match last_position(damaged) {
+        _ if is_blank(damaged) => tail.is_current(path, witness),
         Ok(last) => last == tail.note.last.position,
         Err(cause) => is_damage(&cause) && tail.is_current(path, witness),
     }

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use rusqlite::{Connection, ErrorCode};
 
-use super::{note_of, recorded_writer};
+use super::{has_table, last_position, note_of, recorded_writer};
+use crate::Position;
 use crate::witness::{Mark, Note, Seen, Witness};
 
 #[derive(Clone)]
@@ -46,4 +47,10 @@ impl Tail {
 /// Whether the file's bytes are wrong or cannot be read.
 pub(super) fn is_damage(cause: &rusqlite::Error) -> bool {
     matches!(cause.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+}
+
+/// Whether the file has no entry at all, as when it has been cut to nothing. SQLite takes that for a
+/// new database, but it cannot be any store's history.
+pub(super) fn is_blank(connection: &Connection) -> bool {
+    has_table(connection, "log") == Ok(false) || last_position(connection) == Ok(Position(0))
 }
