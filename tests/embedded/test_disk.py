@@ -279,3 +279,10 @@ def test_a_bus_error_in_a_programs_own_mapping_is_not_hidden_from_it(tmp_path):
     _, errors = program.communicate(timeout=120)
     assert program.returncode == -signal.SIGBUS
     assert "Bus error" in errors
+
+
+def test_a_folder_that_cannot_be_looked_at_is_not_called_something_else(tmp_path):
+    # A link to itself gives an error even to root.
+    (tmp_path / "sky").symlink_to("sky")
+    with pytest.raises(skyweave.Unavailable, match="levels of symbolic links"):
+        skyweave.open(tmp_path / "sky")

@@ -182,7 +182,12 @@ fn stamp(file: Metadata) -> Stamp {
 /// Makes `folder` and its parents, so that they survive a loss of power.
 pub fn create_folder(folder: &Path) -> Result<()> {
     create_durably(folder).map_err(|cause| match cause.kind() {
-        ErrorKind::AlreadyExists => Error::writing(folder, &ErrorKind::NotADirectory.into()),
+        // That is also what comes of a folder which cannot be looked at.
+        ErrorKind::AlreadyExists => match folder.metadata() {
+            Err(unseen) => Error::writing(folder, &unseen),
+            Ok(found) if found.is_dir() => Error::writing(folder, &cause),
+            Ok(_) => Error::writing(folder, &ErrorKind::NotADirectory.into()),
+        },
         _ => Error::writing(folder, &cause),
     })
 }

@@ -1,7 +1,7 @@
 //! Writes one HATS table: its partitions, and then the files that list and describe them.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::iter;
 use std::path::{Path, PathBuf};
 
@@ -49,7 +49,9 @@ impl Dataset {
         let (common, mut empty) = (self.place("_common_metadata")?, Vec::new());
         crate::parquet::write(&mut empty, &common, &self.schema, iter::empty())?;
         write_synced(&common, &empty)?;
-        if let Some(footers) = self.footers(&common).map_err(Error::internal)? {
+        // Only the disk can have spoilt what has just been written.
+        let unread = |cause| Error::writing(&self.folder, &io::Error::other(cause));
+        if let Some(footers) = self.footers(&common).map_err(unread)? {
             write_synced(&self.place("_metadata")?, &footers)?;
         }
         let lines = self.cells.iter().map(|cell| format!("{},{}\n", cell.order(), cell.index()));
@@ -122,4 +124,25 @@ pub(super) fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
     File::create(path)
         .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
         .map_err(|cause| Error::writing(path, &cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array};
+
+    use super::*;
+
+    #[test]
+    fn a_partition_that_cannot_be_read_back_is_blamed_on_the_disk() {
+        let (folder, cell) = (tempfile::tempdir().unwrap(), Cell::new(0, 0).unwrap());
+        let ids: ArrayRef = Arc::new(Int64Array::from(vec![1]));
+        let rows = RecordBatch::try_from_iter([("id", ids)]).unwrap();
+        let mut dataset = Dataset::new(folder.path().to_owned(), rows.schema());
+        dataset.add(cell, iter::once(Ok(rows))).unwrap();
+        fs::write(dataset.place(&partition(cell)).unwrap(), "").unwrap();
+        let error = dataset.finish(&[]).unwrap_err();
+        assert!(!error.is_internal() && error.to_string().contains("check the disk"), "{error}");
+    }
 }
