@@ -28,4 +28,4 @@ The test sends 150 one-row batches at a time, a second apart on a paused clock. 
 
 ## What remains
 
-Two processes that both keep the store open still delete nothing. That would need each to renew its leases in the ledger, and an idle embedded store runs nothing.
+Two processes that both kept the store open still deleted nothing. [That has since been fixed](bug-shared_store_frees_nothing.md), and no process asks any more whether it is alone.

@@ -24,13 +24,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
-- [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
-- [A store that two processes keep open frees nothing](bug-shared_store_frees_nothing.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
+- [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
 
 ### Fixed, and checked independently
 
@@ -463,6 +462,15 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
+- [A served store could not mend two kinds of damage to its ledger](bug-emptied_ledger_is_not_mended.md)
+- [Two messages blamed the wrong thing for a failing disk](bug-failing_disk_is_blamed_on_the_caller.md)
+- [A killed `cluster up` left a process that `down` did not stop](bug-killed_up_leaves_an_unknown_process.md)
+- [Killed processes left drafts in a store for good](bug-killed_openings_leave_drafts.md)
+- [A served store was unhealthy while another process ingested](bug-server_is_unhealthy_beside_a_writer.md)
+- [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
+- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
+- [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
@@ -933,6 +941,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The verdict on each test that was made easier](0670-the-tests-that-were-made-easier.md)
 - [Are this round's changes to fault tests as strict?](0671-checking-the-changed-fault-tests.md)
 - [Fixes that had no test](0672-fixes-that-had-no-test.md)
+- [Thorough sweeps remove the last bytes of retracted rows](0630-thorough-sweeps.md)
 - [The latest state as a type](0640-the-latest-state-as-a-type.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
 - [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)

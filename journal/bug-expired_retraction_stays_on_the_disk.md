@@ -1,13 +1,13 @@
-# The bytes of an expired retraction can stay in a pack
-
-**This is open.** It has not been fixed yet.
+# The bytes of an expired retraction could stay in a pack
 
 **Found by** an independent tester of the operator's tools.
 
-**How it shows.** One row is merged with 40 batches, retracted and expired. No query or back-up has it, but its bytes are still in a file of `segments`.
+**How it showed.** One row was merged with 40 batches, retracted and expired. No query or back-up had it, but its bytes were still in a file of `segments`.
 
-**Cause.** Its segment is rewritten, but the old one shares a pack with other cells' segments. A sweep leaves a pack alone until an eighth of it is dead (`store/src/sweep.rs`).
+**Cause.** Its segment was rewritten, but the old one shared a pack with other cells' segments. A sweep left a pack alone until an eighth of it was dead.
 
-**What a fix needs.** The row may be in dead segments of several generations, of which the ledger knows nothing any more. To rewrite every pack that has any dead segment would find them all, but a camera that replaces batches would then have its packs copied at every sweep.
+**Fix.** A [thorough sweep](0630-thorough-sweeps.md) rewrites every pack that has any dead segment and is older than the last retraction or drop that has expired.
 
-**Test.** [`expired_retraction_stays_on_the_disk.py`](../tests/known_issues/expired_retraction_stays_on_the_disk.py), which is expected to fail.
+**Tests.** `test_no_byte_of_an_expired_retraction_outlasts_the_next_opening`, in `tests/embedded/test_freeing.py`, and `tests/cluster/test_purged_bytes.py`.
+
+**Cost.** Those packs are copied, once for each `expire` in an embedded store and at most once a day on a node. A sweep's message has one more field.

@@ -26,7 +26,6 @@ HEAVY = {
     "margins_of_small_batches_pass_the_quota",
     "count_distinct_of_a_large_join_is_refused",
     "retractions_grow_for_ever",
-    "shared_store_frees_nothing",
 }
 
 

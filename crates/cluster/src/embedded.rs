@@ -2,7 +2,7 @@
 //!
 //! Several processes may have the folder open at once. They are then simply several gateways.
 //! Nothing runs in the background: a batch now and then waits for a flush and for merges, and
-//! garbage is deleted by whichever process opens the store alone, or is for now its only user.
+//! garbage is deleted by whichever process writes to the store, or opens it alone.
 
 mod collector;
 mod home;
@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{EmbeddedLog, Ledger, State};
+use skyweave_ledger::{EmbeddedLog, Ledger, State, Version};
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder, hard_links};
@@ -158,7 +158,7 @@ async fn open(
     let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
-    gateway.collector.get_or_init(|| Collector::new(store.clone(), log.clone(), &lock));
+    gateway.steward().roster.leases.show_in(&lock);
     let ledger = gateway.steward().roster.ledger.clone();
     gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
     if is_alone {
@@ -173,6 +173,11 @@ async fn open(
         }
         lock.share().await?;
     }
+    let now = gateway.steward().roster.ledger.known().calendar.now;
+    let (its_store, its_lock) = (store.clone(), lock.clone());
+    let collector = on_disk(&folder, move |_| Ok(Collector::new(its_store, log, &its_lock, now)));
+    let collector = collector.await?;
+    gateway.collector.get_or_init(|| collector);
     Ok((gateway, lock, (node, store)))
 }
 
@@ -339,17 +344,17 @@ async fn tidy(
     log: Arc<EmbeddedLog>,
     lock: Arc<StoreLock>,
 ) -> Result<()> {
-    let noted = on_disk(folder, |folder| Ok(purged::read(folder))).await?;
+    let look = |folder: &Path| {
+        hard_links::remove_drafts(&folder.join(LEDGER_FILE));
+        hard_links::remove_drafts(&folder.join(purged::FILE));
+        Ok(purged::read(folder))
+    };
+    let noted = on_disk(folder, look).await?;
     let mut purged = noted;
     log.set_tidying(true);
     gateway.flush_on_opening().await;
     let tidied = gateway.steward().tidy_alone(&mut purged).await;
     log.set_tidying(false);
-    if purged != noted
-        && let Err(error) = on_disk(folder, move |folder| purged::note(folder, purged)).await
-    {
-        tracing::warn!(%error, "cannot note which retracted rows have gone");
-    }
     let is_recorded = tidied.is_ok();
     let state = match tidied {
         Ok(state) => state,
@@ -364,9 +369,18 @@ async fn tidy(
         // If the caller gives up, others must still stay out until the sweep has stopped.
         let _alone = lock;
         let kept = if is_recorded { kept_by(&state) } else { needed_alone(&store, state.clone()) };
-        sweep(&store, &log, &state, &kept, Epoch(u64::MAX), &abandoned)
+        let removal = Some(state.catalogs.last_removal_by(purged)).filter(|&last| last > noted);
+        let reach = (Epoch(u64::MAX), removal.unwrap_or_default());
+        sweep(&store, &log, &state, &kept, reach, &abandoned)
     };
-    spawn_blocking(sweep).await.map_err(Error::internal)?
+    spawn_blocking(sweep).await.map_err(Error::internal)??;
+    if is_recorded
+        && purged != noted
+        && let Err(error) = on_disk(folder, move |folder| purged::note(folder, purged)).await
+    {
+        tracing::warn!(%error, "cannot note which retracted rows have gone");
+    }
+    Ok(())
 }
 
 /// What a store that nobody else has open needs, even though its ledger keeps more. On a disk that
@@ -379,14 +393,14 @@ fn needed_alone(store: &Store, mut state: State) -> BTreeSet<SegmentId> {
     kept_by(&state)
 }
 
-/// Deletes what was written before `fence` and is not `kept`. Once it is `abandoned`, this
-/// stops after the current pack.
+/// Deletes what was written before `fence` and is not `kept`, with every dead byte that may be of
+/// rows which were removed by version `purged`. Once it is `abandoned`, this stops after the current pack.
 fn sweep(
     store: &Store,
     log: &EmbeddedLog,
     state: &State,
     kept: &BTreeSet<SegmentId>,
-    fence: Epoch,
+    (fence, purged): (Epoch, Version),
     abandoned: &CancellationToken,
 ) -> Result<()> {
     // A ledger that names what is not here may be that of a copy of this store, which has since gone
@@ -399,7 +413,7 @@ fn sweep(
     // An earlier ledger needs what is about to go, so none may ever be accepted again.
     log.confirm_to_store()?;
     store.keep_position(state.position.0)?;
-    store.sweep_with_rests(fence, kept, |_| !abandoned.is_cancelled()).map(drop)
+    store.sweep_with_rests(fence, kept, purged.0, |_| !abandoned.is_cancelled()).map(drop)
 }
 
 fn kept_by(state: &State) -> BTreeSet<SegmentId> {
@@ -410,7 +424,7 @@ fn kept_by(state: &State) -> BTreeSet<SegmentId> {
 mod tests {
     use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
     use futures::stream::{self, StreamExt, TryStreamExt};
-    use skyweave_ledger::{Change, Version};
+    use skyweave_ledger::Change;
     use skyweave_protocol::{Heading, Ingest, Moment, Receipt, Rows, Run, Service, Want};
     use skyweave_query::{Query, Source};
     use tokio::time::sleep;
@@ -421,14 +435,16 @@ mod tests {
     const MOMENT: Duration = Duration::from_millis(5);
 
     async fn send_a_star(gateway: Arc<Gateway>, key: &str) -> Result<Receipt> {
+        gateway.ingest(Ingest::new("stars", key), a_star()).await?.gather().await
+    }
+
+    fn a_star() -> Rows {
         let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
         let ids = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
         let columns = [("id", ids), ("ra", degrees.clone()), ("dec", degrees)];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let heading = Heading { schema: batch.schema(), names: Default::default() };
-        let ingest = Ingest::new("stars", key);
-        let rows = Rows { heading, batches: stream::iter([Ok(batch)]).boxed() };
-        gateway.ingest(ingest, rows).await?.gather().await
+        Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
     }
 
     async fn count_stars(gateway: Arc<Gateway>) -> Result<u64> {
@@ -438,33 +454,76 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_store_that_stays_open_frees_what_neither_a_query_nor_another_user_may_need() {
+    async fn a_store_that_stays_open_frees_what_no_query_of_any_user_may_need() {
         let _turn = FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
         let ((gateway, _lock), mut keys) = (open().await, 0..);
+        // It collects about every thirty batches, so this gives the fewest and most of the last 35.
         let mut files_after_more_batches = async || {
+            let mut counts = Vec::new();
             for key in keys.by_ref().take(150) {
                 send_a_star(gateway.clone(), &format!("{key}")).await.unwrap();
-                tokio::time::pause();
-                tokio::time::advance(Duration::from_secs(1)).await;
-                tokio::time::resume();
+                pass_a_second().await;
+                counts.push(folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count());
             }
-            folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count()
+            counts[115..].sort_unstable();
+            (counts[115], counts[149])
         };
-        assert!(files_after_more_batches().await < 80);
+        let are_few = |(least, most)| assert!(least < 80 && most < 100, "{least} to {most} files");
+        are_few(files_after_more_batches().await);
 
-        let other = open().await;
-        assert!(files_after_more_batches().await > 150);
-        drop(other);
-        assert!(files_after_more_batches().await < 80);
+        let (other, _its_lock) = open().await;
+        are_few(files_after_more_batches().await);
 
-        let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
-        let unread = gateway.clone().run(search, Vec::new()).await.unwrap();
-        assert!(files_after_more_batches().await > 150);
-        assert_eq!(unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await, Ok(450));
-        assert!(files_after_more_batches().await < 80);
-        assert_eq!(count_stars(gateway.clone()).await, Ok(750));
+        for (reader, stars) in [(other, 300), (gateway.clone(), 600)] {
+            let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+            let unread = reader.run(search, Vec::new()).await.unwrap();
+            assert!(files_after_more_batches().await.0 > 150);
+            let rows = unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows));
+            assert_eq!(rows.await, Ok(stars));
+            are_few(files_after_more_batches().await);
+        }
+        assert_eq!(count_stars(gateway.clone()).await, Ok(900));
+    }
+
+    #[tokio::test]
+    async fn a_batch_is_stored_however_much_another_user_collects_while_it_is_read() {
+        let _turn = FORKING.lock().await;
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
+        let ((slow, _lock), (other, _its_lock)) = (open().await, open().await);
+        send_a_star(slow.clone(), "first").await.unwrap();
+        let (Rows { heading, batches }, known) = (a_star(), slow.steward().roster.ledger.known());
+        let collect_past_it = async move {
+            let ledger = other.steward().roster.ledger.clone();
+            for key in (0..1000).take_while(|_| ledger.known().calendar.fence <= known.calendar.now)
+            {
+                send_a_star(other.clone(), &format!("{key}")).await.unwrap();
+                pass_a_second().await;
+            }
+            assert!(ledger.known().calendar.fence > known.calendar.now);
+            batches
+        };
+        let (send, sent) = tokio::sync::oneshot::channel();
+        let (ask, asked) = tokio::sync::oneshot::channel();
+        let batches = stream::once(async move {
+            ask.send(()).unwrap();
+            sent.await.unwrap()
+        });
+        let rows = Rows { heading, batches: batches.flatten().boxed() };
+        let feed = async {
+            asked.await.unwrap();
+            let _ = send.send(collect_past_it.await);
+        };
+        let (stored, ()) = tokio::join!(slow.ingest(Ingest::new("stars", "slow"), rows), feed);
+        assert_eq!(stored.unwrap().gather().await.unwrap().rows, 1);
+    }
+
+    async fn pass_a_second() {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::resume();
     }
 
     #[tokio::test]

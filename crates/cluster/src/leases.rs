@@ -1,14 +1,31 @@
 //! The work under way in this process, for whose sake the fence must wait.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use skyweave_store::Epoch;
 
-/// How many pieces of work began in each epoch and go on.
+use crate::StoreLock;
+
 #[derive(Clone, Default)]
-pub(crate) struct Leases(Arc<Mutex<BTreeMap<Epoch, usize>>>);
+pub(crate) struct Leases(Arc<Mutex<Open>>);
+
+#[derive(Default)]
+struct Open {
+    /// How many pieces of work began in each epoch and go on.
+    counts: BTreeMap<Epoch, usize>,
+    /// Where the other users of an embedded store can see those epochs.
+    store_lock: Weak<StoreLock>,
+}
+
+impl Open {
+    fn show(&self, epoch: Epoch, is_held: bool) {
+        if let Some(lock) = self.store_lock.upgrade() {
+            lock.show_lease(epoch, is_held);
+        }
+    }
+}
 
 /// Keeps what a batch has staged, and what a query has planned on, from being collected.
 ///
@@ -19,22 +36,33 @@ pub(crate) struct Lease {
 }
 
 impl Leases {
+    /// Shows every later lease to the other users of an embedded store.
+    pub(crate) fn show_in(&self, lock: &Arc<StoreLock>) {
+        self.0.lock().store_lock = Arc::downgrade(lock);
+    }
+
     pub(crate) fn take(&self, epoch: Epoch) -> Lease {
-        *self.0.lock().entry(epoch).or_default() += 1;
+        let mut open = self.0.lock();
+        if !open.counts.contains_key(&epoch) {
+            open.show(epoch, true);
+        }
+        *open.counts.entry(epoch).or_default() += 1;
         Lease { epoch, leases: self.clone() }
     }
 
     pub(crate) fn oldest(&self) -> Option<Epoch> {
-        self.0.lock().keys().next().copied()
+        self.0.lock().counts.keys().next().copied()
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
         let mut open = self.leases.0.lock();
-        match open.get_mut(&self.epoch) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(open.remove(&self.epoch)),
+        if let Some(count @ 2..) = open.counts.get_mut(&self.epoch) {
+            *count -= 1;
+        } else {
+            open.counts.remove(&self.epoch);
+            open.show(self.epoch, false);
         }
     }
 }

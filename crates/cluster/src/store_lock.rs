@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_store::{Access, fresh_id};
+use skyweave_store::{Access, Epoch, byte_locks, fresh_id};
 use tokio::time::sleep;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
@@ -19,8 +19,7 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 /// because a network file system may keep a folder's lock to the machine that took it.
 pub struct StoreLock {
     files: [(PathBuf, File); 2],
-    /// Every user also shares the lock of this file. A user must let go of a lock to see whether
-    /// anyone else has it, and letting go of the others would make the store look unused.
+    /// Each user locks the byte of this file for every epoch in which some work of its own began.
     users: (PathBuf, File),
     process: u32,
 }
@@ -58,16 +57,34 @@ impl StoreLock {
         all.all(|(path, file)| inode(path.metadata()) == inode(file.metadata()))
     }
 
-    /// Whether nobody else shares the store at this moment. Others may open it straight afterwards.
-    pub(crate) fn is_only_user(&self) -> bool {
+    /// Tells the other users whether this one has work that began in `epoch`. If that fails, the
+    /// work may lose its lease, and would then say so.
+    pub(crate) fn show_lease(&self, epoch: Epoch, is_held: bool) {
+        let (_, users) = &self.users;
+        if is_held {
+            let _ = byte_locks::try_lock(users, epoch.0, false);
+        } else if self.process == std::process::id() {
+            let _ = byte_locks::unlock(users, epoch.0, 1);
+        }
+    }
+
+    /// When the oldest work of any other user began, or `latest` if that is earlier.
+    pub(crate) fn oldest_other_lease(&self, latest: Epoch) -> Result<Epoch> {
         let (path, users) = &self.users;
-        // Two users that asked at once could each miss the other, so they take turns.
-        let turn = path.parent().and_then(|folder| File::open(folder).ok());
-        let Some(turn) = turn.filter(|folder| folder.try_lock().is_ok()) else { return false };
-        let is_only = users.try_lock().is_ok();
-        let is_shared_again = users.try_lock_shared().is_ok();
-        let _ = turn.unlock();
-        is_only && is_shared_again
+        byte_locks::first_locked(users, latest.0)
+            .map(Epoch)
+            .map_err(|cause| Error::writing(path, &cause))
+    }
+
+    /// Tells those who open the store later that garbage is being collected, by the time of a file.
+    pub(crate) fn note_collection(&self) {
+        let _ = self.users.1.set_len(0);
+    }
+
+    /// How long ago any user last did that. A clock that has been put back must not stop collection.
+    pub(crate) fn time_since_collection(&self) -> Duration {
+        let noted = self.users.1.metadata().and_then(|file| file.modified());
+        noted.map_or(Duration::ZERO, |at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()))
     }
 
     /// Forgets the last opening. Whoever finds the store unused must do this before all else.
@@ -100,7 +117,7 @@ impl StoreLock {
     /// Lets others in, and waits for anyone who has the store alone. That process may have been
     /// paused, so this does not block, and its caller can give up.
     pub(crate) async fn share(&self) -> Result<()> {
-        for (path, file) in [&self.users].into_iter().chain(&self.files) {
+        for (path, file) in &self.files {
             while let Err(refusal) = file.try_lock_shared() {
                 match refusal {
                     TryLockError::WouldBlock => sleep(TRY_AGAIN_AFTER).await,
@@ -117,7 +134,8 @@ impl Drop for StoreLock {
     /// cannot use them. They are one and the same in both, so the child must not let go of them.
     fn drop(&mut self) {
         if self.process == std::process::id() {
-            for (_, file) in self.files.iter().chain([&self.users]) {
+            let _ = byte_locks::unlock(&self.users.1, 0, i64::MAX as u64);
+            for (_, file) in &self.files {
                 let _ = file.unlock();
             }
         }
@@ -138,22 +156,23 @@ mod tests {
         assert!(!ours.try_alone());
     }
 
-    #[tokio::test]
-    async fn a_user_who_asks_whether_it_is_the_only_one_is_still_known_to_others() {
-        let _turn = crate::workers::tests::FORKING.lock().await;
+    #[test]
+    fn a_user_finds_the_oldest_lease_of_all_the_others() {
         let folder = tempfile::tempdir().unwrap();
-        let segments = tempfile::tempdir_in(&folder).unwrap();
-        let open = || {
-            StoreLock::open(segments.path(), &folder.path().join("lock"), Access::default())
-                .unwrap()
-        };
-        let (ours, theirs) = (open(), open());
-        ours.share().await.unwrap();
-        assert!(ours.is_only_user() && !theirs.try_alone());
-        theirs.share().await.unwrap();
-        assert!(!ours.is_only_user() && !theirs.is_only_user());
-        drop(theirs);
-        assert!(ours.is_only_user());
+        let [ours, second, third] = [1, 5, 3].map(|epoch| {
+            let lock =
+                StoreLock::open(folder.path(), &folder.path().join("lock"), Access::default())
+                    .unwrap();
+            lock.show_lease(Epoch(epoch), true);
+            lock
+        });
+        let oldest = || ours.oldest_other_lease(Epoch(9)).unwrap().0;
+        assert_eq!(oldest(), 3);
+        third.show_lease(Epoch(3), false);
+        assert_eq!(oldest(), 5);
+        let _in_child = second.users.1.try_clone().unwrap();
+        drop(second);
+        assert_eq!(oldest(), 9);
     }
 
     #[test]

@@ -111,6 +111,13 @@ impl Catalogs {
         self.by_creation.values()
     }
 
+    /// The last version, up to `version`, that retracted a batch or dropped a catalog, or else 0.
+    pub fn last_removal_by(&self, version: Version) -> Version {
+        let retractions = self.kept().flat_map(|catalog| catalog.retracted.values());
+        let removals = retractions.chain(self.last_dropped.values()).copied();
+        removals.filter(|&at| at <= version).max().unwrap_or_default()
+    }
+
     /// The catalog called `name`, if the latest version has one.
     pub fn get(&self, name: &str) -> Option<&Catalog> {
         self.iter().find(|catalog| catalog.name == name)

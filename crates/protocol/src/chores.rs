@@ -1,7 +1,7 @@
 //! What the steward asks of a node. Any of it may arrive late, twice, or from a former steward.
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::Versions;
+use skyweave_ledger::{Version, Versions};
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId, Usage};
 
@@ -69,6 +69,8 @@ pub struct Sweep {
     pub fence: Epoch,
     /// unless it is one of these.
     pub kept: SegmentList,
+    /// The last retraction or drop that has expired. Files from before that may still have its rows.
+    pub purged: Version,
 }
 
 /// The names of many segments. Those of one staging that come together take a byte or two each.

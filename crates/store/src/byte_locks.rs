@@ -18,9 +18,9 @@ pub fn try_lock(file: &File, offset: u64, is_exclusive: bool) -> io::Result<bool
     }
 }
 
-/// Lets go of the byte at `offset`.
-pub fn unlock(file: &File, offset: u64) -> io::Result<()> {
-    call(file, libc::F_OFD_SETLK, libc::F_UNLCK as i16, offset, 1).map(drop)
+/// Lets go of so many `bytes` from `offset` on.
+pub fn unlock(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+    call(file, libc::F_OFD_SETLK, libc::F_UNLCK as i16, offset, bytes).map(drop)
 }
 
 /// The offset of the first byte that another opening has locked, or `end` if there is none before that.

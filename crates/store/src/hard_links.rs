@@ -37,6 +37,20 @@ pub fn replace(
     replace_by_name(path, model, |file, _| fill(file))
 }
 
+/// Deletes the drafts that killed processes have left beside the file at `path`, which may be a link.
+/// Nobody may be replacing any file there.
+pub fn remove_drafts(path: &Path) {
+    let is_draft = |file: &fs::DirEntry| {
+        let id = file.path().extension()?.to_str()?.strip_prefix("draft-")?.parse();
+        id.ok().map(|_: uuid::Uuid| file.path())
+    };
+    let real = path.canonicalize().ok();
+    let folders = real.as_deref().into_iter().chain([path]).filter_map(Path::parent);
+    for files in folders.filter_map(|folder| folder.read_dir().ok()) {
+        files.flatten().filter_map(|file| is_draft(&file)).for_each(|it| _ = fs::remove_file(it));
+    }
+}
+
 /// As [`replace`], for a `fill` that needs the name which the new file has meanwhile.
 pub fn replace_by_name(
     path: &Path,

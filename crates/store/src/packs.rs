@@ -164,12 +164,20 @@ impl Packs {
     }
 
     fn list_where(&self, may_count: impl Fn(PackName) -> bool) -> io::Result<()> {
-        for name in self.label.list(&*self.disk)?.iter().filter_map(|name| PackName::parse(name)) {
+        let names = self.label.list(&*self.disk)?;
+        let listed = BTreeSet::from_iter(names.iter().filter_map(|name| PackName::parse(name)));
+        for &name in &listed {
             let is_new = !self.notes.read().contains_key(&name);
             if is_new && may_count(name) {
                 let stamp = self.disk.stamp(&name.to_string()).unwrap_or_default();
                 self.last_found.fetch_max(self.created.fetch_add(1, SeqCst) + 1, SeqCst);
                 self.notes.write().entry(name).or_insert(Notes::found(stamp));
+            }
+        }
+        if self.disk.is_shared() {
+            // Another process may have deleted these, and their mappings would keep their space.
+            for name in self.names().into_iter().filter(|name| !listed.contains(name)) {
+                let _ = self.stamp(name);
             }
         }
         Ok(())

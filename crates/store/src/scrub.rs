@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 
 use crate::distrust::is_device_error;
 use crate::pack::{Directory, Segment};
-use crate::packs::{Contents, PackName, Packs};
+use crate::packs::{Contents, Notes, PackName, Packs};
 use crate::reader::Reader;
 use crate::{Stamp, Store};
 
@@ -57,6 +57,18 @@ impl Store {
     /// A check for each pack that is unchecked. They need not wait for a pass, or for each other.
     pub fn due_checks(&self) -> Vec<PackCheck> {
         self.packs.unchecked_names().into_iter().map(PackCheck::of).collect()
+    }
+
+    /// Makes all of those checks, and says how many bytes they could not check. A file that has
+    /// changed meanwhile does not count, for another process is still writing it.
+    pub fn check_unchecked(&self) -> u64 {
+        let check = |mut check: PackCheck| {
+            let before = self.packs.note(check.name, |notes| notes.stamp)?;
+            while check.step(self) > 0 && check.is_under_way() {}
+            let left = |notes: &mut Notes| notes.is_unchecked && notes.stamp == before;
+            self.packs.note(check.name, left)?.then_some(before.bytes)
+        };
+        self.due_checks().into_iter().filter_map(check).sum()
     }
 }
 

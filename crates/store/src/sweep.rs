@@ -30,14 +30,18 @@ impl Store {
     ///
     /// A pack that gives any trouble is left as it is, for the next sweep.
     pub fn sweep(&self, fence: Epoch, keep: &BTreeSet<SegmentId>) -> Result<u64> {
-        self.sweep_with_rests(fence, keep, |_| true)
+        self.sweep_with_rests(fence, keep, 0, |_| true)
     }
 
     /// The same, but between packs it calls `rest`, which says whether to go on.
+    ///
+    /// A pack whose [mark](crate::StagingId::mark) is below `purged` may have rows that their owner
+    /// wants gone. It is rewritten however little of it is dead.
     pub fn sweep_with_rests(
         &self,
         fence: Epoch,
         keep: &BTreeSet<SegmentId>,
+        purged: u64,
         mut rest: impl FnMut(Progress) -> bool,
     ) -> Result<u64> {
         // Two sweeps at once could each delete one copy in favour of the other.
@@ -47,7 +51,7 @@ impl Store {
             disk.lock("sweep.lock").map_err(|cause| Error::writing(disk.path(), &cause))?;
         self.list()?;
 
-        let mut sweep = Sweep { packs: &self.packs, keep, copies: HashMap::new() };
+        let mut sweep = Sweep { packs: &self.packs, keep, purged, copies: HashMap::new() };
         let mut old = Vec::new();
         for name in self.packs.names() {
             let Some(notes) = self.packs.survey(name) else { continue };
@@ -82,6 +86,7 @@ enum Verdict {
 struct Sweep<'a> {
     packs: &'a Packs,
     keep: &'a BTreeSet<SegmentId>,
+    purged: u64,
     /// The packs in which each segment is thought to be sound.
     copies: HashMap<SegmentId, Vec<PackName>>,
 }
@@ -112,10 +117,14 @@ impl Sweep<'_> {
         let bytes = |some: &[(u32, u64)]| some.iter().map(|(_, bytes)| bytes).sum::<u64>();
         let has_damage =
             |some: &[(u32, u64)]| some.iter().any(|each| notes.damaged.contains(&each.0));
+        let is_purged = name.staging.mark() < self.purged && !dead.is_empty();
         if live.is_empty() {
             Verdict::Delete
         } else if !has_damage(&live)
-            && (notes.is_outdated || has_damage(&dead) || bytes(&dead) * PARTS > bytes(segments))
+            && (is_purged
+                || notes.is_outdated
+                || has_damage(&dead)
+                || bytes(&dead) * PARTS > bytes(segments))
         {
             Verdict::Rewrite
         } else {

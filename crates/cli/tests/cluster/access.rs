@@ -145,7 +145,12 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
             as_node.stage(Stage { relay, ..stage.clone() }).await.unwrap_err().to_string();
         assert!(refusal.contains("seal"), "{refusal}");
         assert!(matches!(as_node.stage(stage).await, Err(Error::Denied(_))));
-        let sweep = Sweep { disk, fence: Epoch(u64::MAX), kept: SegmentList::default() };
+        let sweep = Sweep {
+            disk,
+            fence: Epoch(u64::MAX),
+            kept: SegmentList::default(),
+            purged: Default::default(),
+        };
         assert!(matches!(as_node.sweep(sweep).await, Err(Error::Denied(_))));
         let refusal = as_node.answer(work).await.err().unwrap().to_string();
         assert!(refusal.contains("from gateways only"), "{refusal}");

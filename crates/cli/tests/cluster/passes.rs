@@ -179,7 +179,14 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         ("recut", node.recut(errand(disk)).await.err()),
         (
             "sweep",
-            node.sweep(Sweep { disk, fence: epoch, kept: SegmentList::default() }).await.err(),
+            node.sweep(Sweep {
+                disk,
+                fence: epoch,
+                kept: SegmentList::default(),
+                purged: Default::default(),
+            })
+            .await
+            .err(),
         ),
         ("metrics", node.metrics().await.err()),
     ];

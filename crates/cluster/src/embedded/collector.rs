@@ -1,16 +1,16 @@
 //! Deleting what an embedded store has flushed or merged, while the store stays open.
 //!
 //! As in a cluster, only what is behind the fence goes, and the ledger refuses a commit that names
-//! such a thing. A process knows only its own leases, so it moves the fence only while it is the
-//! store's only user. journal/0146-collecting-while-open.md has the alternatives.
+//! such a thing. The fence waits for the leases of every process, which each shows by its
+//! [`StoreLock`]. journal/0146-collecting-while-open.md has the alternatives.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{EmbeddedLog, State};
-use skyweave_store::Store;
+use skyweave_ledger::{EmbeddedLog, State, Version};
+use skyweave_store::{Epoch, Store};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -29,47 +29,68 @@ pub(crate) struct Collector {
     store: Arc<Store>,
     log: Arc<EmbeddedLog>,
     lock: Weak<StoreLock>,
-    last: Mutex<Instant>,
+    /// When this process may next collect, and an epoch that will by then have begun long enough ago.
+    next: Mutex<(Instant, Epoch)>,
 }
 
 impl Collector {
-    pub(super) fn new(store: Arc<Store>, log: Arc<EmbeddedLog>, lock: &Arc<StoreLock>) -> Self {
-        Self { store, log, lock: Arc::downgrade(lock), last: Mutex::new(Instant::now()) }
+    /// `now` is the epoch that the ledger was last seen in. This looks at the disk.
+    pub(super) fn new(
+        store: Arc<Store>,
+        log: Arc<EmbeddedLog>,
+        lock: &Arc<StoreLock>,
+        now: Epoch,
+    ) -> Self {
+        // The wait counts from any process's last collection, or short openings would never collect.
+        let wait = TIME_BETWEEN_COLLECTIONS.saturating_sub(lock.time_since_collection());
+        let next = Mutex::new((Instant::now() + wait, now));
+        Self { store, log, lock: Arc::downgrade(lock), next }
+    }
+
+    pub(crate) fn store(&self) -> Arc<Store> {
+        self.store.clone()
     }
 
     pub(crate) fn is_short_of_room(&self) -> bool {
         self.store.is_short_of_room()
     }
 
-    /// Deletes old garbage, if that is due and nobody else has the store open.
+    /// Deletes old garbage, if that is due.
     pub(crate) async fn collect(&self, steward: &Steward) -> Result<()> {
-        // Whoever opens the store after the look for other users begins from this state or a later one.
+        // Another process may have ended a later epoch only just now.
+        let (due, epoch_then) = *self.next.lock();
         let state = steward.roster.ledger.known();
-        let is_due = self.last.lock().elapsed() >= TIME_BETWEEN_COLLECTIONS
-            && (self.is_short_of_room() || has_enough(&state));
-        let Some(lock) = self.lock.upgrade().filter(|lock| is_due && lock.is_only_user()) else {
+        let is_due = Instant::now() >= due && (self.is_short_of_room() || has_enough(&state));
+        let Some(lock) = self.lock.upgrade().filter(|_| is_due) else {
             return Ok(());
         };
         // The fence may move even if this call is given up.
-        *self.last.lock() = Instant::now();
-        let state = steward.move_fence_towards(state.calendar.now).await?;
+        self.put_off(&lock, state.calendar.now);
+        let state = steward.move_fence_towards(lock.oldest_other_lease(epoch_then)?).await?;
+        let now = state.calendar.now;
         let (store, log, abandoned) =
             (self.store.clone(), self.log.clone(), CancellationToken::new());
         let _when_dropped = abandoned.clone().drop_guard();
+        let in_use = lock.clone();
         let sweep = move || {
-            let _in_use = lock;
+            let _in_use = in_use;
             super::sweep(
                 &store,
                 &log,
                 &state,
                 &super::kept_by(&state),
-                state.calendar.fence,
+                (state.calendar.fence, Version(0)),
                 &abandoned,
             )
         };
         let swept = spawn_blocking(sweep).await.map_err(Error::internal)?;
-        *self.last.lock() = Instant::now();
+        self.put_off(&lock, now);
         swept
+    }
+
+    fn put_off(&self, lock: &StoreLock, now: Epoch) {
+        lock.note_collection();
+        *self.next.lock() = (Instant::now() + TIME_BETWEEN_COLLECTIONS, now);
     }
 }
 

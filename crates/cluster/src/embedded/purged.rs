@@ -10,7 +10,7 @@ use skyweave_store::hard_links::replace;
 
 use super::LEDGER_FILE;
 
-const FILE: &str = "segments/purged-through";
+pub(super) const FILE: &str = "segments/purged-through";
 
 pub(super) fn read(folder: &Path) -> Version {
     let text = std::fs::read_to_string(folder.join(FILE)).unwrap_or_default();

@@ -364,7 +364,10 @@ impl Service for Gateway {
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {
-        self.assess().await
+        match self.collector.get() {
+            Some(collector) => self.assess_shared(collector.store()).await,
+            None => self.assess().await,
+        }
     }
 
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {

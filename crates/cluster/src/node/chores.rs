@@ -92,7 +92,8 @@ impl StorageNode {
         writes.try_for_each_concurrent(WRITES_AT_ONCE, write).await.map(|()| outcomes)
     }
 
-    pub(super) async fn free_garbage(&self, Sweep { disk, fence, kept }: Sweep) -> Result<()> {
+    pub(super) async fn free_garbage(&self, sweep: Sweep) -> Result<()> {
+        let Sweep { disk, fence, kept, purged } = sweep;
         self.check_disk(disk)?;
         self.incarnation.forget_before(fence);
         self.swept.fetch_max(fence.0, Relaxed);
@@ -101,9 +102,20 @@ impl StorageNode {
         let (store, workers, visits) =
             (self.store.clone(), self.workers.clone(), self.visits.clone());
         let sweep = move || {
-            let mut next_rest = sweeping.begin(&visits, store.usage());
-            let rest = |progress| next_rest(progress).map(|time| workers.pause(time)).is_some();
-            let freed = store.sweep_with_rests(fence, &BTreeSet::from_iter(kept.iter()), rest)?;
+            let is_thorough = purged.0 > 0 && sweeping.may_be_thorough(&visits, fence);
+            let (mut next_rest, mut is_whole) = (sweeping.begin(&visits, store.usage()), true);
+            let goes_on = |progress| {
+                let rest = next_rest(progress).filter(|_| !(is_thorough && visits.are_coming()));
+                is_whole = rest.map(|time| workers.pause(time)).is_some();
+                is_whole
+            };
+            let (kept, purged) =
+                (BTreeSet::from_iter(kept.iter()), if is_thorough { purged.0 } else { 0 });
+            let freed = store.sweep_with_rests(fence, &kept, purged, goes_on)?;
+            drop(next_rest);
+            if is_thorough && is_whole {
+                sweeping.last_thorough = Some(fence);
+            }
             metrics::counter!("skyweave_bytes_collected_total").increment(freed);
             Ok(())
         };

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use skyweave_store::{Progress, Usage};
+use skyweave_store::{Epoch, Progress, Usage};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -26,6 +26,9 @@ const MOST_REST_IF_HALF_FULL: Duration = Duration::from_secs(20);
 
 /// Garbage can wait for a lull, but only through so many sweeps, for there may be none.
 const MOST_SWEEPS_CUT_SHORT: u32 = 4;
+
+/// A thorough sweep copies whole files to be rid of a few rows, so there is at most one a day.
+const SECONDS_BETWEEN_THOROUGH_SWEEPS: u64 = 86_400;
 
 /// When this node last worked for a visit.
 #[derive(Default)]
@@ -87,9 +90,17 @@ pub(super) fn in_portions<T>(items: Vec<T>, bytes: impl Fn(&T) -> usize) -> Vec<
 pub(super) struct Sweeping {
     /// How many since the last lull.
     cut_short: u32,
+    /// The fence of the last thorough sweep that ran to its end.
+    pub(super) last_thorough: Option<Epoch>,
 }
 
 impl Sweeping {
+    /// Whether a sweep should now remove the last bytes of expired retractions and drops.
+    pub(super) fn may_be_thorough(&self, visits: &Visits, fence: Epoch) -> bool {
+        let is_old = |last: Epoch| fence.0.abs_diff(last.0) >= SECONDS_BETWEEN_THOROUGH_SWEEPS;
+        self.last_thorough.is_none_or(is_old) && !visits.are_coming()
+    }
+
     /// Begins a sweep. Gives how long it should rest before each further pack, or none if it should end.
     pub(super) fn begin(
         &mut self,
@@ -125,6 +136,18 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sweep_is_thorough_once_a_day_and_only_in_a_lull() {
+        let (mut sweeping, visits) = (Sweeping::default(), Visits::default());
+        assert!(sweeping.may_be_thorough(&visits, Epoch(5)));
+        sweeping.last_thorough = Some(Epoch(5));
+        assert!(!sweeping.may_be_thorough(&visits, Epoch(86_000)));
+        visits.note();
+        assert!(!sweeping.may_be_thorough(&visits, Epoch(87_000)));
+        sleep(2 * LULL).await;
+        assert!(sweeping.may_be_thorough(&visits, Epoch(87_000)));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn writes_rest_for_their_size_while_visits_come_and_only_then() {
@@ -180,7 +203,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn with_no_lull_garbage_goes_at_an_even_rate() {
         let (mut sweeping, visits) =
-            (Sweeping { cut_short: MOST_SWEEPS_CUT_SHORT }, Visits::default());
+            (Sweeping { cut_short: MOST_SWEEPS_CUT_SHORT, last_thorough: None }, Visits::default());
         visits.note();
         let mut rest = sweeping.begin(&visits, Usage { free_bytes: 1, ..Usage::default() });
         let mut rest_ms =

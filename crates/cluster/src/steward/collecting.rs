@@ -177,9 +177,10 @@ impl Steward {
         let list = move || {
             let nodes = |holders: &Holders| holders.iter().map(|holder| holder.node).collect();
             let kept = state.kept_segments().map(|(id, holders)| (id, nodes(holders)));
-            list_by_node(&state.members, kept)
+            let purged = state.catalogs.last_removal_by(state.calendar.horizon);
+            (list_by_node(&state.members, kept), purged)
         };
-        let (kept, took) = workers.costed_in_background(list).await?;
+        let ((kept, purged), took) = workers.costed_in_background(list).await?;
         // This may have been paused for any time since it looked at the ledger.
         roster.latest().await?;
         if roster.is_out_of_touch() {
@@ -189,7 +190,7 @@ impl Steward {
         for ((node, member), kept) in members.iter().zip(kept) {
             if sighted(member, members.status(node), &sightings).is_ok() {
                 let peer = roster.peer(&members, node)?;
-                let sweep = Sweep { disk: member.disk_in_calls(), fence, kept };
+                let sweep = Sweep { disk: member.disk_in_calls(), fence, kept, purged };
                 // And the later sweeps may be sent after another pause.
                 sweeps.push((sweep.kept.bytes(), async move {
                     if !roster.is_out_of_touch() {

@@ -368,7 +368,12 @@ fn a_copy_that_is_made_again_outlasts_every_sweep_that_its_commit_does() {
             let kept = before.kept_segments().map(|(segment, _)| segment).collect();
             connect(address)
                 .unwrap()
-                .sweep(Sweep { disk: member.disk_in_calls(), fence: epoch, kept })
+                .sweep(Sweep {
+                    disk: member.disk_in_calls(),
+                    fence: epoch,
+                    kept,
+                    purged: Default::default(),
+                })
                 .await
                 .unwrap();
         }

@@ -1,11 +1,13 @@
 //! Taking nodes in, and saying how they are.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Entry, Member, NodeId, Position, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
+use skyweave_store::Store;
 
 use crate::census::{Census, sighted};
 use crate::debt::Debt;
@@ -16,6 +18,9 @@ use crate::{Upkeep, Workers};
 
 /// With fewer, some rack has two of the ledger's five members, and one more makes a majority.
 const RACKS_FOR_THE_FULL_PROMISE: usize = 5;
+
+/// An embedded store reads up to so much before it says how it is. More is left to its scrub.
+const MOST_BYTES_CHECKED_FOR_HEALTH: u64 = 256 << 20;
 
 impl Gateway {
     pub(in crate::gateway) async fn keep_enrolling(&self) {
@@ -112,6 +117,21 @@ impl Gateway {
             self.assessments.join(async move { examine(&roster, &workers, upkeep).await });
         let late_batches = self.late_batches(&state);
         Ok(Health { absent_ledger_members, faulty_disks, late_batches, ..assessment.await? })
+    }
+
+    /// The same for an embedded `store`. Its look finds the files that other processes have added,
+    /// so it reads those at once.
+    pub(in crate::gateway) async fn assess_shared(&self, store: Arc<Store>) -> Result<Health> {
+        let health = self.assess().await?;
+        let found_bytes = health.nodes.iter().map(|node| node.usage.unchecked_bytes).sum();
+        if !(1..=MOST_BYTES_CHECKED_FOR_HEALTH).contains(&found_bytes) {
+            return Ok(health);
+        }
+        let unchecked_bytes = self.workers.blocking(move || Ok(store.check_unchecked())).await?;
+        // This may find further files, but those were written after the call began.
+        let mut health = self.assess().await?;
+        health.nodes.iter_mut().for_each(|node| node.usage.unchecked_bytes = unchecked_bytes);
+        Ok(health)
     }
 }
 

@@ -134,6 +134,7 @@ impl Gateway {
                 Error::Conflict(_) => conflict(&ingest.catalog, &ingest.key),
                 other => other,
             })?;
+            self.catch_up_if_embedded().await?;
             self.check_rows_are_new(ingest, (sent, &layout), &[]).await?;
             // A key that was made from the rows vouches for them, in whatever order they come.
             let is_same =
@@ -150,6 +151,7 @@ impl Gateway {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
         let sorted = self.sort(incoming, &self.scratch).await?;
+        self.catch_up_if_embedded().await?;
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         // Its sender only asks which batch has these rows.
         if ingest.must_repeat {
@@ -185,6 +187,15 @@ impl Gateway {
         let stored = self.commit(&staging, commit, &sorted.seen, ingest.may_evolve).await?;
         stopwatch.lap("commit");
         Ok(stored)
+    }
+
+    /// An embedded store does not follow its ledger. While a slow batch was read, other processes may
+    /// have moved the fence past the state that is known here, and a lease on that would keep nothing.
+    async fn catch_up_if_embedded(&self) -> Result<()> {
+        if self.collector.get().is_some() {
+            self.roster.latest().await?;
+        }
+        Ok(())
     }
 
     /// Checks all that can be known of a batch without its rows, as `state` would have it.

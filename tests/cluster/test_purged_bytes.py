@@ -1,0 +1,31 @@
+"""The bytes of an expired retraction leave every node's disk."""
+
+from contextlib import suppress
+
+from tests.embedded.test_freeing import is_in_a_pack, send_with_a_secret
+from tests.local_cluster import Cluster, eventually
+
+
+def test_a_thorough_sweep_leaves_no_byte_of_an_expired_retraction(tmp_path):
+    def is_gone():
+        with suppress(FileNotFoundError):
+            return not is_in_a_pack(secret, tmp_path)
+
+    def is_gone_after_a_restart(seconds):
+        """A node's first sweep is thorough, and so stands for the next day's."""
+        with suppress(AssertionError):
+            eventually(is_gone, within_seconds=seconds)
+            return True
+        cluster.send(nodes := cluster.processes(role="node"))
+        cluster.start(nodes)
+
+    with (
+        Cluster(tmp_path, "--gateways=1", "--collect-after=3") as cluster,
+        cluster.connect() as sky,
+    ):
+        secret = send_with_a_secret(sky)
+        eventually(lambda: cluster.health()["segments"] < 400)
+        assert not is_gone()
+        sky.expire(sky.retract("stars", "bad"))
+        assert any(map(is_gone_after_a_restart, [8, 16, 32, 64, 128]))
+        assert len(sky.search("stars").to_arrow()) == 12_000

@@ -1,0 +1,85 @@
+"""What nothing needs leaves the disk, whoever else has the store open."""
+
+import os
+import time
+import uuid
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skyweave
+from tests.embedded import child
+from tests.embedded.test_evidence import packs_of
+from tests.skies import all_sky
+
+
+def rows_with_notes(notes, seed):
+    ra, dec = np.random.default_rng(seed).uniform([0, -80], [360, 80], (len(notes), 2)).T
+    return {"id": np.arange(len(notes)), "ra": ra, "dec": dec, "note": notes}
+
+
+def send_with_a_secret(sky):
+    """Sends batches that will be merged, and gives a value that only the batch `bad` has."""
+    random = np.random.default_rng(1)
+    secret = random.bytes(24)
+    sky.ingest("stars", rows_with_notes([secret], 99), key="bad")
+    for number in range(40):
+        sky.ingest("stars", rows_with_notes([random.bytes(24) for _ in range(300)], number))
+    return secret
+
+
+def is_in_a_pack(secret, folder):
+    return any(secret in pack.read_bytes() for pack in folder.rglob("*.pack"))
+
+
+def test_no_byte_of_an_expired_retraction_outlasts_the_next_opening(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        secret = send_with_a_secret(sky)
+    with skyweave.open(tmp_path) as sky:
+        sky.expire(sky.retract("stars", "bad"))
+    assert is_in_a_pack(secret, tmp_path)
+    with skyweave.open(tmp_path) as sky:
+        assert not is_in_a_pack(secret, tmp_path)
+        assert len(sky.search("stars").to_arrow()) == 12_000
+
+
+def replace_in_a_short_opening(store, number):
+    """It comes a minute after the last, as far as the store can tell."""
+    os.utime(store / "lock.users", (time.time() - 60,) * 2)
+    with skyweave.open(store) as sky:
+        rows = all_sky(number, 20_000)
+        sky.expire(sky.ingest("stars", rows, key=str(number), replaces=str(number - 1)).version)
+
+
+def test_short_openings_free_space_beside_a_reader_and_it_lets_go_of_that_space(tmp_path):
+    reader = """
+        sky = skyweave.open(arguments[0])
+        for _ in sys.stdin:
+            print(len(sky.search("stars").to_arrow()))
+    """
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", all_sky(0, 20_000), key="0")
+    counts = []
+    with child.start(reader, tmp_path) as process:
+        for number in range(1, 41):
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "20000\n"
+            mapped = Path(f"/proc/{process.pid}/maps").read_text()
+            assert ".pack (deleted)" not in mapped
+            replace_in_a_short_opening(tmp_path, number)
+            counts.append(len(packs_of(tmp_path)))
+    assert max(counts) < 25, counts
+
+
+@pytest.mark.parametrize("name", ["ledger", "segments/purged-through"])
+def test_the_drafts_of_a_killed_process_go_once_nobody_can_be_writing_them(tmp_path, name):
+    draft, note = tmp_path / f"{name}.draft-{uuid.uuid4()}", tmp_path / "paper.draft-2"
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", all_sky(0, 10))
+        draft.touch()
+        note.touch()
+        skyweave.open(tmp_path).close()
+        assert draft.exists()
+    skyweave.open(tmp_path).close()
+    assert not draft.exists() and note.exists()
