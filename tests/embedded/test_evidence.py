@@ -13,7 +13,13 @@ import pytest
 import skyweave
 from tests.backup.test_files import flip
 from tests.embedded.test_copies import rows_in
-from tests.embedded.test_wrong_ledger import as_of_an_earlier_build, described, fill, parted
+from tests.embedded.test_wrong_ledger import (
+    as_of_an_earlier_build,
+    described,
+    fill,
+    freeing_nothing,
+    parted,
+)
 from tests.local_cluster import BINARY, eventually
 from tests.skies import all_sky
 from tests.web.sites import serve
@@ -24,8 +30,7 @@ def packs_of(store):
 
 
 def test_the_originals_of_a_damaged_flush_are_kept(tmp_path):
-    # Nothing is deleted while the store has another user.
-    with skyweave.open(tmp_path):
+    with freeing_nothing(tmp_path):
         fill(tmp_path, 40)
     before = packs_of(tmp_path)
     flushed = max(before, key=os.path.getsize)
@@ -188,3 +193,17 @@ def test_an_idle_server_mends_an_entry_that_another_process_wrote(tmp_path):
         # It is healthy once it has also scrubbed the other process's pack.
         eventually(lambda: check_health(served).returncode == 0)
     assert rows_in(tmp_path) == 1
+
+
+def test_a_served_store_reads_another_processs_new_files_to_say_how_it_is(tmp_path):
+    fill(tmp_path, 1)
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served, skyweave.open(tmp_path) as other:
+        eventually(lambda: check_health(served).returncode == 0)
+        for seed in range(3):
+            other.ingest("stars", all_sky(seed + 1, 3000))
+            assert check_health(served).returncode == 0
+        before = packs_of(tmp_path)
+        other.ingest("stars", all_sky(9, 3000))
+        (pack,) = packs_of(tmp_path) - before
+        flip(pack, pack.stat().st_size // 2)
+        assert check_health(served).returncode == 1

@@ -7,6 +7,7 @@ import skyweave
 from tests import brute_force
 from tests.backup.commands import run
 from tests.brute_force import assert_same, id_pairs
+from tests.embedded.test_wrong_ledger import freeing_nothing
 from tests.skies import all_sky, crowds, knot, rows_of, with_column
 
 # Ids repeat from batch to batch, so that only a row's version can break a tie.
@@ -31,8 +32,7 @@ def answers(sky, version):
 
 
 def test_merged_batches_keep_their_versions_receipts_and_retractions(tmp_path):
-    # Nothing is deleted while the store has another user.
-    with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path):
+    with freeing_nothing(tmp_path), skyweave.open(tmp_path) as sky:
         send = {"match": "night", "radius": 4}
         receipts = [sky.ingest("night", visit, **send) for visit in VISITS]
         versions = [

@@ -1,10 +1,11 @@
 """A store whose ledger is another's, is old or is damaged deletes nothing, and misleads nobody."""
 
+import fcntl
 import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 
 import pyarrow as pa
 import pytest
@@ -19,6 +20,14 @@ def fill(store, batches):
     with skyweave.open(store) as sky:
         for seed in range(batches):
             sky.ingest("stars", all_sky(seed, 100))
+
+
+@contextmanager
+def freeing_nothing(store):
+    """Another user of the store, which has work that began in the first epoch."""
+    with skyweave.open(store), (store / "lock.users").open() as leases:
+        fcntl.lockf(leases, fcntl.LOCK_SH, 1)
+        yield
 
 
 def count(store):
