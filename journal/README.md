@@ -24,6 +24,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
+- [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
