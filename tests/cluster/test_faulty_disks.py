@@ -214,3 +214,15 @@ def test_the_copies_of_a_disk_that_gives_nothing_back_go_to_other_nodes(cluster,
         eventually(is_safe_without_it)
         assert not cluster.health()["healthy"]
         sky.ingest("stars", rows(100), timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("fault", ["stuck-syncs", "bad-syncs", "read-only"])
+def test_a_cold_start_ends_though_one_member_cannot_write(cluster, tmp_path, fault):
+    members = cluster.processes(role="ledger")
+    cluster.send(members)
+    with disk_fault(cluster, "ledger-0", fault):
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(tmp_path / "faulty_disk.so")):
+            cluster.start(members)
+        with cluster.connect() as sky:
+            sky.ingest("stars", rows(10), timeout=TIMEOUT_SECONDS)
+            assert sky.search("stars").count() == STARS + 10

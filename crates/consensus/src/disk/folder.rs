@@ -4,18 +4,23 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Once};
 
 use async_trait::async_trait;
 
 use super::Disk;
 
 /// A [`Disk`] that is a folder. The folder is made when it is first written to.
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    /// Whoever made the folder may not have synced its name, so that precedes the first new file.
+    name_sync: Arc<Once>,
+}
 
 impl Folder {
     /// The folder at `path`, which need not exist yet.
     pub fn new(path: &Path) -> io::Result<Self> {
-        std::path::absolute(path).map(Self)
+        Ok(Self { path: std::path::absolute(path)?, name_sync: Arc::new(Once::new()) })
     }
 
     async fn with<T: Send + 'static>(
@@ -23,16 +28,18 @@ impl Folder {
         name: &str,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         tokio::task::spawn_blocking(move || work(&path)).await.map_err(io::Error::other)?
     }
 }
 
-fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
+fn write_new(path: &Path, bytes: &[u8], name_sync: &Once) -> io::Result<()> {
     if let Some(folder) = path.parent().filter(|folder| !folder.exists()) {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         sync_name(folder)?;
     }
+    // A member need not have the right to read the folder above its own.
+    name_sync.call_once(|| drop(File::open(path.with_file_name("..")).map(|up| up.sync_all())));
     let mut file =
         OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     let written = file.write_all(bytes).and_then(|()| file.sync_all());
@@ -47,7 +54,7 @@ fn sync_name(path: &Path) -> io::Result<()> {
 #[async_trait]
 impl Disk for Folder {
     fn describe(&self, name: &str) -> String {
-        self.0.join(name).display().to_string()
+        self.path.join(name).display().to_string()
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {
@@ -70,8 +77,11 @@ impl Disk for Folder {
     }
 
     async fn create(&self, name: &str, bytes: usize) -> io::Result<()> {
-        self.with(name, move |path| write_new(path, &vec![0; bytes]).and_then(|()| sync_name(path)))
-            .await
+        let name_sync = self.name_sync.clone();
+        self.with(name, move |path| {
+            write_new(path, &vec![0; bytes], &name_sync).and_then(|()| sync_name(path))
+        })
+        .await
     }
 
     async fn write(
@@ -91,9 +101,10 @@ impl Disk for Folder {
     }
 
     async fn replace(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let name_sync = self.name_sync.clone();
         self.with(name, move |path| {
             let draft = path.with_extension("new");
-            write_new(&draft, &bytes)?;
+            write_new(&draft, &bytes, &name_sync)?;
             fs::rename(draft, path).and_then(|()| sync_name(path))
         })
         .await
