@@ -946,3 +946,5 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The latest state as a type](0640-the-latest-state-as-a-type.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
 - [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)
+- [Settling the manual's contradictions](0680-settling-the-manuals-contradictions.md)
+- [The promises that were softened](0681-the-promises-that-were-softened.md)

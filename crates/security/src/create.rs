@@ -21,7 +21,7 @@ use crate::layout::{
 
 /// Fills `dir`, which must be new or empty, with the secrets of a new cluster.
 ///
-/// `hosts` are the names and addresses of the gateways and of the ledger's members. `node/`,
+/// `hosts` are the names and addresses by which clients reach the gateways. `node/`,
 /// `gateway/` and `ledger/` each hold all that a machine of that role needs and nothing more.
 /// Clients trust `authority.pem`, and the authorities' private keys stay in `authority/`.
 pub fn create_secrets(dir: &Path, hosts: &[String]) -> Result<()> {

@@ -39,7 +39,7 @@ pub(crate) struct GatewayOptions {
     /// Split cells that have more rows than this. It tunes speed, and changes no answer
     #[arg(long, value_name = "ROWS", value_parser = clap::value_parser!(u64).range(1..))]
     pub(crate) rows_per_cell: Option<u64>,
-    /// The margin of new catalogs: matches within it move no rows between nodes
+    /// The margin of new catalogs: matches within it fetch only recent small batches from other nodes
     #[arg(long, value_name = "ARCSEC", value_parser = values::radius)]
     pub(crate) margin: Option<Radius>,
     /// Split and scatter cells for which more rows than this are read each second

@@ -15,7 +15,7 @@ use crate::watch::Watch;
 #[derive(clap::Args)]
 pub(crate) struct QuestionOptions {
     /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg. Only
-    /// --find nearest can do without one
+    /// --sigma and --find nearest can do without one
     #[arg(short, long, value_parser = values::radius, allow_hyphen_values = true)]
     radius: Option<Radius>,
     /// Keep the pairs that are within so many standard deviations, by the errors of both rows

@@ -10,7 +10,7 @@ use crate::{signals, terminal};
 
 const BACKUP_EXAMPLES: &str = "\
 An object store is reached as AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and
-AWS_ENDPOINT say.
+AWS_ENDPOINT_URL say.
 
 Examples:
   skyweave backup /mnt/vault/sky --store sky

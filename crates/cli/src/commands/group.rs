@@ -6,13 +6,14 @@ use crate::arguments::{GroupingOptions, OutputOptions};
 
 const EXAMPLES: &str = "\
 The answer has catalog, id, group_id and group_size for every row, in no particular order.
+A chain may cross any part of the sky, so the answer is never partial.
 
 Example:
   skyweave group optical infrared xray --store sky --radius 2 -o groups.parquet";
 
 /// Put the rows of several catalogs in groups, which chains of close pairs link
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, mut_arg("allow_partial", |option| option.hide(true)))]
 pub(crate) struct Group {
     #[command(flatten)]
     grouping: GroupingOptions,

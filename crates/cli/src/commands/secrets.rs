@@ -12,7 +12,7 @@ use crate::terminal;
 pub(crate) struct Secrets {
     /// A new or empty folder for them
     dir: PathBuf,
-    /// A name or address of a gateway or of a member of the ledger; may be repeated
+    /// A name or address by which clients reach a gateway; may be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
 }

@@ -11,7 +11,7 @@ use crate::arguments::{OutputOptions, QuestionOptions};
 use crate::terminal;
 
 const EXAMPLES: &str = "\
-The reference holds both sides in memory. It cannot check a --moc or a --where.
+The reference holds both sides in memory. It needs --radius or --sigma, and cannot check --moc, --where or --keep both.
 The exit code is 1 if any pair is missing, extra, repeated, or has a wrong separation or probability.
 
 Examples:
