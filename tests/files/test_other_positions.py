@@ -27,6 +27,32 @@ def test_sexagesimal_text_is_read_from_a_file_and_from_memory(load, tmp_path, st
         assert np.allclose(load(table).to_pandas().dec, PLACES.dec.deg, rtol=0, atol=1e-9)
 
 
+@pytest.mark.parametrize(
+    ("sign", "texts"),
+    [
+        (-1, ["30 15 10 S", "30:15:10S", "30°15'10\"S", "30d15m10sS", "-30D15M10S", "-30d15m10S"]),
+        (1, ["30 15 10 N", "30°15'10\"N", "30D15M10S", "30d15m10s", "30d 15m 10 s", "+30 15 10s"]),
+    ],
+)
+def test_a_declination_may_end_in_its_hemisphere(load, sign, texts):
+    table = {"id": list(range(len(texts))), "ra": ["1:2:3"] * len(texts), "dec": texts}
+    assert np.allclose(load(table).to_pandas().dec, sign * (30 + 15 / 60 + 10 / 3600), rtol=1e-12)
+
+
+@pytest.mark.parametrize("dec", ["30d15m10S", "30 15 10 s", "+30 15 10 S", "-30 15 10 N"])
+def test_a_declination_whose_last_letter_has_two_meanings_is_refused(dec):
+    with pytest.raises(InvalidInput, match="row 1: "):
+        count({"ra": ["1:2:3"] * 2, "dec": ["1:2:3", dec]})
+
+
+def test_a_dash_that_stands_for_missing_values_is_still_a_sign(sky, name, tmp_path):
+    path = tmp_path / "a.csv"
+    path.write_text("id,RAh,RAm,RAs,DE-,DEd,DEm,DEs,mag\n1,12,30,49.4,-,30,15,0,-\n")
+    sky.ingest(name, path, null="-")
+    [row] = sky.search(name).to_arrow().to_pylist()
+    assert (row["dec"], row["mag"]) == (-30.25, None)
+
+
 def test_a_sexagesimal_ra_is_in_degrees_only_if_that_is_said():
     table = Table({"ra": PLACES.ra.to_string(sep=":"), "dec": PLACES.dec.to_string(sep=":")})
     with pytest.raises(InvalidInput, match=r"row 1: .*'187:42.* set unit to 'deg'"):

@@ -48,8 +48,10 @@ impl FromStr for NullValue {
 }
 
 impl NullValue {
+    /// A dash among the signs of declinations is a minus, whatever it is in the other columns.
     pub(crate) fn is_for(&self, column: &str) -> bool {
-        self.column.as_ref().is_none_or(|only| only == column)
+        let is_minus = column == "DE-" && matches!(self.text.trim(), "-" | "−");
+        self.column.as_ref().is_none_or(|only| only == column) && !is_minus
     }
 
     /// Numbers are compared in the column's own type, so `-99.9` finds the nearest 32-bit float.

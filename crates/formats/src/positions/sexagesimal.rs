@@ -40,10 +40,27 @@ impl Axis {
         fits.then_some(if is_negative { -degrees } else { degrees })
     }
 
-    /// The degrees in a text such as `12:30:45.6`, `-00 30.5` or `12h30m45.6s`.
+    /// Whether an angle is negative, and the rest of its text. A declination may end in `N` or `S`
+    /// in place of a sign. It gives nothing if an `S` could as well be the mark of seconds.
+    fn split_sign(self, text: &str) -> Option<(bool, &str)> {
+        let negative = text.strip_prefix(['-', '−', '–']);
+        let signed = negative.or(text.strip_prefix('+')).map(|rest| (negative.is_some(), rest));
+        let angle = text.strip_suffix(['N', 'S', 's']).filter(|_| self == Self::Declination);
+        let Some(angle) = angle.map(str::trim_end) else { return signed.or(Some((false, text))) };
+        let has_bare_seconds = angle.ends_with(|last: char| last.is_ascii_digit());
+        match (text.chars().next_back()?, has_bare_seconds) {
+            ('s', true) if angle.contains(['m', 'M']) => signed.or(Some((false, text))),
+            ('S', true) if angle.contains('M') => signed.or(Some((false, text))),
+            ('s', _) => signed,
+            ('S', true) if angle.contains('m') => signed,
+            (letter, _) => signed.is_none().then_some((letter == 'S', angle)),
+        }
+    }
+
+    /// The degrees in a text such as `12:30:45.6`, `-00 30.5`, `12h30m45.6s` or `30 15 10 S`.
     fn parse(mut self, text: &str) -> Option<f64> {
-        let unsigned = text.strip_prefix(['-', '−', '–']);
-        let mut rest = unsigned.or(text.strip_prefix('+')).unwrap_or(text).trim_start();
+        let (is_negative, rest) = self.split_sign(text)?;
+        let mut rest = rest.trim_start();
         let (mut parts, mut count) = ([0.0; 3], 0);
         while !rest.is_empty() {
             let length = rest.bytes().take_while(|byte| matches!(byte, b'0'..=b'9' | b'.')).count();
@@ -63,7 +80,7 @@ impl Axis {
             }
             count += 1;
         }
-        self.add_up(unsigned.is_some(), parts).filter(|_| count > 1)
+        self.add_up(is_negative, parts).filter(|_| count > 1)
     }
 }
 
