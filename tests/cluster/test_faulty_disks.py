@@ -220,9 +220,14 @@ def test_the_copies_of_a_disk_that_gives_nothing_back_go_to_other_nodes(cluster,
 def test_a_cold_start_ends_though_one_member_cannot_write(cluster, tmp_path, fault):
     members = cluster.processes(role="ledger")
     cluster.send(members)
-    with disk_fault(cluster, "ledger-0", fault):
-        with mock.patch.dict(os.environ, LD_PRELOAD=str(tmp_path / "faulty_disk.so")):
-            cluster.start(members)
-        with cluster.connect() as sky:
-            sky.ingest("stars", rows(10), timeout=TIMEOUT_SECONDS)
-            assert sky.search("stars").count() == STARS + 10
+    # The last start returns only once every member votes.
+    with (
+        mock.patch.dict(os.environ, LD_PRELOAD=str(tmp_path / "faulty_disk.so")),
+        ThreadPoolExecutor() as pool,
+        disk_fault(cluster, "ledger-0", fault),
+        cluster.connect() as sky,
+    ):
+        starting = pool.submit(cluster.start, members)
+        sky.ingest("stars", rows(10), timeout=TIMEOUT_SECONDS)
+        assert sky.search("stars").count() == STARS + 10
+    starting.result()
