@@ -25,6 +25,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// After this much silence, a call fails.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
+/// On a line whose queue holds pings up, a lost packet can stop all bytes for as long again.
+const GIVE_UP_ON_A_SLOW_LINE_AFTER: Duration = Duration::from_secs(25);
+
 /// Where silence only has another peer asked as well, a reply makes up for no more of it than this.
 /// A machine that hardly runs still answers a ping now and then, but a call would take it minutes.
 const FORGIVEN_PER_REPLY: Duration = Duration::from_secs(1);
@@ -99,6 +102,11 @@ impl Patience {
 pub trait Ping: Send + Sync + 'static {
     /// How its disk is, if it answers at all. This must not wait for other calls, or for the disk.
     async fn ping(&self) -> Result<DiskCondition>;
+
+    /// How long ago the line to it last carried anything, for any call.
+    fn quiet_for(&self) -> Duration {
+        Duration::MAX
+    }
 }
 
 /// A node or a gateway, as seen from here.
@@ -115,6 +123,8 @@ pub struct Peer<Far: ?Sized> {
     /// The longest silence that has been seen since its last reply.
     silence_ms: AtomicU64,
     is_being_probed: AtomicBool,
+    /// Whether bytes have passed while a ping went unanswered, and no ping has been answered since.
+    has_slow_line: AtomicBool,
     /// How many pings it has been sent.
     probes: AtomicU64,
     /// Whether it last said that its disk is not sound, and whether that it is dead.
@@ -137,6 +147,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             late_calls: AtomicUsize::default(),
             silence_ms,
             is_being_probed,
+            has_slow_line: AtomicBool::default(),
             probes: AtomicU64::default(),
             is_ailing: AtomicBool::default(),
             has_dead_disk: AtomicBool::default(),
@@ -199,7 +210,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         let result = tokio::select! {
             biased;
             result = call => result,
-            () = self.silent_for(GIVE_UP_AFTER, Duration::MAX) => Err(self.silence()),
+            () = self.is_gone() => Err(self.silence()),
             () = self.wait_for_news(&self.has_dead_disk, GIVE_UP_AFTER) => {
                 Err(Error::Unavailable(format!("the disk of {} stands still", self.address)))
             }
@@ -214,6 +225,20 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             Err(_) => self.probe(),
         }
         result
+    }
+
+    /// Ends once it has long been silent. A call's own bytes can fill a slow line's queue, so that pings
+    /// wait there for longer than they are given. Those bytes then show that the peer is there.
+    async fn is_gone(self: &Arc<Self>) {
+        loop {
+            self.silent_for(GIVE_UP_AFTER, Duration::MAX).await;
+            let quiet = self.far.quiet_for();
+            if quiet <= GIVE_UP_AFTER / 2 {
+                self.has_slow_line.store(true, Relaxed);
+            } else if !self.has_slow_line.load(Relaxed) || quiet >= GIVE_UP_ON_A_SLOW_LINE_AFTER {
+                return;
+            }
+        }
     }
 
     /// Ends when `patience` does.
@@ -286,6 +311,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             // Visits judge the peer by this ping too, so it must not wait behind queries.
             Priority::High.runtime().spawn(async move {
                 if let Ok(condition) = peer.check(peer.far.ping()).await {
+                    peer.has_slow_line.store(false, Relaxed);
                     peer.note_disk(&condition);
                 }
                 peer.is_being_probed.store(false, Relaxed);
@@ -524,6 +550,30 @@ mod tests {
             let peer = Peer::new("a", Arc::new(Crawling(Duration::from_millis(answer_ms))));
             assert_eq!(timeout(minute, peer.overdue(Patience::LONG)).await.is_ok(), is_raced);
             assert_eq!(peer.watch(sleep(minute).map(Ok)).await, Ok(()));
+        }
+    }
+
+    /// It answers no ping, and its line carries bytes in these seconds after the start.
+    struct Queued(Instant, &'static [u64]);
+
+    #[async_trait]
+    impl Ping for Queued {
+        async fn ping(&self) -> Result<DiskCondition> {
+            std::future::pending().await
+        }
+
+        fn quiet_for(&self) -> Duration {
+            let since = |second: &u64| self.0.elapsed().checked_sub(Duration::from_secs(*second));
+            self.1.iter().filter_map(since).min().unwrap_or(Duration::MAX)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_is_given_up_soon_after_a_cut_but_not_while_a_slow_line_carries_bytes() {
+        for (bytes_at, given_up_at) in [(&[0, 1][..], 5), (&[1, 4, 16, 30, 50], 75)] {
+            let peer = Peer::new("a", Arc::new(Queued(Instant::now(), bytes_at)));
+            assert!(peer.watch(std::future::pending::<Result<()>>()).await.is_err());
+            assert_eq!(peer.far.0.elapsed().as_secs(), given_up_at);
         }
     }
 

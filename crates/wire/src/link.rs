@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
@@ -19,7 +19,7 @@ use tower::service_fn;
 
 use crate::door;
 use crate::frames::{Dial, Duplex, KeepAlive, Line};
-use crate::socket::Counted;
+use crate::socket::{Counted, Sockets};
 
 /// Large enough that a visit never waits a round trip for permission to go on.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -46,7 +46,7 @@ pub(crate) struct Link<Connection = Channel> {
     low: Connection,
     /// Pings have a connection of their own, so that a busy peer is not taken for a dead one.
     pub(crate) pings: Connection,
-    open: Arc<AtomicUsize>,
+    pub(crate) sockets: Arc<Sockets>,
 }
 
 fn bad_address(address: &str, cause: &tonic::transport::Error) -> Error {
@@ -84,16 +84,16 @@ impl Link {
         if let Some(tls) = tls {
             endpoint = endpoint.tls_config(tls.clone()).map_err(bad)?;
         }
-        let open = Arc::new(AtomicUsize::new(0));
+        let sockets = Arc::new(Sockets::default());
         let connect = |endpoint: &Endpoint, priority: Priority, patience| {
             // A channel's tasks stay on the runtime in which it is made.
             let (runtime, address) = (priority.runtime(), address.to_owned());
             let _entered = runtime.enter();
-            let open = open.clone();
+            let sockets = sockets.clone();
             let connector = service_fn(move |_| {
-                let open = open.clone();
+                let sockets = sockets.clone();
                 let count = move |socket| {
-                    TokioIo::new(Counted::among(socket, open).with_patience(patience))
+                    TokioIo::new(Counted::among(socket, sockets).with_patience(patience))
                 };
                 door::connect(address.clone(), priority).map_ok(count)
             });
@@ -112,7 +112,7 @@ impl Link {
             high: connect(&data, Priority::High, patience),
             low: connect(&data, Priority::Low, patience),
             pings: connect(&pings, Priority::High, None),
-            open,
+            sockets,
         })
     }
 }
@@ -124,13 +124,13 @@ impl Link<Arc<Line>> {
         endpoint.map_err(|cause| bad_address(address, &cause))?;
         // The name is fixed and is not the address, so that a new machine needs no new certificate.
         let name = ServerName::try_from(NODE_NAME).map_err(Error::internal)?;
-        let open = Arc::new(AtomicUsize::new(0));
+        let sockets = Arc::new(Sockets::default());
         let line = |priority: Priority, every, patience| {
-            let means = (address.to_owned(), tls.clone(), name.clone(), open.clone());
+            let means = (address.to_owned(), tls.clone(), name.clone(), sockets.clone());
             let dial: Dial = Box::new(move || {
-                let (address, tls, name, open) = means.clone();
+                let (address, tls, name, sockets) = means.clone();
                 let connect = async move {
-                    let socket = Counted::among(door::connect(address, priority).await?, open);
+                    let socket = Counted::among(door::connect(address, priority).await?, sockets);
                     Ok(Box::new(tls.connect(name, socket).await?) as Box<dyn Duplex>)
                 };
                 async { timeout(CONNECT_TIMEOUT, connect).await? }.boxed()
@@ -143,20 +143,20 @@ impl Link<Arc<Line>> {
             high: line(Priority::High, KEEP_ALIVE_EVERY, KEEP_ALIVE_TIMEOUT),
             low: line(Priority::Low, KEEP_ALIVE_EVERY, KEEP_ALIVE_TIMEOUT),
             pings: line(Priority::High, CONNECT_TIMEOUT, CONNECT_TIMEOUT),
-            open,
+            sockets,
         })
     }
 }
 
 impl<Connection> Link<Connection> {
     pub(crate) fn map<Other>(self, wrap: impl Fn(Connection) -> Other) -> Link<Other> {
-        let Self { address, high, low, pings, open } = self;
-        Link { address, high: wrap(high), low: wrap(low), pings: wrap(pings), open }
+        let Self { address, high, low, pings, sockets } = self;
+        Link { address, high: wrap(high), low: wrap(low), pings: wrap(pings), sockets }
     }
 
     /// Whether all three connections stand.
     pub(crate) fn is_open(&self) -> bool {
-        self.open.load(Relaxed) >= 3
+        self.sockets.open.load(Relaxed) >= 3
     }
 
     pub(crate) fn data(&self, priority: Priority) -> &Connection {

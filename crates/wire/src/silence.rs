@@ -39,22 +39,25 @@ impl Silence {
     }
 
     /// Fails if the silence has lasted too long. Otherwise the task is woken for the next look.
+    /// It says whether the other end has just been seen to take bytes.
     pub(crate) fn check(
         &mut self,
         socket: &TcpStream,
         context: &mut Context<'_>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
+        let mut is_taking = false;
         while self.looks.poll_tick(context).is_ready() {
             let waiting_bytes = unacknowledged_bytes(socket);
             let has_taken = self.waiting_bytes >= LEAST_BACKLOG_BYTES
                 && waiting_bytes < self.waiting_bytes + self.written_bytes;
+            is_taking |= has_taken;
             self.quiet_looks = if self.has_heard || has_taken { 0 } else { self.quiet_looks + 1 };
             (self.has_heard, self.waiting_bytes, self.written_bytes) = (false, waiting_bytes, 0);
         }
         if self.quiet_looks >= LOOKS_PER_PATIENCE {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "it fell silent"));
         }
-        Ok(())
+        Ok(is_taking)
     }
 }
 

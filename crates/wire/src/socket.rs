@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::Counter;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
 use crate::silence::Silence;
@@ -18,12 +20,27 @@ use crate::silence::Silence;
 /// TLS asks for only 4 KiB at a time, and each would be a system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
+/// What the sockets of one link have in common.
+#[derive(Default)]
+pub(crate) struct Sockets {
+    /// How many stand.
+    pub(crate) open: AtomicUsize,
+    last_sign_of_life: Mutex<Option<Instant>>,
+}
+
+impl Sockets {
+    /// How long ago any of them had a [sign of life](Silence).
+    pub(crate) fn quiet_for(&self) -> Duration {
+        self.last_sign_of_life.lock().map_or(Duration::MAX, |then| then.elapsed())
+    }
+}
+
 /// A socket whose bytes are counted where it was accepted, so that the counts add up to all the
 /// traffic. Where it was opened, it is itself counted for as long as it stands.
 pub(crate) struct Counted {
     socket: TcpStream,
     bytes: Counter,
-    open: Option<Arc<AtomicUsize>>,
+    link: Option<Arc<Sockets>>,
     /// What has been read ahead. A quiet connection keeps no memory for this.
     unread: Bytes,
     /// Whether the last read got all that it asked for, so that more is likely to be waiting.
@@ -34,13 +51,13 @@ pub(crate) struct Counted {
 impl Counted {
     pub(crate) fn new(socket: TcpStream) -> Self {
         let bytes = metrics::counter!("skyweave_network_bytes_total");
-        Self { socket, bytes, open: None, unread: Bytes::new(), is_busy: false, silence: None }
+        Self { socket, bytes, link: None, unread: Bytes::new(), is_busy: false, silence: None }
     }
 
-    pub(crate) fn among(socket: TcpStream, open: Arc<AtomicUsize>) -> Self {
-        open.fetch_add(1, Relaxed);
-        let (bytes, open) = (Counter::noop(), Some(open));
-        Self { socket, bytes, open, unread: Bytes::new(), is_busy: false, silence: None }
+    pub(crate) fn among(socket: TcpStream, link: Arc<Sockets>) -> Self {
+        link.open.fetch_add(1, Relaxed);
+        let (bytes, link) = (Counter::noop(), Some(link));
+        Self { socket, bytes, link, unread: Bytes::new(), is_busy: false, silence: None }
     }
 
     /// The same socket, which fails once its other end has shown no [sign of life](Silence) for so long.
@@ -50,8 +67,16 @@ impl Counted {
     }
 
     fn wait<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
-        self.silence.iter_mut().try_for_each(|silence| silence.check(&self.socket, context))?;
+        if let Some(silence) = &mut self.silence
+            && silence.check(&self.socket, context)?
+        {
+            self.note_life();
+        }
         Poll::Pending
+    }
+
+    fn note_life(&self) {
+        self.link.iter().for_each(|link| *link.last_sign_of_life.lock() = Some(Instant::now()));
     }
 
     fn read(&mut self, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
@@ -76,8 +101,8 @@ impl Counted {
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        if let Some(open) = &self.open {
-            open.fetch_sub(1, Relaxed);
+        if let Some(link) = &self.link {
+            link.open.fetch_sub(1, Relaxed);
         }
     }
 }
@@ -88,7 +113,11 @@ impl AsyncRead for Counted {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let before = into.filled().len();
         let Poll::Ready(read) = self.read(context, into) else { return self.wait(context) };
+        if into.filled().len() > before {
+            self.note_life();
+        }
         self.silence.iter_mut().for_each(|silence| silence.has_heard = true);
         Poll::Ready(read)
     }

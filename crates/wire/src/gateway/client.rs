@@ -1,6 +1,7 @@
 //! A gateway that is elsewhere.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -79,6 +80,10 @@ impl Ping for RemoteGateway {
             Err(Error::Denied(_)) => Ok(DiskCondition::Sound),
             answered => answered,
         }
+    }
+
+    fn quiet_for(&self) -> Duration {
+        self.link.sockets.quiet_for()
     }
 }
 

@@ -147,6 +147,10 @@ impl Ping for RemoteNode {
     async fn ping(&self) -> Result<DiskCondition> {
         self.note(Request::Ping, &[]).await
     }
+
+    fn quiet_for(&self) -> Duration {
+        self.link.sockets.quiet_for()
+    }
 }
 
 #[async_trait]
