@@ -79,6 +79,9 @@ pub enum Entry {
     Asked(Option<u64>, Option<Author>, Box<Entry>),
     /// Voids all further attempts of the call with this number, which was made as of this version.
     Close(u64, Version),
+    /// An [`Entry::Join`] of what greetings found. Each node comes after what the ledger had of it before
+    /// it was greeted, and is left out if that has changed since, for the greeting may be the older news.
+    Greeted(Vec<(Option<Member>, Member)>),
 }
 
 impl Entry {

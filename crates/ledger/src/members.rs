@@ -225,6 +225,11 @@ impl Members {
         self.count();
     }
 
+    pub(crate) fn join_unless_overtaken(&mut self, mut news: Vec<(Option<Member>, Member)>) {
+        news.retain(|(before, found)| self.named(&found.name) == before.as_ref());
+        self.join(news.into_iter().map(|(_, found)| found).collect());
+    }
+
     pub(crate) fn drain(&mut self, name: &str, racks_needed: usize, now: Epoch) -> Result<()> {
         let mut after = self.clone();
         let node = after.called(name)?;
@@ -242,6 +247,11 @@ impl Members {
         *self = after;
         self.count();
         Ok(())
+    }
+
+    /// The node that has this name, whether or not it has left.
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.nodes.iter().map(|node| &node.member).find(|member| member.name == name)
     }
 
     pub(crate) fn last_open(&self, node: NodeId) -> Epoch {

@@ -202,6 +202,7 @@ impl State {
             Entry::Doubt(doubts) => doubts.into_iter().for_each(|of| self.doubt(of)),
             Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
+            Entry::Greeted(news) => Arc::make_mut(&mut self.members).join_unless_overtaken(news),
             Entry::Place(cells) => self.place(cells, Teams::of),
             Entry::PlaceOfFormat10(cells) => self.place(cells, |_| None),
             Entry::Commit(commit) => return self.commit(commit, None, since, false),

@@ -68,6 +68,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         Entry::Close(..) => trace.note("calls closed", position),
         Entry::Hold(_) => trace.count("holds", 1),
         Entry::Join(members) => trace.note("joins", format_args!("{members:?}")),
+        Entry::Greeted(members) => trace.note("joins", format_args!("{members:?}")),
         Entry::Decide(_, Decision::Beat(_)) => {
             trace.count("expiries", (after.calendar.horizon > before.calendar.horizon).into());
         }

@@ -243,8 +243,8 @@ impl Roster {
 
     /// The same, with one more address.
     pub(crate) async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
-        let (cluster, state) = self.found().await?;
-        let mut answering = self.greet_all(cluster, &state, newcomer).await;
+        let (cluster, before) = self.found().await?;
+        let mut answering = self.greet_all(cluster, &before, newcomer).await;
         let state = self.latest().await?;
         // A cluster goes on beside a stray. But whoever joins a node is told if its name is in use.
         let joining =
@@ -262,10 +262,16 @@ impl Roster {
         }
         // Of two that claim the name of a node that is silent, neither is believed.
         answering.retain(|member| !twice.contains(&member.name));
-        let mut joining = answering.clone();
-        joining.retain(|member| known.get(&member.name) != Some(&member));
-        let state =
-            if joining.is_empty() { state } else { self.record(&Entry::Join(joining)).await? };
+        let news = answering.iter().filter(|member| known.get(&member.name) != Some(member));
+        let with_record = |of: &Member| (before.members.named(&of.name).cloned(), of.clone());
+        let news = Vec::from_iter(news.map(with_record));
+        let state = if news.is_empty() { state } else { self.record(&Entry::Greeted(news)).await? };
+        if let Some(member) = answering.iter().find(|of| Some(&of.address) == newcomer)
+            && state.members.named(&member.name) != Some(member)
+        {
+            let name = &member.name;
+            return Err(Error::Unavailable(format!("node '{name}' changed meanwhile; try again")));
+        }
         Ok(self.note_starts(state, &answering).await)
     }
 

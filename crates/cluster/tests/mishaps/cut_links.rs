@@ -1,6 +1,7 @@
 //! Nodes that the gateway can reach, and that cannot reach one another.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Holder, NodeId, Position, Segment};
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
-    SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    SegmentList, Service, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_sky::Cell;
@@ -163,6 +164,25 @@ async fn read_beside_a_full_queue() -> Result<u64> {
         }
     }
     site.read("stars").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_roll_that_a_silent_node_holds_up_does_not_undo_a_join() {
+    let site = Site::of(3, |_| {});
+    site.ingest("first", stars()).await.unwrap();
+    let silent_at = |silent: &'static str| {
+        let nodes = site.nodes.clone();
+        site.gateway_through(Arc::new(move |address| match address == silent {
+            true => Ok(Arc::new(Unheard::default())),
+            false => Ok(nodes[usize::from(address.as_bytes()[0] - b'a')].clone()),
+        }))
+    };
+    let late = silent_at("c");
+    let mut roll = pin!(late.health());
+    assert!(timeout(Duration::from_secs(1), &mut roll).await.is_err());
+    assert_eq!(silent_at("a").join("a-moved".into(), None).await.unwrap(), "a");
+    roll.await.unwrap();
+    assert_eq!(site.state().await.members.named("a").unwrap().address, "a-moved");
 }
 
 /// It has an empty disk, and no call that it makes is answered.
