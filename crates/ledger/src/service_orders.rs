@@ -12,6 +12,11 @@ use crate::{Members, Position, State, Status};
 pub(crate) type LastOrders = OrdMap<String, Position>;
 
 impl State {
+    /// Whether a person has ever joined or drained the `node` of this name.
+    pub fn has_been_ordered(&self, node: &str) -> bool {
+        self.last_orders.contains_key(node)
+    }
+
     /// Carries out an `order` that was asked for at position `since`, after which `node` `serves` or not.
     pub(crate) fn order_node(
         &mut self,

@@ -250,7 +250,7 @@ impl Roster {
         let joining =
             answering.iter().find(|of| Some(&of.address) == newcomer).map(|of| of.name.clone());
         answering.retain(|member| {
-            Some(&member.name) == joining.as_ref() || !self.is_stray(&state.members, member)
+            Some(&member.name) == joining.as_ref() || !self.is_stray(&state, member)
         });
         let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
         let mut names = BTreeSet::new();
@@ -265,7 +265,8 @@ impl Roster {
         let news = answering.iter().filter(|member| known.get(&member.name) != Some(member));
         let with_record = |of: &Member| (before.members.named(&of.name).cloned(), of.clone());
         let news = Vec::from_iter(news.map(with_record));
-        let state = if news.is_empty() { state } else { self.record(&Entry::Greeted(news)).await? };
+        let state =
+            if news.is_empty() { state } else { self.record(&Entry::Greeted(news)).await? };
         if let Some(member) = answering.iter().find(|of| Some(&of.address) == newcomer)
             && state.members.named(&member.name) != Some(member)
         {
@@ -276,9 +277,10 @@ impl Roster {
     }
 
     /// Whether `member` answers to the name of a node that the ledger has elsewhere, and is not that
-    /// node after a move: it has another disk, or the node still answers. That is how a machine looks
-    /// that boots after it was replaced, wiped or not. Only a person's `join` lets such a one in.
-    fn is_stray(&self, members: &Members, member: &Member) -> bool {
+    /// node after a move: it has another disk, the node still answers, or a person has placed the node. That
+    /// is how a machine looks that boots after it was replaced. Only a person's `join` lets such a one in.
+    fn is_stray(&self, state: &State, member: &Member) -> bool {
+        let members = &state.members;
         let namesake = members.iter().find(|(_, known)| known.name == member.name);
         let Some((node, known)) = namesake.filter(|(_, known)| known.address != member.address)
         else {
@@ -288,8 +290,9 @@ impl Roster {
         let greeting = sightings.get(&known.address).and_then(|last| last.answer.as_ref().ok());
         let has_left = members.status(node) == Status::Left;
         let still_answers = greeting.is_some_and(|greeting| greeting.name == known.name);
+        let is_placed = state.has_been_ordered(&known.name);
         members.has_replaced(node, member.disk)
-            || (!has_left && (member.disk != known.disk || still_answers))
+            || (!has_left && (member.disk != known.disk || still_answers || is_placed))
     }
 
     /// The cluster's name, which is chosen now if it has none.

@@ -76,11 +76,11 @@ impl Roster {
         if !self.is_out_of_touch() {
             self.note_answer(began);
         }
-        let members = self.ledger.known().members;
-        if members.iter().all(|(_, known)| *known != member) && !self.is_stray(&members, &member) {
+        let state = self.ledger.known();
+        if state.members.named(&member.name) != Some(&member) && !self.is_stray(&state, &member) {
             surprise.notify_one();
         } else {
-            self.note_starts(self.ledger.known(), &[member]).await;
+            self.note_starts(state, &[member]).await;
         }
     }
 }

@@ -182,6 +182,22 @@ async fn a_wiped_machine_takes_its_name_back_only_by_a_join() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_was_joined_elsewhere_with_its_disk_goes_back_only_by_a_join() {
+    let machines = Machines::founded().await;
+    machines.at.lock().remove("a");
+    machines.start("a", "new");
+    let state = machines.join("new").await.unwrap();
+    let serve = Entry::Change(Change::Serve("a".into()), state.version());
+    machines.new_roster().record(&serve).await.unwrap();
+
+    machines.start("a", "a");
+    machines.at.lock().remove("new");
+    assert_eq!(machines.address_of_the_first().await, "new", "while its new machine restarts");
+    machines.join("a").await.unwrap();
+    assert_eq!(machines.address_of_the_first().await, "a");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_at_the_address_of_one_that_has_left_is_greeted() {
     let machines = Machines::founded().await;
     let (roster, beat) = (machines.new_roster(), Beat { seconds: 1, ..Beat::default() });
