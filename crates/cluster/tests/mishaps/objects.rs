@@ -153,3 +153,22 @@ async fn a_long_turn_ends_within_seconds_if_its_gateway_has_died() {
     site.gateway().version().await.unwrap();
     assert_eq!(waits_of_a_quick_sender(&site).await, [4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_attempt_takes_most_of_a_turn_is_stored_beside_a_rival_that_never_rests() {
+    for (attempt_ms, rival_ms) in [(2500, 400), (3800, 400), (2500, 900)] {
+        let site = Site::new();
+        send(site.gateway(), "quick-1", 1).await;
+        let taking = |ms: u64| site.gateway_with_delays(move |_, of| ms * u64::from(of == "stage"));
+        let rival = taking(rival_ms);
+        let quick = async {
+            for rows in 2..=ROWS {
+                send(rival.clone(), &format!("quick-{rows}"), rows).await;
+            }
+        };
+        tokio::select! {
+            () = quick => panic!("an attempt of {attempt_ms} ms never succeeded"),
+            () = insist(taking(attempt_ms)) => {}
+        }
+    }
+}

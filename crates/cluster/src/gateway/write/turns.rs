@@ -48,7 +48,7 @@ const MOST_SILENCE: Duration = Duration::from_secs(4);
 
 const MOST_BATCHES_REMEMBERED: usize = 4096;
 
-/// A group is refused once it has lost so many attempts that it could not have made in a turn.
+/// A group is refused once it has lost so many attempts that it could not have made in a turn, or whole turns.
 const MOST_OVERRUNS: u32 = 2;
 
 const LEAST_TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(2);
@@ -104,6 +104,8 @@ pub(super) struct Contender<'a> {
     roster: &'a Arc<Roster>,
     local_turns: &'a LocalTurns,
     has_come_back: bool,
+    /// Whether an attempt takes so long that it first lets the rivals finish that are under way.
+    is_slow: bool,
     setbacks: u32,
     overruns: u32,
     longest_turn: Duration,
@@ -135,6 +137,7 @@ impl<'a> Contender<'a> {
             roster: &gateway.roster,
             local_turns,
             has_come_back,
+            is_slow: has_come_back,
             setbacks: 0,
             overruns: 0,
             longest_turn,
@@ -149,7 +152,11 @@ impl<'a> Contender<'a> {
     pub(super) fn note_defeat(&mut self, members: &[Member]) -> Result<()> {
         let took = self.attempt_began.elapsed();
         self.setbacks += 1;
-        self.overruns += u32::from(took > self.longest_turn);
+        self.is_slow |= took > LEAST_PATIENCE;
+        let has_lost_a_turn = self.leaving.is_some()
+            && self.turn.patience == self.longest_turn
+            && !self.roster.ledger.known().turns.has(&self.turn);
+        self.overruns += u32::from(took > self.longest_turn || has_lost_a_turn);
         self.turn.patience = self.longest_turn.min(LEAST_PATIENCE + ATTEMPTS_IN_A_TURN * took);
         if self.overruns < MOST_OVERRUNS {
             return Ok(());
@@ -170,7 +177,7 @@ impl<'a> Contender<'a> {
                 && self.entered.elapsed() >= TIME_BEFORE_QUEUING;
             if (is_starving || self.has_come_back) && !turns.has(&self.turn) {
                 self.join_queue().await?;
-                if self.has_come_back {
+                if self.is_slow {
                     // A rival that is under way already would cost it a whole attempt.
                     sleep(LEAST_PATIENCE).await;
                     self.roster.latest().await?;
