@@ -8,7 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Match;
-use skyweave_protocol::{Ingest, Rows, Run, Service, Shipment, Want};
+use skyweave_protocol::{Ingest, Rows, Run, Sequel, Service, Shipment, Want};
 use skyweave_query::{Query, Question, Source, Statement};
 use skyweave_sky::Radius;
 use tokio::task::JoinHandle;
@@ -176,4 +176,23 @@ async fn health_and_the_metrics_say_for_how_long_a_slow_call_has_held_up_collect
     drop(replies);
     sleep(IDLE).await;
     assert_eq!(held_up().await.0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_reads_its_pairs_slowly_and_steadily_gets_them_all() {
+    let site = Site::of(1, |settings| settings.limits.reply_bytes = 1000);
+    site.ingest("first", stars()).await.unwrap();
+    let matches = vec![Match::all_pairs("stars", Radius::USUAL_MARGIN)].into();
+    let as_of = site.state().await.version();
+    let ingest = Ingest { matches, as_of, ..Ingest::new("visits", "slow") };
+    let mut rest = site.gateway().ingest(ingest, stars()).await.unwrap().rest;
+    let mut pairs = 0;
+    while let Some(sequel) = rest.try_next().await.unwrap() {
+        if let Sequel::Pairs(_, batches) = sequel {
+            let rows: u64 = batches.iter().map(|batch| batch.num_rows() as u64).sum();
+            sleep(Duration::from_millis(20 * rows)).await;
+            pairs += rows;
+        }
+    }
+    assert_eq!(pairs, ROWS * ROWS);
 }

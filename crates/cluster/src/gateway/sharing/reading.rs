@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::task::Waker;
 
+use arrow::array::RecordBatch;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_protocol::{Reply, Rows};
+use skyweave_protocol::{Reply, Rows, Sequel};
 use skyweave_store::batch_bytes;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -34,6 +35,17 @@ impl Ticket {
         let parts = parts.try_flatten().and_then(move |part| payer.clone().with_room(part));
         let replies = self.rota.pace(parts.try_flatten().boxed());
         self.watch(replies.inspect_ok(move |reply| ticket.note_reply(reply)).boxed(), place)
+    }
+
+    /// The rest of a receipt in small pieces, so that a slow reader is not taken for a stalled one.
+    pub(crate) fn deliver_pairs(
+        self: Arc<Self>,
+        rest: BoxStream<'static, Result<Sequel>>,
+        place: impl Send + 'static,
+    ) -> BoxStream<'static, Result<Sequel>> {
+        let most_bytes = self.limits.reply_bytes;
+        let parts = rest.map_ok(move |all| stream::iter(divide_pairs(all, most_bytes)).map(Ok));
+        self.watch(parts.try_flatten().boxed(), place)
     }
 
     /// A stream of `reply` alone. If its rows are too wide for it to be small, it first waits for
@@ -82,15 +94,27 @@ fn divide(reply: Reply, most_bytes: usize) -> Vec<Reply> {
     if reply.batches.iter().map(batch_bytes).sum::<usize>() <= most_bytes {
         return vec![reply];
     }
-    let mut parts = Vec::new();
-    for batch in &reply.batches {
+    let reply_of = |part: RecordBatch| {
+        let (rows, progress) = (part.num_rows() as u64, reply.progress);
+        Reply { batches: vec![part], rows, progress, ..Reply::default() }
+    };
+    slices(&reply.batches, most_bytes).map(reply_of).collect()
+}
+
+/// The same for the pairs of a receipt.
+fn divide_pairs(sequel: Sequel, most_bytes: usize) -> Vec<Sequel> {
+    match sequel {
+        Sequel::Pairs(number, all) if all.iter().map(batch_bytes).sum::<usize>() > most_bytes => {
+            slices(&all, most_bytes).map(|part| Sequel::Pairs(number, vec![part])).collect()
+        }
+        small => vec![small],
+    }
+}
+
+fn slices(batches: &[RecordBatch], most_bytes: usize) -> impl Iterator<Item = RecordBatch> {
+    batches.iter().flat_map(move |batch| {
         let (rows, count) = (batch.num_rows(), batch_bytes(batch).div_ceil(most_bytes).max(1));
         let step = rows.div_ceil(count).max(1);
-        parts.extend((0..rows).step_by(step).map(|first| {
-            let part = batch.slice(first, step.min(rows - first));
-            let (rows, progress) = (part.num_rows() as u64, reply.progress);
-            Reply { batches: vec![part], rows, progress, ..Reply::default() }
-        }));
-    }
-    parts
+        (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+    })
 }

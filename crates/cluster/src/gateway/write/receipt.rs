@@ -75,7 +75,7 @@ impl Gateway {
             tracing::info!(parent: &span, catalog, key, rows, version, %timings, "ingested");
             Ok(Sequel::Timings(timings))
         };
-        let rest = ticket.watch(pairs.chain(stream::once(finish)).boxed(), place);
+        let rest = ticket.deliver_pairs(pairs.chain(stream::once(finish)).boxed(), place);
         Ok(Acknowledgement { receipt, rest: rest.map_err(although_stored).boxed() })
     }
 
