@@ -14,6 +14,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::{Cell, Radius};
 
 use crate::groups::{InLog, Progress, Room};
+use crate::old_rules::Rules;
 use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, OwnerId, Position, Segment,
@@ -72,9 +73,22 @@ impl Foundings {
     const MOST: usize = 1024;
     const MOST_CELLS: usize = 1 << 17;
 
-    fn note(&mut self, founding: Founding) {
+    /// Older foundings are kept in no more than so many larger cells, before any is forgotten.
+    const ROUGH_CELLS: usize = Self::MOST_CELLS / Self::MOST;
+
+    fn note(&mut self, founding: Founding, rules: Rules) {
         self.cell_count += founding.spots.cell_count();
         self.latest.push_back(founding);
+        let is_fine = |founding: &Founding| founding.spots.cell_count() > Self::ROUGH_CELLS;
+        while self.cell_count > Self::MOST_CELLS
+            && rules == Rules::Current
+            && let Some(oldest) = self.latest.iter().position(is_fine)
+        {
+            let spots = &mut self.latest[oldest].spots;
+            self.cell_count -= spots.cell_count();
+            *spots = spots.in_at_most(Self::ROUGH_CELLS);
+            self.cell_count += spots.cell_count();
+        }
         while (self.latest.len() > Self::MOST || self.cell_count > Self::MOST_CELLS)
             && let Some(oldest) = self.latest.pop_front()
         {
@@ -259,7 +273,8 @@ impl State {
         let companion = next.catalogs.companion(name, version).map(Catalog::id);
         if let Some((founded, companion)) = founded.zip(companion) {
             next.finish_group(of_objects, founded);
-            next.foundings.note(Founding { companion, version, spots: founded_at });
+            let founding = Founding { companion, version, spots: founded_at };
+            next.foundings.note(founding, self.catalogs.rules);
         }
         next.finish_group(of_batches, group.log);
         *self = next;

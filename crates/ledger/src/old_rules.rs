@@ -17,6 +17,7 @@ pub(crate) enum Rules {
     /// - A table's bytes were [shared out evenly](Owner::counted_evenly) among its rows.
     /// - The drop of a shared table spared the loads that had begun since it was asked for.
     /// - A new catalog took the grants of such a load.
+    /// - The places of new objects were forgotten, and not first kept roughly.
     /// - An expired catalog's key files were not kept for the work that was under way.
     /// - A batch's matches might have been checked against an earlier catalog of the same name.
     OfFormat11,

@@ -43,13 +43,18 @@ impl Spots {
         }
     }
 
+    /// The same rows in larger cells, of which there are at `most` so many.
+    pub(crate) fn in_at_most(&self, most: usize) -> Self {
+        Self::within(&self.keys, self.order, most)
+    }
+
     pub(crate) fn cell_count(&self) -> usize {
         self.keys.len()
     }
 
     /// A few hundred cells that hold everything within the radius of the rows.
     pub(crate) fn rough_surroundings(&self) -> Vec<Cell> {
-        let Self { order, keys } = Self::within(&self.keys, self.order, 64);
+        let Self { order, keys } = self.in_at_most(64);
         let around = keys.iter().flat_map(|&key| Cell::containing(key, order).with_neighbours());
         let mut around = Vec::from_iter(around);
         around.sort_unstable();

@@ -712,6 +712,32 @@ fn a_neighbour_arcminutes_away_voids_an_association_only_once_its_places_are_for
 }
 
 #[test]
+fn large_visits_to_other_fields_void_no_slow_association_unless_they_are_of_format_11() {
+    for is_old in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.apply(association(&cluster, &["a"], 0)).unwrap();
+        let beside = Cell::new(10, 15).unwrap().keys().start;
+        let [rival, near, apart] =
+            [("b", 0), ("c", 1), ("d", beside)].map(|(key, at)| association(&cluster, &[key], at));
+        cluster.apply(rival).unwrap();
+        let field = Cell::new(5, 7 << 10).unwrap().keys();
+        let keys = Vec::from_iter(field.clone().step_by((field.end - field.start) as usize >> 14));
+        for number in 0..20 {
+            let Entry::Associate(mut visit) =
+                association(&cluster, &[&format!("v{number}")], keys[0])
+            else {
+                unreachable!()
+            };
+            visit.founded_at = Spots::of(&keys, Radius::from_arcsec(1.0).unwrap());
+            let visit = Entry::Associate(visit);
+            cluster.apply(if is_old { Entry::OfFormat11(visit.into()) } else { visit }).unwrap();
+        }
+        assert_eq!(cluster.apply(near), Err(objects_changed()));
+        assert_eq!(cluster.apply(apart).is_err(), is_old);
+    }
+}
+
+#[test]
 fn the_objects_of_each_batch_take_its_own_version() {
     let mut cluster = Cluster::new();
     let Entry::Associate(mut both) = association(&cluster, &["a", "b", "c", "d"], 0) else {
