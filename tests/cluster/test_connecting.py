@@ -36,3 +36,14 @@ def test_an_ingest_that_reached_no_gateway_is_certainly_not_committed():
 def test_a_url_that_cannot_be_read_says_how_to_write_one(url):
     with pytest.raises(skyweave.InvalidInput, match="grpc://host:port"):
         skyweave.connect(url, token="any")
+
+
+def test_a_file_that_another_connection_has_stored_is_refused_on_one_that_is_in_use(
+    cluster, sky, tmp_path
+):
+    (path := tmp_path / "a.csv").write_text("id,ra,dec\n1,10.0,5.0\n")
+    sky.ingest("reruns", {"id": [2], "ra": [20.0], "dec": [5.0]})
+    with cluster.connect() as other:
+        other.ingest("reruns", path)
+    with pytest.raises(skyweave.Conflict, match="has had these rows"):
+        sky.ingest("reruns", path)

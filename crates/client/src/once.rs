@@ -40,10 +40,10 @@ impl Sky {
         let table = batch.input.table.clone();
         batch.input.table = self.wait_for_copy(|| table.repeatable(), &mut call)?;
         let asked = self.0.session.recipient(&batch.catalog, MOST_KEYS, call.time_left());
-        let known = self.0.runtime.wait(&mut call, asked)?;
+        let mut known = self.0.runtime.wait(&mut call, asked)?;
         let version = known.as_ref().map(|known| known.version).unwrap_or_default();
         // A batch that replaces others is meant to have their rows.
-        let known = known.filter(|_| batch.replaces.is_empty());
+        known.iter_mut().for_each(|it| it.latest_keys.retain(|key| !batch.replaces.contains(key)));
         let keys = known.iter().flat_map(|known| &known.latest_keys);
         let earlier = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
         let sums = self.sums_of(&batch.input, &earlier, &mut call)?;
@@ -74,7 +74,7 @@ impl Sky {
             None => Ok((batch, call.rest())),
             Some(rows) => Err(Error::Conflict(format!(
                 "nothing was added, for catalog '{}' already has {rows}; send only the new files or \
-                 rows, or name the earlier batch in replaces. To store those rows a second time, \
+                 rows, or name each earlier batch in replaces. To store those rows a second time, \
                  give them a new key",
                 batch.catalog
             ))),
@@ -82,11 +82,17 @@ impl Sky {
     }
 
     /// Hashes the rows. It notes the sums wherever one of the `earlier` batches would end if the table
-    /// began with it, or begin if the table ended with it.
+    /// began with it, or begin if the table ended with it. For that, a file may first have to be counted.
     fn sums_of(&self, input: &Input, earlier: &[KeyOfRows], call: &mut Call) -> Result<Sums> {
+        let rows = match input.table.rows() {
+            None if !earlier.is_empty() && !input.table.is_in_several_files() => {
+                Some(self.sums_of(input, &[], call)?.rows)
+            }
+            rows => rows,
+        };
         let inputs = std::slice::from_ref(input);
         call.progress.restart(inputs);
-        let from_end = earlier.iter().filter_map(|key| input.table.rows()?.checked_sub(key.rows));
+        let from_end = earlier.iter().filter_map(|key| rows?.checked_sub(key.rows));
         let cuts = BTreeSet::from_iter(earlier.iter().map(|key| key.rows).chain(from_end));
         let mut next_row = 0;
         let cut = |batch: RecordBatch| {

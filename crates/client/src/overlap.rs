@@ -1,22 +1,22 @@
 //! Finds out whether a catalog has some of the files that come without a key.
 //!
 //! A key that is made from the rows cannot show that if they came under another key, or have been
-//! edited. So the first rows of each file are looked for in the catalog, whatever batch brought them.
+//! edited. So a few rows of each file are looked for in the catalog, whatever batch brought them.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch};
-use arrow::compute::cast;
+use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::{cast, take_record_batch};
 use arrow::datatypes::{Field, Float64Type};
-use skyweave_batch::{Intake, Purpose, convertible, hash_in_any_order};
+use skyweave_batch::{Intake, Purpose, as_type, convertible, hash_in_any_order};
 use skyweave_error::{Error, Result};
 use skyweave_formats::fk5_in_icrs;
 use skyweave_ledger::Layout;
 use skyweave_protocol::Recipient;
 use skyweave_query::{Query, Source};
-use skyweave_sky::{Angle, Cell, Key, Position, Region, keys_of};
+use skyweave_sky::{Angle, Cell, Key, Position, Region};
 
 use crate::export::Shared;
 use crate::{Batch, Input, Sky, on_own_thread};
@@ -24,7 +24,10 @@ use crate::{Batch, Input, Sky, on_own_thread};
 /// Rows that begin with so many of the catalog's are taken to have been stored.
 const LEADING_ROWS: usize = 3;
 
-const SAMPLES_PER_SEARCH: usize = 2000;
+/// So are those of which half of so many others are the catalog's, for new rows may be among the first.
+const SPREAD_ROWS: usize = 16;
+
+const SAMPLES_PER_SEARCH: usize = 500;
 
 /// The batch that has the rows is named if it is among so many of the latest.
 const MOST_BATCHES_SEARCHED: usize = 32;
@@ -34,11 +37,29 @@ const TURN_OF_FK5: Angle = Angle::from_arcsec(0.04);
 
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// The first rows of a file, or of a further block of a large one.
+/// The first rows of a file, or of a further block of a large one, and some that are spread over it.
 struct Sample {
     first_row: u64,
     keys: Vec<Key>,
-    hashes: Vec<u64>,
+    /// A row that the catalog could not hold has none.
+    hashes: Vec<Option<u64>>,
+}
+
+impl Sample {
+    fn places_among(rows: usize) -> UInt32Array {
+        let (leading, others) = (rows.min(LEADING_ROWS), rows.saturating_sub(LEADING_ROWS));
+        let count = others.min(SPREAD_ROWS);
+        let spread = (1..=count).map(|step| leading + step * others / count - 1);
+        UInt32Array::from_iter_values((0..leading).chain(spread).map(|row| row as u32))
+    }
+
+    fn is_among(&self, copies: &HashMap<u64, i64>) -> bool {
+        let is_stored = |hash: &&Option<u64>| hash.is_some_and(|hash| copies[&hash] > 0);
+        let (leading, spread) = self.hashes.split_at(self.hashes.len().min(LEADING_ROWS));
+        let found = spread.iter().filter(is_stored).count();
+        leading.iter().all(|hash| is_stored(&hash))
+            || found >= spread.len().div_ceil(2).max(LEADING_ROWS)
+    }
 }
 
 impl Sky {
@@ -63,16 +84,21 @@ impl Sky {
     }
 
     fn look_for(&self, batch: &Batch, known: &Recipient, call: &Shared) -> Result<Option<String>> {
-        let Batch { catalog, input, key_of_rows, .. } = batch;
+        let Batch { catalog, input, key_of_rows, replaces, .. } = batch;
         let (sampled, layout) = (input.clone(), known.layout.clone());
         let (columns, samples) =
             on_own_thread("samples", call.part()?, move || samples_of(&sampled, &layout))?;
-        let search = |batch| Query {
+        // A batch has the columns of its own time, which may lack some of these.
+        let search = |batch: Option<String>| Query {
+            columns: if batch.is_some() { Vec::new() } else { columns.clone() },
             batch,
-            columns: columns.clone(),
             ..Query::search(Source::Catalog(catalog.clone()))
         };
-        let Some(sample) = self.first_found(&samples, &search(None), &known.layout, call)? else {
+        let shape = (&*known.layout, &columns[..]);
+        // A batch is meant to have the rows of those that it replaces.
+        let replaced = replaces.iter().map(|key| (search(Some(key.clone())), -1));
+        let searches = Vec::from_iter([(search(None), 1)].into_iter().chain(replaced));
+        let Some(sample) = self.first_found(&samples, &searches, shape, call)? else {
             return Ok(None);
         };
         // If the whole batch is there, the gateway says so.
@@ -83,9 +109,9 @@ impl Sky {
         }
         let rows = format!("the rows that begin at {}", input.table.locate(sample.first_row));
         let has_them = |key: &&String| {
-            let search = search(Some(String::clone(key)));
+            let search = [(search(Some(String::clone(key))), 1)];
             matches!(
-                self.first_found(std::slice::from_ref(sample), &search, &known.layout, call),
+                self.first_found(std::slice::from_ref(sample), &search, shape, call),
                 Ok(Some(_))
             )
         };
@@ -95,28 +121,33 @@ impl Sky {
         }))
     }
 
-    /// The first of `samples` that has all its rows among those of `search`.
+    /// The first of `samples` that is among the rows of the `searches`, each of which adds or takes away.
     fn first_found<'a>(
         &self,
         samples: &'a [Sample],
-        search: &Query,
-        layout: &Layout,
+        searches: &[(Query, i64)],
+        (layout, columns): (&Layout, &[String]),
         call: &Shared,
     ) -> Result<Option<&'a Sample>> {
         for samples in samples.chunks(SAMPLES_PER_SEARCH) {
             let keys = samples.iter().flat_map(|sample| &sample.keys);
             let keys =
                 keys.flat_map(|&key| Cell::point(key).surroundings(TURN_OF_FK5)).map(Cell::keys);
-            let search = Query { region: Some(Region::moc(keys)?), ..search.clone() };
-            let mut unseen: HashSet<_> = samples.iter().flat_map(|it| it.hashes.clone()).collect();
-            for stored in self.query(search, Vec::new(), call.part()?)?.rows(call.part()?) {
-                let stored = stored?;
-                for columns in [stored.columns(), &turned_from_fk5(&stored, layout)?] {
-                    hash_each_row(columns).iter().for_each(|hash| _ = unseen.remove(hash));
+            let region = Some(Region::moc(keys)?);
+            let hashes = samples.iter().flat_map(|sample| sample.hashes.iter().flatten());
+            let mut copies = HashMap::from_iter(hashes.map(|&hash| (hash, 0)));
+            for (search, sign) in searches {
+                let search = Query { region: region.clone(), ..search.clone() };
+                for stored in self.query(search, Vec::new(), call.part()?)?.rows(call.part()?) {
+                    let stored = in_todays_columns(&stored?, layout, columns)?;
+                    for columns in [stored.columns(), &turned_from_fk5(&stored, layout)?] {
+                        for hash in hash_each_row(columns) {
+                            copies.entry(hash).and_modify(|count| *count += sign);
+                        }
+                    }
                 }
             }
-            let is_stored = |it: &&Sample| !it.hashes.iter().any(|hash| unseen.contains(hash));
-            if let Some(sample) = samples.iter().find(is_stored) {
+            if let Some(sample) = samples.iter().find(|sample| sample.is_among(&copies)) {
                 return Ok(Some(sample));
             }
         }
@@ -138,7 +169,8 @@ fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<S
     let name = |column: usize| layout.schema.field(column).name();
     let is_given = |&at: &usize| given.index_of(name(at)).is_ok() || constant(at).is_some();
     let shared = Vec::from_iter((0..layout.schema.fields().len()).filter(is_given));
-    let sample = |rows: RecordBatch, first_row| {
+    // The key and the hash of one row, as they would be stored.
+    let look_at = |rows: RecordBatch| {
         let mut columns = given.fields().iter().zip(rows.columns());
         let is_new = |field: &Field| layout.schema.index_of(field.name()).is_err();
         if columns
@@ -148,42 +180,71 @@ fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<S
         }
         let as_stored = |&column: &usize| -> Option<ArrayRef> {
             if let Some(value) = constant(column) {
-                return Some(Arc::new(Float64Array::from_value(value, rows.num_rows())));
+                return Some(Arc::new(Float64Array::from(vec![value])));
             }
             let values = convertible(rows.column_by_name(name(column))?).ok()?;
-            cast(&values, layout.schema.field(column).data_type()).ok()
+            let kind = layout.schema.field(column).data_type();
+            match values.logical_null_count() {
+                1 => Some(new_null_array(kind, 1)),
+                _ if kind.is_nested() => as_type(&values, kind).ok(),
+                _ => cast(&values, kind).ok().filter(|values| values.is_valid(0)),
+            }
         };
         let [ra, dec] = [as_stored(&layout.ra)?, as_stored(&layout.dec)?];
-        let position = |row| {
-            let [ra, dec] = [&ra, &dec].map(|half| half.as_primitive::<Float64Type>().value(row));
-            Position::of_row(ra, dec).ok().map(|checked| (checked.ra_deg(), checked.dec_deg()))
-        };
-        let (ra, dec): (Vec<_>, Vec<_>) =
-            (0..rows.num_rows()).map(position).collect::<Option<_>>()?;
-        let keys = keys_of(&ra, &dec);
-        let [ra, dec] = [ra, dec].map(|half| Arc::new(Float64Array::from(half)) as ArrayRef);
+        let [ra, dec] = [&ra, &dec].map(|half| half.as_primitive::<Float64Type>().value(0));
+        let position = Position::of_row(ra, dec).ok()?;
+        let [ra, dec] = [position.ra_deg(), position.dec_deg()]
+            .map(|half| Arc::new(Float64Array::from(vec![half])) as ArrayRef);
         let values = |column: &usize| match *column {
             at if at == layout.ra => Some(ra.clone()),
             at if at == layout.dec => Some(dec.clone()),
             _ => as_stored(column),
         };
         let columns = shared.iter().map(values).collect::<Option<Vec<_>>>()?;
-        Some(Sample { first_row, keys, hashes: hash_each_row(&columns) })
+        Some((position.key(), hash_in_any_order(&columns)))
     };
-    // No batch that is read has rows of two files.
-    let (mut samples, mut first_row) = (Vec::new(), 0);
-    for rows in input.table.read()? {
-        let rows = rows?;
-        if rows.num_rows() == 0 {
-            continue;
-        }
-        samples.extend(sample(rows.slice(0, rows.num_rows().min(LEADING_ROWS)), first_row));
-        first_row += rows.num_rows() as u64;
-        if !input.table.is_in_several_files() {
-            break;
+    // A CSV's column is sent as text if the catalog has text, and an earlier one may not have been.
+    let mut texts = input.table.padded_columns();
+    texts.retain(|name| {
+        layout.schema.field_with_name(name).is_ok_and(|it| it.data_type().is_string())
+    });
+    let as_text = (!texts.is_empty()).then(|| input.table.with_text_in(&texts)).transpose()?;
+    let mut samples = Vec::new();
+    for table in [&input.table].into_iter().chain(&as_text) {
+        let mut first_row = 0;
+        // No batch that is read has rows of two files.
+        for rows in table.read()? {
+            let rows = rows?;
+            let some = take_record_batch(&rows, &Sample::places_among(rows.num_rows()));
+            let some = some.map_err(Error::internal)?;
+            let seen = Vec::from_iter((0..some.num_rows()).map(|row| look_at(some.slice(row, 1))));
+            let keys = Vec::from_iter(seen.iter().flatten().map(|(key, _)| *key));
+            if !keys.is_empty() {
+                let hashes = seen.iter().map(|row| row.map(|(_, hash)| hash)).collect();
+                samples.push(Sample { first_row, keys, hashes });
+            }
+            first_row += rows.num_rows() as u64;
+            if first_row > 0 && !table.is_in_several_files() {
+                break;
+            }
         }
     }
     Ok((shared.iter().map(|&column| name(column).clone()).collect(), samples))
+}
+
+/// The columns of `stored` that have these `names`, as `layout` has them.
+fn in_todays_columns(
+    stored: &RecordBatch,
+    layout: &Layout,
+    names: &[String],
+) -> Result<RecordBatch> {
+    let column = |name: &String| {
+        let kind = layout.schema.field_with_name(name).map_err(Error::internal)?.data_type();
+        let absent = || Ok(new_null_array(kind, stored.num_rows()));
+        Ok((name.clone(), stored.column_by_name(name).map_or_else(absent, |it| as_type(it, kind))?))
+    };
+    let columns = names.iter().map(column).collect::<Result<Vec<_>>>()?;
+    RecordBatch::try_from_iter(columns).map_err(Error::internal)
 }
 
 /// Earlier releases stored a file's `SkyCoord` in FK5 as it stood. This gives such rows as they are read now.

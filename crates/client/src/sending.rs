@@ -53,6 +53,17 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         *self.as_of.lock()
     }
 
+    /// Makes an attempt, and another if the gateway only wants a later version. That gateway has just
+    /// been seen to work, and the next may not.
+    pub(crate) async fn try_at(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
+        match self.attempt(gateway.clone()).await {
+            Err(error) if error.is_outdated() && self.as_of().is_none() => {
+                Box::pin(self.attempt(gateway)).await
+            }
+            ended => ended,
+        }
+    }
+
     /// Makes one attempt. An inner error is one that no further attempt could overcome.
     pub(crate) async fn attempt(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
         let Self { doubt, as_of, .. } = self;
@@ -186,6 +197,19 @@ mod tests {
         let (slow, (hedge, released)) = tokio::join!(sending.attempt(gateway.clone()), hedge);
         released.unwrap();
         [slow, hedge, sending.attempt(gateway).await]
+    }
+
+    #[tokio::test]
+    async fn a_batch_that_a_drop_has_outdated_is_sent_again_to_the_gateway_that_said_so() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let ((store, _lock), first) = (opened.unwrap(), Ingest::new("stars", "a"));
+        let before = store.clone().ingest(first, star()).await.unwrap().receipt.version.into();
+        store.clone().change(Change::Drop("stars".into()), before).await.unwrap();
+        let (ingest, doubt) = (Ingest::new("stars", "b"), Doubt::default());
+        let sending = Sending::new(&ingest, &doubt, star, None, Some(before), Instant::now());
+        let sent = sending.try_at(Peer::<dyn Service>::new("only", store)).await;
+        assert_eq!(sent.flatten().map(|receipt| receipt.rows), Ok(1));
     }
 
     #[tokio::test]

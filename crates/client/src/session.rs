@@ -203,7 +203,8 @@ impl Session {
     ) -> Result<Receipt> {
         let ingest = &Ingest { call: Some(new_call()), ..ingest.clone() };
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
-        let heard = || self.heard.lock().filter(|_| ingest.part.is_none());
+        // A rerun would pass for this call's own work if it had been stored since that version.
+        let heard = || self.heard.lock().filter(|_| ingest.part.is_none() && !ingest.must_be_new);
         let (as_of, began) = (heard(), Instant::now());
         let staged = match self.courier.as_ref().zip(row_count) {
             Some((courier, count)) => courier.stage(&self.gateways, ingest, &rows, count).await,
@@ -236,7 +237,7 @@ impl Session {
         let as_of = as_of.or_else(heard);
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
         let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
-        let attempt = |gateway| sending.attempt(gateway).inspect(note);
+        let attempt = |gateway| sending.try_at(gateway).inspect(note);
         let sent = self
             .gateways
             .call_for(patch, turn.as_ref(), urgency, persistence, attempt)

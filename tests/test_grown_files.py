@@ -1,0 +1,96 @@
+"""Files without a key are refused if their catalog has some of their rows."""
+
+import re
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from astropy.table import Table
+
+import skyweave
+
+
+def write(path, ids, redshift="0.5"):
+    path.write_text(
+        "id,ra,dec,z\n" + "".join(f"{each},{10 + each / 8},5.0,{redshift}\n" for each in ids)
+    )
+    return path
+
+
+def table_of(ids, **columns):
+    position = {"id": ids, "ra": [10 + each / 8 for each in ids], "dec": [5.0] * len(ids)}
+    return pa.table(position | columns)
+
+
+def check_is_refused(sky, name, files, **options):
+    before = sky.search(name).count()
+    with pytest.raises(skyweave.Conflict) as refusal:
+        sky.ingest(name, files, **options)
+    assert sky.search(name).count() == before
+    return re.search("key '([^']+)'", str(refusal.value))[1]
+
+
+@pytest.mark.parametrize(
+    "is_new", [lambda row: row == 1, lambda row: row < 9, lambda row: row % 5 == 0]
+)
+def test_a_file_that_has_new_rows_among_its_first_is_refused(sky, name, tmp_path, is_new):
+    old = [row for row in range(100) if not is_new(row)]
+    sky.ingest(name, write(tmp_path / "a.csv", old), key="first")
+    assert check_is_refused(sky, name, write(tmp_path / "a.csv", range(100))) == "first"
+
+
+def test_a_file_that_overlaps_the_last_a_little_is_stored(sky, name, tmp_path):
+    sky.ingest(name, write(tmp_path / "a.csv", range(90, 200)))
+    assert sky.ingest(name, write(tmp_path / "b.csv", range(100))).rows == 100
+
+
+def test_a_folder_must_replace_every_batch_whose_rows_it_has(sky, name, tmp_path):
+    keys = {sky.ingest(name, write(tmp_path / f"{n}.csv", range(n, n + 50))).key for n in (0, 50)}
+    write(tmp_path / "100.csv", range(100, 150))
+    named = [check_is_refused(sky, name, tmp_path)]
+    named.append(check_is_refused(sky, name, tmp_path, replaces=named))
+    assert set(named) == keys
+    sky.ingest(name, tmp_path, replaces=named)
+    assert sky.search(name).count() == 150
+
+
+@pytest.mark.parametrize("missing", ["NA", "--"])
+def test_a_folder_whose_first_night_had_no_values_in_a_column_is_refused(
+    sky, name, tmp_path, missing
+):
+    key = sky.ingest(name, write(tmp_path / "0.csv", range(50), missing)).key
+    write(tmp_path / "1.csv", range(50, 100))
+    assert check_is_refused(sky, name, tmp_path) == key
+
+
+def test_a_file_whose_column_had_no_type_is_refused(sky, name, tmp_path):
+    pq.write_table(table_of(range(50), note=pa.nulls(50)), path := tmp_path / "a.parquet")
+    sky.ingest(name, path, key="first")
+    pq.write_table(table_of(range(100), note=[None] * 99 + ["cloud"]), path)
+    assert check_is_refused(sky, name, path) == "first"
+
+
+def test_a_file_from_before_a_structure_gained_a_field_is_refused(sky, name, tmp_path):
+    sky.ingest(name, table_of(range(100), fit=[{"mag": 1.0}] * 100), key="first")
+    sky.ingest(name, table_of([200], fit=[{"mag": 1.0, "drb": 0.5}]), evolve=True)
+    pq.write_table(table_of(range(50), fit=[{"mag": 1.0}] * 50), path := tmp_path / "a.parquet")
+    assert check_is_refused(sky, name, path, evolve=True) == "first"
+
+
+def test_a_file_can_replace_a_batch_from_before_a_column_was_added(sky, name, tmp_path):
+    sky.ingest(name, table_of(range(50)), key="first")
+    sky.ingest(name, table_of([200], mag=[1.0]), evolve=True)
+    no_mags = pa.nulls(60, pa.float64())
+    pq.write_table(table_of(range(60), mag=no_mags), path := tmp_path / "a.parquet")
+    sky.ingest(name, path, replaces="first")
+    assert sky.search(name).count() == 61
+
+
+def test_a_votable_that_has_grown_tenfold_at_its_top_is_refused(sky, name, tmp_path):
+    def write_newest_first(count):
+        table = Table(table_of(range(count)[::-1]).to_pydict())
+        table.write(tmp_path / "a.vot", format="votable", overwrite=True)
+        return tmp_path / "a.vot"
+
+    key = sky.ingest(name, write_newest_first(10)).key
+    assert check_is_refused(sky, name, write_newest_first(100)) == key
