@@ -10,6 +10,7 @@
 
 That was not enough, and we had called it fixed on the word of the simulation alone. The tester's script still failed on real members, and a stack trace showed why:
 the program synced the name of its folder before it started the member, outside the disk that is timed and simulated. That sync is now a part of the disk's first write.
+Another tester then froze a real file system, where even to make a folder that exists waits. So that is done only if it is missing.
 
 **Test.** `test_a_cold_start_ends_though_one_member_cannot_write` in `tests/cluster/test_faulty_disks.py` has real members, and failed with the first fix alone. `a_cold_start_ends_though_one_members_syncs_hang` in `crates/consensus/src/simulation/disks.rs` failed without the fix.
 

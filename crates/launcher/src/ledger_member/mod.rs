@@ -189,7 +189,10 @@ impl LedgerMember {
     /// A folder that cannot be made is no reason to end, for a cold start needs this member's answer.
     /// For the same reason nothing is synced here, where nobody would notice that the disk is stuck.
     async fn lock_folder(&self) -> Result<Option<File>> {
-        let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.dir);
+        // On a frozen file system, even to make a folder that exists would wait.
+        if !self.dir.is_dir() {
+            let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.dir);
+        }
         let Ok(folder) = File::open(&self.dir) else { return Ok(None) };
         for _ in 0..LOCK_TRIES {
             if !matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
