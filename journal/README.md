@@ -404,6 +404,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
 - [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
 - [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
+- [The old machine of a moved node took its name back](bug-old_copy_of_a_moved_node_takes_over.md)
+- [A visit whose attempt took most of a turn was never stored](bug-middling_visit_never_wins_its_turn.md)
+- [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
+- [Files without a key slipped past the look for their rows](bug-keyless_file_slips_past_its_sample.md)
+- [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
+- [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
@@ -951,3 +957,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)
 - [Settling the manual's contradictions](0680-settling-the-manuals-contradictions.md)
 - [The promises that were softened](0681-the-promises-that-were-softened.md)
+- [Overload, tried again on one machine](0682-overload-on-one-machine.md)
