@@ -113,3 +113,50 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
     (path := tmp_path / "a.csv").write_text(f"{names}\na,1,1,2\nb,2,2,3\n{last}\n")
     with pytest.raises(skyweave.InvalidInput, match="totals"):
         select(path).count()
+
+
+@pytest.mark.parametrize(
+    ("remark", "remedy"),
+    [
+        ("RA/Dec in radians", "unit"),
+        ("ra [h], dec [deg]", "unit"),
+        ("ra, dec [h, deg]", "unit"),
+        ("ra [hour]", "unit"),
+        ("ra [hourangle]", "unit"),
+        ("Right ascension in hours", "unit"),
+        ("RA of each star, in hours", "unit"),
+        ("ra, dec: FK4 B1950", "frame"),
+        ("Coordinates are for B1950.0", "frame"),
+    ],
+)
+def test_positions_that_a_remark_may_be_about_need_an_option(tmp_path, remark, remedy):
+    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec\n1,1.5,0.5\n")
+    star, settled = {"ra": [1.5], "dec": [0.5]}, {"unit": "deg", "frame": "icrs"}[remedy]
+    with pytest.raises(skyweave.InvalidInput, match=remedy):
+        skyweave.match(path, star, 1).count()
+    assert skyweave.match(path, star, 1, **{remedy: settled}).count() == 1
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "RA/Dec in degrees, exposure in hours",
+        "ra, dec, t [hours]",
+        "positions measured for 2 hours",
+        "ra, dec and H of each star",
+        "ra and dec from Gaia; exposure in hours",
+        "ra, dec: J2000, precessed from B1950",
+        "ra, dec: ICRS (the names are B1950)",
+    ],
+)
+def test_a_remark_on_something_else_leaves_the_positions_alone(tmp_path, remark):
+    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec,t\n1,1.5,0.5,2\n")
+    assert skyweave.match(path, {"ra": [1.5], "dec": [0.5]}, 1).count() == 1
+
+
+@pytest.mark.parametrize("ra", ["01:00:00", "1h00m00s"])
+def test_sexagesimal_text_may_be_said_to_be_in_hours(tmp_path, ra):
+    (path := tmp_path / "a.csv").write_text(
+        f"# ra, dec (h m s, d m s)\nid,ra,dec\n1,{ra},00:30:00\n"
+    )
+    assert skyweave.match(path, {"ra": [15.0], "dec": [0.5]}, 1).count() == 1

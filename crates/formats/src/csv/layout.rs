@@ -215,7 +215,9 @@ impl Layout {
                 None => (None, None),
             };
             let description = self.descriptions.get(position).filter(|text| !text.is_empty());
-            let doubt = || unit.map_or_else(|| noted_units::doubt_about(name, &remarks), |_| None);
+            let doubt = || {
+                unit.map_or_else(|| noted_units::doubt_about(name, &self.names, &remarks), |_| None)
+            };
             let description = description.cloned().or_else(doubt);
             let unit = unit.map(|unit| ("unit".to_owned(), unit.to_owned()));
             let description = description.map(|text| ("description".to_owned(), text));

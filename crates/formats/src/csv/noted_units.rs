@@ -7,7 +7,7 @@
 //! Most can be passed over. But a position would then be taken for degrees, a motion for mas/yr and an
 //! error for arcseconds, so other units of angle are heeded.
 
-use skyweave_batch::is_named_as_motion;
+use skyweave_batch::{is_named_as_motion, says_icrs};
 
 use super::aligned::UNPLACED_UNITS;
 use super::commented::fields_in;
@@ -24,6 +24,8 @@ const OTHER_ANGLES: &str =
 
 /// Those that a motion would not be taken to have.
 const OTHER_MOTIONS: &str = "arcsec/yr arcseconds/yr uas/yr arcmin/yr deg/yr rad/yr";
+
+const OLD_FRAMES: &str = "fk4 b1950";
 
 /// So many comments are searched for each column's name, and so many words of each.
 const MOST_WORDS: usize = 200;
@@ -128,6 +130,7 @@ pub(super) fn of_measure<'a>(
 
 fn is_unit(word: &str) -> bool {
     is_usual(word)
+        || word == "h"
         || [OTHER_ANGLES, OTHER_MOTIONS, "arcsecond arcseconds"]
             .iter()
             .any(|units| is_in(units, word))
@@ -137,18 +140,44 @@ fn is_in(list: &str, word: &str) -> bool {
     list.split(' ').any(|listed| listed.eq_ignore_ascii_case(word))
 }
 
-/// A description for the column `name`, if they say that it is in hours or radians. A remark may be
-/// about something else, as "errors of ra in radians" is, so it casts a doubt and converts nothing.
-pub(super) fn doubt_about(name: &str, comments: &[Vec<&str>]) -> Option<String> {
-    let is_axis = ["ra", "dec"].iter().any(|axis| axis.eq_ignore_ascii_case(name));
-    let of_both = ["positions", "coordinates", "coords", "angles"].into_iter().filter(|_| is_axis);
-    let words = of_both.chain([name]).flat_map(|subject| words_after(subject, comments));
-    let mut words = words.map(str::to_lowercase);
-    words.find_map(|word| match &*word {
-        "rad" | "radian" | "radians" => Some("in radians".into()),
-        "hr" | "hrs" | "hours" => Some("in hours".into()),
-        _ => None,
-    })
+/// A description for the column `name`, if a clause of the `remarks` may say that it is in hours, in
+/// radians or in an old frame. That may be about something else, as "errors of ra in radians" is, so it
+/// casts a doubt and converts nothing.
+pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -> Option<String> {
+    let subjects = match &*name.to_lowercase() {
+        "ra" => "positions coordinates coords angles ascension",
+        "dec" => "positions coordinates coords angles declination",
+        _ => "",
+    };
+    let is_subject = |word: &&str| word.eq_ignore_ascii_case(name) || is_in(subjects, word);
+    let is_other = |word: &str| {
+        !is_in("ra dec", word)
+            && names.iter().any(|name| name.split(['[', '(', ' ']).next() == Some(word))
+    };
+    let doubt_in = |clause: &[&str]| {
+        let rest = &clause[clause.iter().position(is_subject)?..];
+        // Few other columns are positions, so only the word right after their names counts.
+        let end = match subjects {
+            "" => 1 + rest[1..].iter().take_while(|word| is_in(LINKS, word)).count(),
+            _ => rest[1..].iter().take_while(|word| !is_other(word)).count(),
+        };
+        let rest = rest.get(..=end)?;
+        // After a number, it is an amount.
+        let is_amount = |word: &str| word != "2000" && word.parse::<f64>().is_ok();
+        let unit = rest.array_windows().find(|[before, word]| is_unit(word) && !is_amount(before));
+        let is_old = rest[1..].iter().any(|word| is_in(OLD_FRAMES, word))
+            && !clause.iter().any(|word| says_icrs(word));
+        match unit.map(|[_, unit]| unit.to_lowercase()).as_deref() {
+            Some("rad" | "rads" | "radian" | "radians") => Some("in radians"),
+            Some("h" | "hr" | "hrs" | "hour" | "hours" | "hourangle") => Some("in hours"),
+            _ => is_old.then_some("in FK4"),
+        }
+    };
+    remarks
+        .iter()
+        .flat_map(|words| words.split(|&word| word == ";"))
+        .find_map(doubt_in)
+        .map(String::from)
 }
 
 /// The `comments` with each rate as one word, such as `mas/yr`, and each end of a clause as the word `;`.
@@ -167,25 +196,25 @@ pub(super) fn respelt(comments: &str) -> String {
     spellings.into_iter().fold(lines, |text, (theirs, ours)| text.replace(theirs, ours))
 }
 
-/// The words of each of the [`respelt`] `comments` that has a unit which is not among the `names` of
+/// The words of each of the [`respelt`] `comments` that has a unit or an old frame which is not among the `names` of
 /// the columns.
 pub(super) fn with_units<'a>(comments: &'a str, names: &[String]) -> Vec<Vec<&'a str>> {
     let words_of = |line: &'a str| {
         let words = line.split(|mark: char| !mark.is_alphanumeric() && !"_/;".contains(mark));
+        // The stroke of `RA/Dec` divides two words, and that of `mas/yr` does not.
+        let words = words.flat_map(|word| {
+            let is_rate =
+                word.rsplit_once('/').is_some_and(|(_, time)| is_in("yr s d day h", time));
+            word.splitn(if is_rate { 1 } else { MOST_WORDS }, '/')
+        });
         Vec::from_iter(words.filter(|word| !word.is_empty()).take(MOST_WORDS))
     };
-    let is_only_a_unit = |word: &&str| is_unit(word) && !names.iter().any(|name| name == word);
+    let is_only_a_unit = |word: &&str| {
+        (is_unit(word) || is_in(OLD_FRAMES, word)) && !names.iter().any(|name| name == word)
+    };
     // A remark on a conversion names the unit that the column no longer has.
     let lines = comments.lines().filter(|line| !line.contains("onvert")).map(words_of);
     lines.filter(|words| words.iter().any(is_only_a_unit)).collect()
-}
-
-/// The word that follows each mention of a `subject`, past any links.
-fn words_after<'a>(subject: &str, comments: &[Vec<&'a str>]) -> impl Iterator<Item = &'a str> {
-    let rests = comments
-        .iter()
-        .flat_map(|words| words.split(|word| word.eq_ignore_ascii_case(subject)).skip(1));
-    rests.filter_map(|rest| rest.iter().copied().find(|word| !is_in(LINKS, word)))
 }
 
 fn is_named_as_error(name: &str) -> bool {
