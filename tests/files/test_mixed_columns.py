@@ -132,3 +132,22 @@ def test_a_key_that_is_written_twice_lends_its_cast_to_no_other(store, tmp_path)
             store.sql(text.format(keys, 2), tables={"u": path}).to_arrow()
         found = store.sql(text.format(keys, 1), tables={"u": path}).to_arrow()
         assert found["c"].to_pylist() == ["007", "10", "9"]
+
+
+@pytest.mark.parametrize("first", ["NA", "--", "bright"])
+@pytest.mark.parametrize(
+    "later", [("9.5", "10.5", "NA"), ("9", "10", "-"), ("009", "1200"), ("9.5", "10.5", "n.d.")]
+)
+def test_numbers_that_join_a_column_of_text_are_not_put_in_order(sky, name, tmp_path, first, later):
+    send_as_csv(sky, name, path := tmp_path / "a.csv", first)
+    path.write_text("id,ra,dec,n\n" + "".join(f"7,1.5,1.5,{field}\n" for field in later))
+    sky.ingest(name, path, key="later")
+    assert sorted(sky.search(name).to_arrow()["n"].to_pylist()) == sorted([first, *later])
+    with pytest.raises(skyweave.InvalidInput, match="both numbers and words"):
+        sky.sql(f"SELECT max(n) FROM {name}").to_arrow()
+
+
+def test_codes_are_still_put_in_order_if_a_later_one_is_missing(sky, name, tmp_path):
+    for fields in ["0930"], ["1001", "--"]:
+        send_as_csv(sky, name, tmp_path / "a.csv", *fields)
+    assert sky.search(name, where="n > '0945'").count() == 1

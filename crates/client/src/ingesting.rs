@@ -201,18 +201,17 @@ impl<'a> Ingesting<'a> {
 
     /// `input` with text where CSV has padded numbers, such as `009`, and the catalog has text.
     async fn with_zeros_kept(&self, input: &Input) -> Result<Option<Input>> {
-        let mut padded = input.table.padded_columns();
+        let padded = input.table.padded_columns();
         if padded.is_empty() {
             return Ok(None);
         }
         let known =
             self.session.recipient(&self.ingest.catalog, 0, time_left(self.deadline)).await?;
-        padded.retain(|name| {
-            let field = known.as_ref().and_then(|known| known.layout.schema.fields().find(name));
-            field.is_some_and(|(_, field)| field.data_type().is_string())
-        });
-        let as_text = || Ok(Input { table: input.table.with_text_in(&padded)?, ..input.clone() });
-        (!padded.is_empty()).then(as_text).transpose()
+        let stored = |name| known.as_ref()?.layout.schema.field_with_name(name).ok();
+        let texts = padded.into_iter().filter_map(stored);
+        let texts = Vec::from_iter(texts.filter(|field| field.data_type().is_string()));
+        let as_text = || Ok(Input { table: input.table.joining_text_in(&texts)?, ..input.clone() });
+        (!texts.is_empty()).then(as_text).transpose()
     }
 
     async fn send(&self, ingest: &Ingest, doubt: &Doubt, input: &Input) -> Result<Receipt> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchReader};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, SchemaRef};
 use parking_lot::Mutex;
-use skyweave_batch::{ColumnNames, Stated};
+use skyweave_batch::{ColumnNames, NUMBERS_AND_WORDS, PADDED_TO, Stated};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Cell;
 
@@ -340,6 +340,26 @@ impl Table {
         };
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })
+    }
+
+    /// The same table for a catalog that has these `columns` of text, where this has some numbers.
+    /// They are marked as mixed, unless they may be more of the catalog's codes.
+    pub fn joining_text_in(&self, columns: &[&Field]) -> Result<Self> {
+        let names = Vec::from_iter(columns.iter().map(|field| field.name().as_str()));
+        let table = self.with_text_in(&names)?;
+        let schema = table.schema();
+        let is_mixed = |stored: &&&Field| {
+            !stored.metadata().contains_key(PADDED_TO)
+                || self.source.doubt_about(stored.name()) == Some(Doubt::Strays)
+        };
+        let marked = columns.iter().filter(is_mixed).filter_map(|stored| {
+            let (place, field) = schema.column_with_name(stored.name())?;
+            let mut field = field.clone();
+            field.metadata_mut().insert(NUMBERS_AND_WORDS.into(), String::new());
+            let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
+            Some((Some(place), Rule { field: Some(field), needs: vec![place], make }))
+        });
+        table.deriving(marked.collect())
     }
 
     /// The same table, but if it is CSV, the ids that `names` leads to keep their signs, and if they
