@@ -145,3 +145,11 @@ def test_rows_that_have_been_read_are_saved_though_no_upload_may_have_them(sky, 
     first = result.to_arrow()
     result.save(name)
     assert rows(sky.search(name).to_arrow()) == rows(first)
+
+
+def test_the_partitions_of_a_result_that_has_been_read_have_its_rows(sky, wide):
+    result = sky.sql(f"SELECT id, row_number() OVER (ORDER BY id % 2) AS place FROM {wide}")
+    first = result.to_arrow()
+    for _ in range(3):
+        [part] = pickle.loads(pickle.dumps(result.partitions(4)))
+        assert part.to_arrow() == first == pa.Table.from_batches(part.batches())

@@ -8,7 +8,11 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use skyweave_error::{Result, invalid};
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Keeper, Table};
 
 use crate::once::hash_values;
@@ -27,15 +31,41 @@ struct Reading {
 }
 
 /// Stands for some rows, in whatever order they come.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Digest {
     rows: u64,
     hash: u64,
 }
 
+/// A first reading on its way to another process, with any rows as an Arrow stream.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Packed(Digest, Option<Vec<u8>>);
+
 impl Held {
     pub(super) fn new(may_vary: bool) -> Self {
         Self(may_vary.then(Arc::default))
+    }
+
+    pub(super) fn pack(&self) -> Result<Option<Packed>> {
+        let write = |rows: &Table| {
+            let mut stream =
+                StreamWriter::try_new(Vec::new(), &rows.schema()).map_err(Error::internal)?;
+            rows.read()?.try_for_each(|batch| stream.write(&batch?).map_err(Error::internal))?;
+            stream.into_inner().map_err(Error::internal)
+        };
+        let pack =
+            |first: &Reading| Ok(Packed(first.digest, first.rows.as_ref().map(write).transpose()?));
+        self.first().map(pack).transpose()
+    }
+
+    pub(super) fn unpack(Packed(digest, rows): Packed) -> Result<Self> {
+        let read = |bytes: Vec<u8>| {
+            let stream = StreamReader::try_new(&bytes[..], None)?;
+            Ok(Table::from_batches(stream.schema(), stream.collect::<Result<_, ArrowError>>()?))
+        };
+        let rows =
+            rows.map(read).transpose().map_err(|cause: ArrowError| Error::internal(cause))?;
+        Ok(Self(Some(Arc::new(Reading { digest, rows }.into()))))
     }
 
     fn first(&self) -> Option<&Reading> {

@@ -11,6 +11,7 @@ use skyweave_query::Question;
 use skyweave_sky::Key;
 
 use super::Answer;
+use super::held::{Held, Packed};
 use crate::stripes::left_out_of_each;
 use crate::{Call, Sky};
 
@@ -24,13 +25,15 @@ struct Partition {
     #[serde(with = "schema_bytes")]
     schema: SchemaRef,
     missing: Vec<Range<Key>>,
+    /// What a statement that has several right answers has given already.
+    first: Option<Packed>,
 }
 
 impl Answer {
     /// Up to `count` parts that together have each of its rows once, for [`Answer::of_partition`].
     ///
     /// They are divided by the sky of the left rows. An answer that cannot be, as after an aggregate
-    /// or an order, is one part.
+    /// or an order, is one part. If its rows have been read and kept, that part carries them.
     pub fn partitions(&self, count: u16, mut call: Call) -> Result<Vec<Vec<u8>>> {
         if !self.uploads.is_empty() {
             return Err(invalid!(
@@ -39,10 +42,15 @@ impl Answer {
         }
         let deadline = call.deadline;
         let run = || Run { partitions: Some(count), ..self.to_run(Want::Rows, deadline) };
-        let cuts = self.sky.ask(&mut call, |of| of.far.clone().prepare(run(), Vec::new()))?.cuts;
+        let first = self.held.pack()?;
+        let cuts = match first {
+            Some(_) => Vec::new(),
+            None => self.sky.ask(&mut call, |of| of.far.clone().prepare(run(), Vec::new()))?.cuts,
+        };
         let encode = |missing| {
             let Self { question, version, origin, digest, schema, .. } = self.clone();
-            let partition = Partition { question, version, origin, digest, schema, missing };
+            let first = first.clone();
+            let partition = Partition { question, version, origin, digest, schema, missing, first };
             postcard::to_stdvec(&partition).map_err(Error::internal)
         };
         left_out_of_each(&cuts, cuts.len() + 1, &self.missing).into_iter().map(encode).collect()
@@ -55,11 +63,12 @@ impl Answer {
 
     /// One of the [`Answer::partitions`] of an answer of the same store or cluster.
     pub fn of_partition(sky: Sky, partition: &[u8]) -> Result<Self> {
-        let Partition { question, version, origin, digest, schema, missing } =
+        let Partition { question, version, origin, digest, schema, missing, first } =
             postcard::from_bytes(partition).map_err(|_| {
                 invalid!("this partition is from another release; install the same one everywhere")
             })?;
-        let (uploads, cuts, id, saved_as, held) = Default::default();
+        let (uploads, cuts, id, saved_as) = Default::default();
+        let held = first.map(Held::unpack).transpose()?.unwrap_or_default();
         let key = uuid::Uuid::new_v4().to_string();
         Ok(Self {
             sky,
