@@ -10,4 +10,4 @@
 
 **Test.** `test_names_that_were_read_as_fractions_become_text_for_a_later_one`, in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
-**Cost.** An earlier name `7` beside `1.1` has been the double 7.0, and becomes the text `7.0`.
+**Cost.** At first an earlier name `7` became the text `7.0`, which [is now refused](bug-whole_name_gains_a_point_when_its_column_becomes_text.md).

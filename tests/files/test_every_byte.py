@@ -253,6 +253,19 @@ def test_names_that_were_read_as_fractions_become_text_for_a_later_one(sky, name
     assert sorted(sky.search(name).to_arrow()["name"].to_pylist()) == ["1.1", "1.10", "1.2"]
 
 
+@pytest.mark.parametrize("whole", ["2", "2.0"])
+def test_whole_names_that_became_doubles_are_never_respelt(sky, name, tmp_path, whole):
+    def send(image):
+        (tmp_path / "a.csv").write_text(f"id,ra,dec,name\n1,1,1,{image}\n")
+        sky.ingest(name, tmp_path / "a.csv", key=image)
+
+    for image in "1.1", whole, "1.2":
+        send(image)
+    with pytest.raises(InvalidInput, match="new catalog with as_text"):
+        send("1.10")
+    assert sky.search(name, where="name = '2'").count() == 1
+
+
 def test_signed_ids_still_join_a_catalog_whose_ids_are_declared_integers(sky, name, tmp_path):
     sky.ingest(name, {"id": [1], "ra": [1.0], "dec": [1.0]})
     (path := tmp_path / "a.csv").write_text("id,ra,dec\n+3,1,1\n-4,1,1\n")

@@ -130,9 +130,9 @@ pub(crate) fn joined_type(
     }
     // An extension gives the stored values a meaning that another type would not have.
     let is_plain = [ours, theirs].iter().all(|of| of.field.extension_type_name().is_none());
-    // Names such as `1.1` are read as doubles until one like `1.10` comes.
-    let are_names =
-        || known.is_floating() && ours.is_guessed() && crate::names_an_id(ours.field.name());
+    // Names such as `1.1` are read as doubles until one like `1.10` comes. A whole one may have been
+    // written as `2` or as `2.0`.
+    let are_names = || known.is_floating() && ours.seen.has_only_fractions();
     if (known.is_string() && theirs.may_be_text())
         || (given.is_string() && (ours.may_be_text() || are_names()) && is_plain)
     {
@@ -152,6 +152,9 @@ pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -
         (ours.field.name(), ours.field.data_type(), theirs.field.data_type());
     let remedy = match joined_type(ours, theirs, true) {
         Some(_) if !is_asked => "convert it, or pass evolve=True (or --evolve)",
+        None if known.is_floating() && given.is_string() && crate::names_an_id(name) => {
+            "its earlier names were read as numbers, so convert it, or send them all to a new catalog with as_text set to the column"
+        }
         _ if is_asked => {
             "no type is sure to hold the values of both, so convert it, or use a new catalog"
         }

@@ -16,7 +16,7 @@ use crate::doubts::Doubts;
 use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
-use crate::mixtures::{SETTLED_TYPE, with_widths};
+use crate::mixtures::{SETTLED_TYPE, with_form};
 use crate::motion_units::with_stated_units;
 use crate::parts::check_rows_as;
 use crate::types::stored_type;
@@ -289,8 +289,7 @@ impl Intake {
             let given = self.sources[column].and_then(|source| self.given.fields().get(source));
             let given = given.map_or(stored, AsRef::as_ref);
             if !given.metadata().contains_key(SETTLED_TYPE) {
-                *seen =
-                    with_widths(seen.without(Seen::DECLARED), &columns[column], [given, stored]);
+                *seen = with_form(seen.without(Seen::DECLARED), &columns[column], [given, stored]);
             }
         }
     }

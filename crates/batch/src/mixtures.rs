@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::{max, min};
-use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type};
 use skyweave_ledger::Seen;
 
 use crate::evolve::Column;
-use crate::is_label;
+use crate::{is_label, names_an_id};
 
 /// The key of a field's metadata that marks text in which a file had numbers too. It gives one word.
 pub const NUMBERS_AND_WORDS: &str = "numbers_and_words";
@@ -66,13 +66,19 @@ pub(crate) fn unmarked(field: &Field) -> FieldRef {
     Arc::new(field)
 }
 
-/// What was `seen` in these `values`, with how wide their numbers are. They were `given` by a text
+/// What was `seen` in these `values`, with how their numbers are written. They were `given` by a text
 /// file, and are to be `stored` so.
-pub(crate) fn with_widths(seen: Seen, values: &ArrayRef, [given, stored]: [&Field; 2]) -> Seen {
+pub(crate) fn with_form(seen: Seen, values: &ArrayRef, [given, stored]: [&Field; 2]) -> Seen {
     if let Some(numbers) = values.as_primitive_opt::<Int64Type>() {
         let digits = |number: Option<i64>| Some(u64::try_from(number?).ok()?.max(1).ilog10() + 1);
         let width = digits(min(numbers)).filter(|&least| Some(least) == digits(max(numbers)));
         return width.map_or(seen, |width| seen.of_width(width as u8));
+    }
+    if let Some(numbers) = values.as_primitive_opt::<Float64Type>() {
+        // As text, a smaller one would get an exponent.
+        let has_fraction = |number: f64| number.abs() >= 1e-4 && number.fract().abs() > 0.0;
+        let are_names = names_an_id(stored.name()) && numbers.iter().flatten().all(has_fraction);
+        return if are_names { seen.of_fractions() } else { seen };
     }
     let has_other_width =
         padding(stored).zip(values.as_string_opt::<i32>()).is_some_and(|(width, texts)| {

@@ -68,15 +68,16 @@ impl Places {
 #[serde(from = "u8", into = "u8")]
 pub struct Seen {
     kinds: u8,
-    /// How many digits each value has, if that is known and the only kind is [`Seen::VALUE`]. Otherwise 0.
-    digits: u8,
+    /// How all the values were written, if that is known and the only kind is [`Seen::VALUE`]: as
+    /// integers of so many digits, or as [`Seen::FRACTIONS`]. Otherwise 0.
+    form: u8,
 }
 
-/// Every other kind comes with [`Seen::VALUE`], so the small even bytes are free to stand for digits.
+/// Every other kind comes with [`Seen::VALUE`], so the small even bytes are free to stand for forms.
 impl From<u8> for Seen {
     fn from(byte: u8) -> Self {
         match (byte / 2, byte % 2) {
-            (digits @ 1..=Self::MOST_DIGITS, 0) => Self { digits, ..Self::VALUE },
+            (form @ 1..=Self::FRACTIONS, 0) => Self { form, ..Self::VALUE },
             _ => Self::of(byte),
         }
     }
@@ -84,7 +85,7 @@ impl From<u8> for Seen {
 
 impl From<Seen> for u8 {
     fn from(seen: Seen) -> Self {
-        if seen.digits == 0 { seen.kinds } else { 2 * seen.digits }
+        if seen.form == 0 { seen.kinds } else { 2 * seen.form }
     }
 }
 
@@ -112,24 +113,36 @@ impl Seen {
 
     /// Longer integers may be [large](Self::LARGE_INTEGER).
     const MOST_DIGITS: u8 = 15;
+    const FRACTIONS: u8 = 16;
 
     const fn of(kinds: u8) -> Self {
-        Self { kinds, digits: 0 }
+        Self { kinds, form: 0 }
     }
 
     /// The same, where each value is an integer of so many `digits` from a text file.
     #[must_use]
     pub fn of_width(self, digits: u8) -> Self {
         if self == Self::VALUE && digits <= Self::MOST_DIGITS {
-            Self { digits, ..self }
+            Self { form: digits, ..self }
         } else {
             self
         }
     }
 
+    /// The same, where each value is a number from a text file that has a fraction.
+    #[must_use]
+    pub fn of_fractions(self) -> Self {
+        if self == Self::VALUE { Self { form: Self::FRACTIONS, ..self } } else { self }
+    }
+
+    /// Whether all its values are known to be such.
+    pub fn has_only_fractions(self) -> bool {
+        self.form == Self::FRACTIONS
+    }
+
     /// The one width of all its integers, if that is known.
     pub fn width(self) -> Option<usize> {
-        (self.digits > 0).then_some(self.digits.into())
+        (1..=Self::MOST_DIGITS).contains(&self.form).then_some(self.form.into())
     }
 
     /// All that either has seen.
