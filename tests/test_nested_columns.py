@@ -240,3 +240,13 @@ def test_a_field_is_not_taken_for_a_column_of_a_table_that_has_its_structs_name(
     )
     with pytest.raises(InvalidInput, match="both a struct and a table"):
         sky.sql("SELECT o.fit.id FROM o, fit", tables=tables).to_arrow()
+
+
+@pytest.mark.parametrize("nest", [lambda x: {"t": x}, lambda x: [{"a": {"t": x}}]])
+def test_a_time_in_a_structure_comes_to_pandas_with_its_nanoseconds(sky, nest):
+    for value in pd.Timestamp("2024-06-01 04:00:00.000000001"), pd.Timedelta(1):
+        unit = pa.timestamp("ns") if isinstance(value, pd.Timestamp) else pa.duration("ns")
+        kind = pa.array([nest(pa.scalar(value, unit))]).type
+        table = pa.table({"s": pa.array([nest(value), None], kind)})
+        found = sky.sql("SELECT * FROM t", tables={"t": table}).to_pandas()["s"]
+        assert repr(list(found)) == repr([nest(value), None])

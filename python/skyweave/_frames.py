@@ -18,6 +18,8 @@ def to_pandas(table: pa.Table) -> pandas.DataFrame:
     import pandas as pd
 
     def series(column: pa.ChunkedArray) -> pd.Series:
+        if _has_nanoseconds_in_a_structure(column.type):
+            return pd.Series(column.to_pylist(), dtype=object)
         if not (column.null_count and pa.types.is_integer(column.type)):
             try:
                 return column.to_pandas(integer_object_nulls=True)
@@ -28,6 +30,14 @@ def to_pandas(table: pa.Table) -> pandas.DataFrame:
         return pd.Series(pd.arrays.IntegerArray(values, column.is_null().to_numpy(), copy=True))
 
     return pd.DataFrame({name: series(table[name]) for name in table.column_names})
+
+
+def _has_nanoseconds_in_a_structure(kind: pa.DataType, is_member: bool = False) -> bool:
+    """pyarrow would give such a time or duration as a bare integer."""
+    if pa.types.is_timestamp(kind) or pa.types.is_duration(kind):
+        return is_member and kind.unit == "ns"
+    inner = (kind.field(place).type for place in range(kind.num_fields))
+    return any(_has_nanoseconds_in_a_structure(each, pa.types.is_struct(kind)) for each in inner)
 
 
 def to_astropy(table: pa.Table) -> astropy.table.Table:
