@@ -83,3 +83,19 @@ def test_of_several_that_race_to_replace_a_batch_one_does(sky, name):
     with ThreadPoolExecutor(8) as pool:
         winners = [number for won in pool.map(send, range(8)) for number in won]
     assert len(winners) == 1 and ids(sky, name) == winners
+
+
+def test_a_load_whose_batch_to_replace_has_gone_is_told_what_to_do(sky, name):
+    def send(key, **options):
+        return sky.ingest(name, {"id": [1], "ra": [1.0], "dec": [1.0]}, key=key, **options)
+
+    send("old")
+    send("load", part=(0, 2), replaces="old")
+    sky.retract(name, "old")
+    for replaces in "old", None:
+        with pytest.raises(Conflict, match="retract the load, and send all its parts again"):
+            send("load", part=(1, 2), replaces=replaces)
+    sky.retract(name, "load")
+    for part in range(2):
+        send("load", part=(part, 2))
+    assert sky.search(name).count() == 2

@@ -114,6 +114,9 @@ impl Catalogs {
             if let Some(&at) = catalog.retracted.get(&batch.version) {
                 let successor = catalog.records_at_hand().find(|of| of.batch.version == at);
                 return Err(Error::Conflict(match successor {
+                    _ if !named.is_empty() => format!(
+                        "batch '{old}' was already retracted or replaced, at version {at}, so load '{key}' cannot finish; retract the load, and send all its parts again without replacing that batch"
+                    ),
                     Some(Record { key: successor, .. }) => format!(
                         "batch '{old}' was already replaced by '{successor}', at version {at}; replace that one instead"
                     ),
