@@ -18,16 +18,12 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
-- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
-- [A remark that gives two columns one unit reaches only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
 - [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [A result with a very large row cannot be saved once it has been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
-- [A line of both sums and means is read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
@@ -394,9 +390,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 - [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
 - [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
+- [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
+- [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
 - [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
+- [The partitions of a result had other rows than it had given](bug-partitions_of_a_result_have_other_rows.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
@@ -418,7 +417,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
+- [pandas got a bare integer for a time inside a structure](bug-time_in_a_structure_becomes_an_integer.md)
 - [A remark that gave two columns one unit reached only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
+- [Usual remarks on hours and radians were ignored](bug-usual_remarks_on_hours_and_radians_are_ignored.md)
+- [A whole name gained a point when its column became text](bug-whole_name_gains_a_point_when_its_column_becomes_text.md)
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
