@@ -180,8 +180,9 @@ fn compare(one: &Contents, other: &Contents) -> Likeness {
     history(other).for_each(|(version, change)| known.entry(version).or_default().push(change));
     let likeness = |(version, change): (Version, Change)| {
         // The objects of a catalog are dropped with it, under its name.
-        let last_dropped = other.last_dropped.get(governing_name(change.catalog()));
-        let was_dropped = last_dropped.is_some_and(|at| *at >= version);
+        let (drops, before) = (&other.last_dropped, Version(version.0.saturating_sub(1)));
+        let was_dropped = drops.after(governing_name(change.catalog()), before).is_some()
+            || drops.forgotten_through() >= version;
         let has_filed = |of: &Catalog| {
             of.name == change.catalog() && (of.created..=of.filed.through()).contains(&version)
         };
@@ -200,7 +201,7 @@ fn compare(one: &Contents, other: &Contents) -> Likeness {
 }
 
 fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {
-    let drops = contents.last_dropped.iter().map(|(catalog, at)| (*at, Change::Drop { catalog }));
+    let drops = contents.last_dropped.iter().map(|(catalog, at)| (at, Change::Drop { catalog }));
     contents.catalogs.iter().flat_map(changes).chain(drops)
 }
 
@@ -209,5 +210,5 @@ fn changes(of: &Catalog) -> impl Iterator<Item = (Version, Change<'_>)> {
     let batches = unfiled.iter();
     let batches =
         batches.map(|(key, of)| (of.version, Change::Batch { catalog, key, rows: of.fingerprint }));
-    batches.chain(retracted.iter().map(|(&batch, &at)| (at, Change::Retraction { catalog, batch })))
+    batches.chain(retracted.iter().map(|(batch, at)| (at, Change::Retraction { catalog, batch })))
 }

@@ -16,7 +16,7 @@ use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
-use crate::{FileKind, Filed, KeyFile, Ownership, Record, SegmentKey, Stretches};
+use crate::{FileKind, Filed, KeyFile, Ownership, PackedMap, Record, SegmentKey, Stretches};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
@@ -46,12 +46,12 @@ pub struct Catalog {
     /// The files that have the records of all its other batches.
     pub filed: Filed,
     /// The version of each retracted batch, and the first version that no longer has it.
-    pub retracted: OrdMap<Version, Version>,
+    pub retracted: PackedMap<Version, Version>,
     /// The same batches, with what is needed to count without them.
-    pub(crate) withdrawn: OrdMap<Version, Withdrawn>,
+    pub(crate) withdrawn: PackedMap<Version, Withdrawn>,
     /// Its segments by cell.
     pub segments: SegmentIndex,
-    /// What it adds to the digest of each version. Whoever reads a catalog must make these again.
+    /// What its columns add to the digest of each version. Whoever reads a catalog must make these again.
     #[serde(skip)]
     pub(crate) sums: Sums,
     /// Its batches and retractions by version. This is made again together with the sums.
@@ -151,12 +151,12 @@ impl Catalog {
     pub(crate) fn with_sums(mut self) -> Self {
         (self.sums, self.history) = (Sums::of(&self), History::of(&self));
         // Earlier releases did not store these.
-        for &batch in self.retracted.keys() {
-            self.withdrawn.extend(self.unfiled_record(batch).map(|of| (batch, of.withdrawn())));
+        if self.withdrawn.len() < self.retracted.len() {
+            let found = |(batch, _)| Some((batch, self.unfiled_record(batch)?.withdrawn()));
+            let unfiled = self.retracted.iter().filter_map(found);
+            self.withdrawn = self.withdrawn.iter().chain(unfiled).collect();
         }
-        for (&batch, &at) in &self.retracted {
-            self.history.add_retraction(batch, at, &self.withdrawn);
-        }
+        self.history.set_retractions(&self.retracted, &self.withdrawn);
         self
     }
 
@@ -171,7 +171,6 @@ impl Catalog {
 
     pub(crate) fn retract(&mut self, record: &Record, at: Version) {
         let batch = record.batch.version;
-        self.sums.add_retraction(batch, at);
         self.sizes.iter_mut().for_each(|sizes| sizes.retract(batch, record.batch.fingerprint.rows));
         self.retracted.insert(batch, at);
         self.withdrawn.insert(batch, record.withdrawn());
@@ -237,7 +236,7 @@ impl Catalog {
         Ok((self.name_at(version), self.dropped, self.layout_at(version))
             == (&earlier.name, earlier.dropped, &earlier.layout)
             && self.totals_at(version)? == earlier.clone().with_sums().totals()
-            && self.retracted.range(..=version).eq(&earlier.retracted))
+            && self.retracted.range(..=version).eq(earlier.retracted.iter()))
     }
 
     /// Succeeds unless this is a saved result, which cannot be matched or searched by region.
@@ -298,19 +297,18 @@ impl Catalog {
     /// The batches `among` some versions that had been retracted by `version`, in order.
     pub fn retracted_by(&self, version: Version, among: Versions) -> Vec<Version> {
         let retracted = self.retracted.range(among.oldest..=among.newest);
-        retracted.filter(|(_, at)| **at <= version).map(|(batch, _)| *batch).collect()
+        retracted.filter(|(_, at)| *at <= version).map(|(batch, _)| batch).collect()
     }
 
-    /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
+    /// Gives up the segments that only versions before `horizon` need.
     pub(crate) fn expire(&mut self, horizon: Version, rules: Rules) -> Vec<Segment> {
-        self.sums.expire(horizon);
         if self.retracted.is_empty() {
             return Vec::new();
         }
         let gone = self.stretches_retracted_by(horizon);
         let is_dead = |Segment { versions, log, .. }: &&Segment| {
             if !versions.is_mixed() {
-                return self.retracted.get(&versions.oldest).is_some_and(|&at| at <= horizon);
+                return self.retracted.get(&versions.oldest).is_some_and(|at| at <= horizon);
             }
             // To rewrite it instead would take room on the disk, which may be full.
             rules == Rules::Current

@@ -10,8 +10,8 @@ use skyweave_store::ClusterId;
 
 use crate::old_rules::Rules;
 use crate::{
-    Batch, Catalog, Contents, Fingerprint, Layout, Leaps, Named, Origin, OwnerId, Ownership, Part,
-    Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
+    Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
+    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -22,9 +22,9 @@ pub struct Catalogs {
     #[serde(deserialize_with = "read_catalogs")]
     pub(crate) by_creation: OrdMap<OwnerId, Catalog>,
     pub(crate) loads: OrdMap<(String, String), Load>,
-    pub(crate) last_dropped: OrdMap<String, Version>,
+    pub(crate) last_dropped: Endings<String>,
     /// When an unfinished load of each catalog and key was last retracted.
-    pub(crate) last_given_up: OrdMap<(String, String), Version>,
+    pub(crate) last_given_up: Endings<(String, String)>,
     /// The quotas of private spaces in bytes, by user, and the last version that set one.
     pub(crate) quotas: OrdMap<String, u64>,
     pub(crate) quotas_changed: Version,
@@ -158,12 +158,24 @@ impl Catalogs {
         })
     }
 
+    /// Succeeds if every drop and every retraction of a load after `as_of` is still remembered.
+    pub(crate) fn check_remembers(&self, as_of: Version) -> Result<()> {
+        if as_of
+            >= self.last_dropped.forgotten_through().max(self.last_given_up.forgotten_through())
+        {
+            return Ok(());
+        }
+        Err(Error::overtaken(format!(
+            "this was sent as of version {as_of}, and thousands of tables or loads have been dropped since; send it again"
+        )))
+    }
+
     /// Succeeds unless a catalog called `name` was dropped after `as_of`.
     ///
     /// An attempt at a batch may linger after another has committed it. Without this, it could
     /// bring the batch back after the drop, in a new catalog of the same name.
     pub(crate) fn check_not_dropped(&self, name: &str, as_of: Version) -> Result<()> {
-        match self.last_dropped.get(name).filter(|dropped| **dropped > as_of) {
+        match self.last_dropped.after(name, as_of) {
             None => Ok(()),
             Some(dropped) => Err(Error::Unavailable(format!(
                 "catalog '{name}' was dropped at version {dropped}; ask again to create it anew"
@@ -176,7 +188,7 @@ impl Catalogs {
     /// That frees the key. Parts that linger could otherwise make the load whole after all, or
     /// take their places in the next one that has the key.
     pub(crate) fn check_not_given_up(&self, name: &str, key: &str, as_of: Version) -> Result<()> {
-        match self.last_given_up.get(&(name.to_owned(), key.to_owned())).filter(|at| **at > as_of) {
+        match self.last_given_up.after(&(name.to_owned(), key.to_owned()), as_of) {
             None => Ok(()),
             Some(at) => Err(Error::overtaken(format!(
                 "load '{key}' of catalog '{name}' was given up at version {at}; send it again to begin it anew"
@@ -350,19 +362,19 @@ impl Catalogs {
         if self.load(name, key).is_some_and(|load| load.created <= as_of) {
             let freed = self.give_up_loads(name, |other, _| other == key);
             let version = self.next_version();
-            self.last_given_up.insert((name.to_owned(), key.to_owned()), version);
+            self.last_given_up.note((name.to_owned(), key.to_owned()), version, self.rules);
             return Ok((version, freed));
         }
         let catalog = self.at(name, as_of);
         catalog.iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
         let record = catalog.as_ref().map_or(Ok(None), |catalog| catalog.record(key))?;
         let Some(record) = record.filter(|record| record.batch.version <= as_of).cloned() else {
-            let since = |version: Option<&Version>| version.copied().filter(|at| *at > as_of);
-            if let Some(earlier) = since(self.last_given_up.get(&(name.to_owned(), key.to_owned())))
+            if let Some(earlier) =
+                self.last_given_up.after(&(name.to_owned(), key.to_owned()), as_of)
             {
                 return Ok((earlier, Vec::new()));
             }
-            return Err(match (since(self.last_dropped.get(name)), catalog) {
+            return Err(match (self.last_dropped.after(name, as_of), catalog) {
                 (Some(dropped), Err(_)) if as_of < horizon => Error::overtaken(format!(
                     "catalog '{name}' was dropped at version {dropped}, and has been forgotten since"
                 )),
@@ -377,7 +389,7 @@ impl Catalogs {
             });
         };
         let catalog = catalog?;
-        if let Some(&earlier) = catalog.retracted.get(&record.batch.version) {
+        if let Some(earlier) = catalog.retracted.get(&record.batch.version) {
             return Ok((earlier, Vec::new()));
         }
         if let Some(dropped) = catalog.dropped {
@@ -401,7 +413,7 @@ impl Catalogs {
         let Some(newer) = self.get(name).filter(|catalog| catalog.created > as_of) else {
             return Ok(());
         };
-        if !has_loads && self.last_dropped.get(name).is_some_and(|last| *last > as_of) {
+        if !has_loads && self.last_dropped.after(name, as_of).is_some() {
             return Ok(());
         }
         Err(Error::Conflict(format!(
@@ -434,12 +446,9 @@ impl Catalogs {
                 version
             }
             // An earlier attempt may have dropped what has been forgotten since.
-            Err(absent) => {
-                *self.last_dropped.get(name).filter(|last| **last > as_of).ok_or(absent)?
-            }
+            Err(absent) => self.last_dropped.after(name, as_of).ok_or(absent)?,
         };
-        let last = self.last_dropped.entry(name.to_owned()).or_default();
-        *last = version.max(*last);
+        self.last_dropped.note(name.to_owned(), version, self.rules);
         Ok((version, freed))
     }
 

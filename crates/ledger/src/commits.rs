@@ -11,6 +11,7 @@ use crate::catalogs::taken;
 use crate::groups::InLog;
 use crate::old_rules::Rules;
 use crate::principal::space_of;
+use crate::quota::{bytes_without_margins, charge};
 use crate::table_weight::least_bytes_of_table;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Record, Segment, Shape,
@@ -48,9 +49,10 @@ impl Catalogs {
     pub fn have_columns_changed(&self, name: &str, key: &str, version: Version) -> bool {
         let loads = self.loads_of(name).map(|(_, load)| [&load.created, &load.shapes.amended]);
         let catalog = self.get(name).map(|catalog| [&catalog.created, &catalog.shapes.amended]);
-        let amended = loads.chain(catalog).flatten();
-        let given_up = self.last_given_up.get(&(name.to_owned(), key.to_owned()));
-        amended.chain(self.last_dropped.get(name)).chain(given_up).any(|at| *at > version)
+        loads.chain(catalog).flatten().any(|at| *at > version)
+            || self.last_dropped.after(name, version).is_some()
+            || self.was_given_up(name, key, version)
+            || self.check_remembers(version).is_err()
     }
 
     /// The columns that the segments of `commit` were cut with.
@@ -111,7 +113,7 @@ impl Catalogs {
                     "batch '{old}' is newer than the one that is to replace it; send that again"
                 )));
             }
-            if let Some(&at) = catalog.retracted.get(&batch.version) {
+            if let Some(at) = catalog.retracted.get(&batch.version) {
                 let successor = catalog.records_at_hand().find(|of| of.batch.version == at);
                 return Err(Error::Conflict(match successor {
                     _ if !named.is_empty() => format!(
@@ -137,7 +139,7 @@ impl Catalogs {
                 (None, Some(catalog)) => {
                     let retracted =
                         catalog.batch(old)?.map(|of| catalog.retracted.get(&of.version));
-                    retracted.flatten() == catalog.batch(key)?.map(|batch| &batch.version)
+                    retracted.flatten() == catalog.batch(key)?.map(|batch| batch.version)
                 }
                 (None, None) => false,
             })
@@ -168,7 +170,10 @@ impl Catalogs {
         if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
             space.check_room(least.max(*bytes) + object_bytes)?;
         } else if logged_in.is_none() || is_new {
-            let bytes: u64 = segments.iter().map(|segment| segment.bytes).sum();
+            let bytes = match self.rules {
+                Rules::Current => charge(bytes_without_margins(&segments)),
+                Rules::OfFormat11 => segments.iter().map(|segment| segment.bytes).sum(),
+            };
             self.check_room(commit.author.as_ref(), &name, bytes.max(least))?;
         }
         for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
@@ -223,8 +228,8 @@ impl Catalogs {
         let renumbered = |shape: Shape| shapes[usize::from(shape.0)];
 
         let segments = Vec::from_iter(load.segments.iter().cloned().chain(segments));
-        let bytes =
-            segments.iter().map(|of| of.bytes).chain(logged_in.iter().map(|of| of.bytes)).sum();
+        let charged = logged_in.as_ref().map(|log| log.bytes);
+        let bytes = charged.unwrap_or_else(|| charge(bytes_without_margins(&segments)));
         let mut batch = Batch {
             version,
             fingerprint,
@@ -264,7 +269,7 @@ impl Catalogs {
         let Commit { catalog: name, key, fit, as_of, .. } = commit;
         self.check_name(name, cut.is_saved())?;
         let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
-        if cut.is_saved() && given_up.any(|(_, at)| at > as_of) {
+        if cut.is_saved() && given_up.any(|(_, at)| at > *as_of) {
             return Err(taken(name));
         }
         let mut theirs = Vec::new();

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_store::ClusterId;
 
-use crate::{Catalog, Segment, State, Version};
+use crate::{Catalog, Endings, Segment, State, Version};
 
 /// Which version of which store or cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Contents {
     /// The catalogs, with those that were dropped but have not expired.
     pub catalogs: Vec<Catalog>,
     /// When a catalog of each name was last dropped.
-    pub last_dropped: OrdMap<String, Version>,
+    pub last_dropped: Endings<String>,
     /// The quotas of private spaces in bytes, by user.
     #[serde(default)]
     pub quotas: OrdMap<String, u64>,
@@ -119,7 +119,7 @@ impl State {
         let has_lost_rows = |catalog: &Catalog| {
             catalog.dropped.is_some_and(|dropped| dropped > version)
                 || catalog.named_since() > version
-                || catalog.retracted.range(..=version).any(|(_, retracted)| *retracted > version)
+                || catalog.retracted.range(..=version).any(|(_, retracted)| retracted > version)
         };
         let original = || self.catalogs.kept().filter(|catalog| catalog.created <= version);
         if self.calendar.horizon > restored.horizon || original().any(has_lost_rows) {

@@ -19,18 +19,15 @@ use crate::{Batch, Catalog, Contents, Layout, State, Version};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest(pub u64);
 
-/// The sum of the hashes of a catalog's columns and retractions, as of each version that changed it.
+/// The sum of the hashes of a catalog's columns, as of each version that changed them.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sums(OrdMap<Version, u64>);
 
 impl Sums {
     pub(crate) fn of(catalog: &Catalog) -> Self {
-        let retractions =
-            catalog.retracted.iter().map(|(&batch, &at)| (at, hash_retraction(batch, at)));
-        let mut steps = Vec::from_iter(retractions);
         let name = catalog.name_at(Version(0));
         let heading = |version| (version, hash_heading(name, catalog.layout_at(version)));
-        steps.extend(catalog.shapes.changes().chain([Version(0)]).map(heading));
+        let mut steps = Vec::from_iter(catalog.shapes.changes().chain([Version(0)]).map(heading));
         steps.sort_unstable();
         let mut sums = Self::default();
         steps.into_iter().for_each(|(version, hash)| sums.add(version, hash));
@@ -39,18 +36,6 @@ impl Sums {
 
     pub(crate) fn add_columns(&mut self, name: &String, layout: &Layout, at: Version) {
         self.add(at, hash_heading(name, layout));
-    }
-
-    pub(crate) fn add_retraction(&mut self, batch: Version, at: Version) {
-        self.add(at, hash_retraction(batch, at));
-    }
-
-    /// Forgets the sums that only versions before `horizon` need.
-    pub(crate) fn expire(&mut self, horizon: Version) {
-        let older = Vec::from_iter(self.0.range(..=horizon).map(|(version, _)| *version));
-        for version in older.iter().rev().skip(1) {
-            self.0.remove(version);
-        }
     }
 
     fn add(&mut self, version: Version, hash: u64) {
@@ -66,6 +51,7 @@ fn digest_of<'a>(catalogs: impl Iterator<Item = &'a Catalog>, version: Version) 
     let mut digest = 0_u64;
     for catalog in catalogs.filter(|catalog| catalog.is_in(version)) {
         let mut sum = catalog.sums.at(version).wrapping_add(catalog.totals_at(version)?.sum);
+        sum = sum.wrapping_add(catalog.sum_of_retractions(version));
         // The sums have only its first name.
         let name = catalog.name_at(version);
         if name != catalog.name_at(Version(0)) {
@@ -121,6 +107,6 @@ pub(crate) fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) 
     xxh3_64_with_seed(numbers.as_flattened(), xxh3_64(key.as_bytes()))
 }
 
-fn hash_retraction(batch: Version, at: Version) -> u64 {
+pub(crate) fn hash_retraction(batch: Version, at: Version) -> u64 {
     xxh3_64([batch.0, at.0].map(u64::to_le_bytes).as_flattened())
 }

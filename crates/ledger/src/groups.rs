@@ -9,7 +9,7 @@ use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
 use crate::old_rules::Rules;
-use crate::quota::share;
+use crate::quota::{charge, share};
 use crate::{
     Catalogs, Commit, Logged, Numbering, ObjectNumbers, Position, Segment, Space, State, Version,
     Versions,
@@ -83,7 +83,7 @@ pub(crate) struct InLog {
     pub(crate) footprint: Vec<Cell>,
     /// The space that it must fit in, as the earlier batches of its group have left it.
     pub(crate) space: Option<Space>,
-    /// Its share of the log segment.
+    /// What it is charged for its share of the log segment.
     pub(crate) bytes: u64,
     /// What the objects that its group founds count for.
     pub(crate) object_bytes: u64,
@@ -120,7 +120,7 @@ impl Room {
         let added = self.taken_bytes.saturating_sub(self.prepaid_bytes);
         let so_far = |of: Space| Space { used_bytes: of.used_bytes + added, ..of };
         let space = self.space.clone().filter(|_| is_limited).map(so_far);
-        let bytes = share(self.log_bytes, commit.fingerprint.rows, self.log_rows);
+        let bytes = charge(share(self.log_bytes, commit.fingerprint.rows, self.log_rows));
         InLog { footprint, space, bytes, object_bytes: self.object_bytes }
     }
 }

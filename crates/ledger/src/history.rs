@@ -6,13 +6,13 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
-use crate::digest::hash_batch;
-use crate::{Batch, Catalog, Stretches, Version, not_looked_up};
+use crate::digest::{hash_batch, hash_retraction};
+use crate::{Batch, Catalog, Numbers, PackedMap, Stretches, Version, not_looked_up};
 
 /// What a record takes in memory, with its places in the indexes, besides its key and its parts.
 const BYTES_PER_RECORD: usize = 500;
@@ -58,11 +58,17 @@ pub struct Record {
 }
 
 /// What the ledger keeps of a retracted batch, even once its record is filed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Withdrawn {
     /// The version of the catalog's batch before it.
     pub(crate) previous: Version,
     pub(crate) rows: u64,
+}
+
+impl Numbers for Withdrawn {
+    fn numbers(&mut self) -> impl Iterator<Item = &mut u64> {
+        [&mut self.previous.0, &mut self.rows].into_iter()
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,9 +76,11 @@ pub(crate) struct History {
     /// The records that are not filed.
     arrivals: OrdMap<Version, Record>,
     /// The version of each retraction, with that of its batch.
-    retractions: OrdSet<(Version, Version)>,
+    retractions: PackedMap<(Version, Version), ()>,
     stretches: Stretches,
     retracted_rows: u64,
+    /// What the retractions add to the digest.
+    retracted_sum: u64,
     totals: Totals,
     unfiled_bytes: usize,
 }
@@ -126,10 +134,33 @@ impl History {
         &mut self,
         batch: Version,
         at: Version,
-        withdrawn: &OrdMap<Version, Withdrawn>,
+        withdrawn: &PackedMap<Version, Withdrawn>,
     ) {
-        self.retractions.insert((at, batch));
+        self.retractions.insert((at, batch), ());
         self.stretches.add(batch, withdrawn);
+        self.count_retraction(batch, at, withdrawn);
+    }
+
+    /// Adds all of a catalog's retractions at once.
+    pub(crate) fn set_retractions(
+        &mut self,
+        retracted: &PackedMap<Version, Version>,
+        withdrawn: &PackedMap<Version, Withdrawn>,
+    ) {
+        let mut in_order = Vec::from_iter(retracted.iter().map(|(batch, at)| ((at, batch), ())));
+        in_order.sort_unstable();
+        self.retractions = in_order.into_iter().collect();
+        self.stretches = Stretches::of(retracted.iter().map(|(batch, _)| batch), withdrawn);
+        retracted.iter().for_each(|(batch, at)| self.count_retraction(batch, at, withdrawn));
+    }
+
+    fn count_retraction(
+        &mut self,
+        batch: Version,
+        at: Version,
+        withdrawn: &PackedMap<Version, Withdrawn>,
+    ) {
+        self.retracted_sum = self.retracted_sum.wrapping_add(hash_retraction(batch, at));
         let rows = withdrawn.get(&batch).map_or(0, |batch| batch.rows);
         self.retracted_rows = self.retracted_rows.wrapping_add(rows);
     }
@@ -175,13 +206,20 @@ impl Catalog {
 
     /// The version of each retraction after `version`, in order, with that of its batch.
     pub fn retracted_after(&self, version: Version) -> impl Iterator<Item = (Version, Version)> {
-        self.history.retractions.range((Excluded((version, Version(u64::MAX))), Unbounded)).copied()
+        let later = (Excluded((version, Version(u64::MAX))), Unbounded);
+        self.history.retractions.range(later).map(|(retraction, ())| retraction)
+    }
+
+    /// What its retractions up to `version` add to the digest.
+    pub(crate) fn sum_of_retractions(&self, version: Version) -> u64 {
+        let later = self.retracted_after(version).map(|(at, batch)| hash_retraction(batch, at));
+        later.fold(self.history.retracted_sum, u64::wrapping_sub)
     }
 
     /// The version and the number of rows of each batch that had been retracted by `version`.
     pub fn rows_retracted_by(&self, version: Version) -> impl Iterator<Item = (Version, u64)> {
-        let gone = self.retracted.iter().filter(move |(_, at)| **at <= version);
-        gone.filter_map(|(batch, _)| Some((*batch, self.withdrawn.get(batch)?.rows)))
+        let gone = self.retracted.iter().filter(move |(_, at)| *at <= version);
+        gone.filter_map(|(batch, _)| Some((batch, self.withdrawn.get(&batch)?.rows)))
     }
 
     /// The batches that had been retracted by `version`.
@@ -194,15 +232,15 @@ impl Catalog {
     /// The version of its newest batch that is not retracted, or else that of its first.
     pub fn newest_shown(&self) -> Version {
         let mut version = self.totals().last;
-        while let Some(batch) = self.withdrawn.get(&version).filter(|of| of.previous < version) {
-            version = batch.previous;
+        if let Some(last) = self.history.stretches.around(version) {
+            version = self.withdrawn.get(&last.oldest).map_or(last.oldest, |first| first.previous);
         }
         version.max(self.created)
     }
 
     /// The version of its latest batch or retraction.
     pub fn last_changed(&self) -> Version {
-        let retracted = self.history.retractions.get_max().map_or(self.created, |(at, _)| *at);
+        let retracted = self.history.retractions.last().map_or(self.created, |((at, _), ())| at);
         retracted.max(self.totals().last)
     }
 
@@ -221,7 +259,7 @@ impl Catalog {
         let arrivals = filed.iter().chain(unfiled).map(|of| (of.batch.version, of.batch.version));
         let retractions = retractions.range((Excluded((version, version)), Unbounded));
         let (mut arrivals, mut retractions) =
-            (arrivals.peekable(), retractions.copied().peekable());
+            (arrivals.peekable(), retractions.map(|(event, ())| event).peekable());
         std::iter::from_fn(move || {
             let is_first = |event: &_| arrivals.peek().is_none_or(|arrival| event < arrival);
             retractions.next_if(is_first).or_else(|| arrivals.next())

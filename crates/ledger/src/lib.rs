@@ -12,6 +12,7 @@ mod commits;
 mod contents;
 mod digest;
 mod embedded;
+mod endings;
 mod entry;
 mod fill;
 mod groups;
@@ -33,6 +34,7 @@ mod old_formats;
 mod old_rules;
 mod owner_id;
 mod ownership;
+mod packed;
 mod placement;
 mod pods;
 mod position;
@@ -68,6 +70,7 @@ pub use commits::{columns_changed, key_taken_meanwhile};
 pub use contents::{Contents, Origin};
 pub use digest::Digest;
 pub use embedded::EmbeddedLog;
+pub use endings::Endings;
 pub use entry::{
     Change, Commit, Decision, Entry, Fingerprint, Fit, Move, Part, Replacement, Target,
 };
@@ -91,6 +94,7 @@ pub use objects::{
 pub use old_formats::OldContents;
 pub use owner_id::OwnerId;
 pub use ownership::{EVERYONE, Grant, Ownership, Use, check_user_name, without_suggestions};
+pub use packed::{Numbers, PackedMap};
 pub use placement::Placement;
 pub use pods::Pods;
 pub use position::Position;

@@ -245,7 +245,8 @@ impl State {
         let companion = self.catalogs.companion(name, self.version());
         let is_disturbed = companion
             .is_some_and(|objects| self.foundings.may_be_near(objects, &spots, matched_at));
-        if is_disturbed || self.catalogs.check_not_dropped(name, matched_at).is_err() {
+        let is_same = self.catalogs.check_not_dropped(name, matched_at);
+        if is_disturbed || is_same.and(self.catalogs.check_remembers(matched_at)).is_err() {
             return Err(objects_changed());
         }
 

@@ -25,8 +25,9 @@ use crate::proofs::Proofs;
 use crate::sizes::Checkpointed;
 use crate::{self as today, OwnerId, schema_bytes};
 use crate::{
-    Beat, Calendar, Change, Doubt, Holders, Ids, Member, Members, Move, NodeId, Nodes, Origin,
-    Part, Placement, Position, SegmentKey, Shape, Term, Tonight, Version, Versions,
+    Beat, Calendar, Change, Doubt, Endings, Holders, Ids, Member, Members, Move, NodeId, Nodes,
+    Origin, PackedMap, Part, Placement, Position, SegmentKey, Shape, Term, Tonight, Version,
+    Versions,
 };
 
 pub(crate) const OLDEST_FORMAT: u8 = 9;
@@ -239,8 +240,8 @@ struct Catalogs {
     version: Version,
     by_creation: Vec<(Version, Catalog)>,
     loads: Vec<((String, String), Load)>,
-    last_dropped: OrdMap<String, Version>,
-    last_given_up: OrdMap<(String, String), Version>,
+    last_dropped: Endings<String>,
+    last_given_up: Endings<(String, String)>,
 }
 
 impl From<Catalogs> for today::Catalogs {
@@ -284,7 +285,7 @@ pub struct OldContents {
     origin: Origin,
     horizon: Version,
     catalogs: Vec<Catalog>,
-    last_dropped: OrdMap<String, Version>,
+    last_dropped: Endings<String>,
 }
 
 impl From<OldContents> for today::Contents {
@@ -300,7 +301,7 @@ struct Catalog {
     dropped: Option<Version>,
     layout: Layout,
     batches: std::collections::BTreeMap<String, Batch>,
-    retracted: OrdMap<Version, Version>,
+    retracted: PackedMap<Version, Version>,
     segments: Vec<Segment>,
 }
 

@@ -20,6 +20,8 @@ pub(crate) enum Rules {
     /// - The places of new objects were forgotten, and not first kept roughly.
     /// - An expired catalog's key files were not kept for the work that was under way.
     /// - A batch's matches might have been checked against an earlier catalog of the same name.
+    /// - A batch's margins needed room too, and a tiny batch needed no more than its rows.
+    /// - No dropped name was ever forgotten, nor the key of a load that was given up.
     OfFormat11,
 }
 

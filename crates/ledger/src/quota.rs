@@ -1,4 +1,7 @@
 //! How much each user's private space may hold.
+//!
+//! A batch is charged once, for its own rows, and its retraction frees just that. Margins never count,
+//! for a small batch gets them only after it has been taken, and a split of a cell adds more.
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
@@ -7,13 +10,19 @@ use crate::old_rules::Rules;
 use crate::principal::space_of;
 use crate::sizes::Sizes;
 use crate::table_weight::least_bytes_of_table;
-use crate::{Author, Catalog, Catalogs, EVERYONE, Owner, Version, Versions, check_user_name};
+use crate::{
+    Author, Catalog, Catalogs, EVERYONE, Owner, Segment, Version, Versions, check_user_name,
+};
 
 const USUAL_QUOTA_BYTES: u64 = 1 << 30;
 
 /// What is dropped or retracted stays on the disks until its versions expire. That may come to this
 /// many quotas.
 const QUOTAS_FOR_OLD_VERSIONS: u64 = 10;
+
+/// Every gateway keeps the charge of each batch, so even the smallest must use up some of a quota.
+/// Its record takes about this much on the disks.
+const LEAST_BATCH_BYTES: u64 = 256;
 
 /// How full a user's private space is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,21 +57,67 @@ impl Space {
     }
 }
 
+/// What a batch is charged whose own rows have so many `bytes`.
+pub(crate) fn charge(bytes: u64) -> u64 {
+    bytes.max(LEAST_BATCH_BYTES)
+}
+
+/// What the home rows of `segments` take, if the copies in their margins are as wide.
+pub(crate) fn bytes_without_margins<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
+    let all = Stored::of(segments);
+    all.without_margins(all.bytes)
+}
+
+/// What some segments come to.
+#[derive(Default)]
+struct Stored {
+    bytes: u64,
+    home_rows: u64,
+    margin_rows: u64,
+}
+
+impl Stored {
+    fn of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Self {
+        segments.into_iter().fold(Self::default(), |sum, segment| Self {
+            bytes: sum.bytes + segment.bytes,
+            home_rows: sum.home_rows + u64::from(segment.home_rows),
+            margin_rows: sum.margin_rows + u64::from(segment.margin_rows),
+        })
+    }
+
+    fn without_margins(&self, bytes: u64) -> u64 {
+        share(bytes, self.home_rows, self.home_rows + self.margin_rows)
+    }
+}
+
 impl Catalog {
-    /// The sizes of its batches, which are kept from now on if they were not.
+    /// The charges of its batches, which are kept from now on if they were not.
     pub(crate) fn sizes_mut(&mut self) -> &mut Sizes {
-        let sizes = self.sizes.take().unwrap_or_else(|| {
-            Sizes::beside(self.bytes_shown(), self.rows_shown(self.totals(), self.last_changed()))
-        });
+        let sizes = self.sizes.take().unwrap_or_else(|| self.sizes_by_segments());
         self.sizes.insert(sizes)
+    }
+
+    fn sizes_by_segments(&self) -> Sizes {
+        let (all, mut sizes) = (Stored::of(self.segments.iter()), Sizes::default());
+        for segment in self.segments.iter().filter(|of| !of.has_version_column()) {
+            let batch = segment.versions.oldest;
+            if !self.retracted.contains_key(&batch) {
+                sizes.add(batch, all.without_margins(segment.bytes), segment.home_rows.into());
+            }
+        }
+        let rows = self.rows_shown(self.totals(), self.last_changed());
+        sizes.pool_the_rest(self.counted_bytes().0, rows);
+        sizes
     }
 
     /// How much it can grow without counting for more than the least that any table does.
     pub(crate) fn prepaid_bytes(&self) -> u64 {
-        least_bytes_of_table(self.as_owner().layout).saturating_sub(self.bytes_shown())
+        least_bytes_of_table(self.as_owner().layout).saturating_sub(self.counted_bytes().0)
     }
 
-    fn bytes_shown(&self) -> u64 {
+    /// What its latest version counts for, and what its segments have besides. If no charges are kept,
+    /// the first is an estimate too.
+    fn counted_bytes(&self) -> (u64, u64) {
         let retracted = self.stretches_retracted_by(self.last_changed());
         // The bytes and the rows of the segments that have no retracted rows, and of those that may have some.
         let (mut whole, mut mixed) = ((0, 0), (0, 0));
@@ -79,10 +134,12 @@ impl Catalog {
             *sums = (sums.0 + bytes, sums.1 + rows);
         }
         let shown = self.rows_shown(self.totals(), self.last_changed());
-        match &self.sizes {
-            Some(sizes) => sizes.bytes_shown().clamp(whole.0, whole.0 + mixed.0),
-            None => whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1),
-        }
+        let estimate = whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1);
+        let all = Stored::of(self.segments.iter());
+        let [estimate, least, most, all] =
+            [estimate, whole.0, whole.0 + mixed.0, all.bytes].map(|of| all.without_margins(of));
+        let used = self.sizes.as_ref().map_or(estimate, Sizes::bytes_shown);
+        (used, all - used.clamp(least, most))
     }
 }
 
@@ -94,10 +151,13 @@ pub(crate) fn share(bytes: u64, rows: u64, all_rows: u64) -> u64 {
 impl Owner<'_> {
     /// What it counts for at the latest version, and what only older versions have besides.
     pub fn counted_bytes(&self) -> (u64, u64) {
-        let bytes = self.segments.iter().map(|segment| segment.bytes).sum();
-        let live = self.catalog.map_or(bytes, Catalog::bytes_shown);
-        let least = least_bytes_of_table(self.layout);
-        if self.name.is_some() { (live.max(least), bytes - live) } else { (0, bytes.max(least)) }
+        let (all, least) =
+            (|| bytes_without_margins(self.segments.iter()), least_bytes_of_table(self.layout));
+        if self.name.is_none() {
+            return (0, all().max(least));
+        }
+        let (used, old) = self.catalog.map_or_else(|| (all(), 0), Catalog::counted_bytes);
+        (used.max(least), old)
     }
 }
 

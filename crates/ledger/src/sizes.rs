@@ -1,27 +1,19 @@
-//! How large a private catalog's batches were when they came.
+//! What each batch of a private catalog was charged, which is just what its retraction frees.
 //!
-//! Once batches have been merged, their segments no longer say how much room a retraction frees.
+//! Segments cannot say so, for flushes and merges mix batches and add margins.
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::quota::share;
-use crate::{Leaps, OwnerId, State, Version};
+use crate::{Leaps, Numbers, OwnerId, PackedMap, State, Version};
 
-/// Smaller batches are pooled, so that what a user makes every gateway keep is bounded by their quota.
-const LEAST_LISTED_BYTES: u64 = 16 << 10;
-
-/// Beyond so many, the smaller half are pooled too.
-const MOST_LISTED: usize = 4096;
-
-/// The size of each large batch, and that of all the others together.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The charges of the batches that are not retracted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sizes {
-    /// Neither of these has a batch that is retracted.
-    listed: OrdMap<Version, Size>,
+    listed: PackedMap<Version, Size>,
+    /// The rows that had been merged before any were listed, as before an upgrade or a restore.
     pooled: Size,
-    /// No batch in the pool has more bytes.
-    largest_pooled: u64,
+    listed_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -30,51 +22,40 @@ struct Size {
     rows: u64,
 }
 
-impl Size {
-    fn plus(self, Self { bytes, rows }: Self) -> Self {
-        Self { bytes: self.bytes.saturating_add(bytes), rows: self.rows.saturating_add(rows) }
+impl Numbers for Size {
+    fn numbers(&mut self) -> impl Iterator<Item = &mut u64> {
+        [&mut self.bytes, &mut self.rows].into_iter()
     }
 }
 
 impl Sizes {
-    /// For a catalog that shows so much already, as after an upgrade or a restore.
-    pub(crate) fn beside(bytes: u64, rows: u64) -> Self {
-        Self { listed: OrdMap::new(), pooled: Size { bytes, rows }, largest_pooled: bytes }
-    }
-
+    /// Charges `batch` for some `bytes` and `rows`, besides any that it has been charged for.
     pub(crate) fn add(&mut self, batch: Version, bytes: u64, rows: u64) {
-        if bytes < LEAST_LISTED_BYTES {
-            return self.pool(Size { bytes, rows });
-        }
-        self.listed.insert(batch, Size { bytes, rows });
-        if self.listed.len() > MOST_LISTED {
-            let mut all = Vec::from_iter(std::mem::take(&mut self.listed));
-            all.sort_by_key(|(_, size)| size.bytes);
-            self.listed.extend(all.split_off(MOST_LISTED / 2));
-            all.into_iter().for_each(|(_, size)| self.pool(size));
-        }
+        let known = self.listed.get(&batch).unwrap_or_default();
+        self.listed.insert(batch, Size { bytes: known.bytes + bytes, rows: known.rows + rows });
+        self.listed_bytes += bytes;
     }
 
-    fn pool(&mut self, size: Size) {
-        self.pooled = self.pooled.plus(size);
-        self.largest_pooled = self.largest_pooled.max(size.bytes);
+    /// Pools whatever is not listed, of a catalog that shows so many `bytes` and `rows` in all.
+    pub(crate) fn pool_the_rest(&mut self, bytes: u64, rows: u64) {
+        let listed_rows = self.listed.iter().map(|(_, size)| size.rows).sum();
+        let (bytes, rows) =
+            (bytes.saturating_sub(self.listed_bytes), rows.saturating_sub(listed_rows));
+        self.pooled = Size { bytes, rows };
     }
 
-    /// A pooled batch frees the share of its `rows`, but never more than it can have taken.
+    /// Any of its `rows` that are pooled are taken to be as wide as the others there.
     pub(crate) fn retract(&mut self, batch: Version, rows: u64) {
-        if self.listed.remove(&batch).is_some() {
-            return;
-        }
-        let freed = share(self.pooled.bytes, rows, self.pooled.rows).min(self.largest_pooled);
-        self.pooled = match self.pooled.rows.saturating_sub(rows) {
-            0 => Size::default(),
-            rows => Size { bytes: self.pooled.bytes - freed, rows },
-        };
+        let own = self.listed.remove(&batch).unwrap_or_default();
+        self.listed_bytes -= own.bytes;
+        let pooled_rows = rows.saturating_sub(own.rows).min(self.pooled.rows);
+        self.pooled.bytes -= share(self.pooled.bytes, pooled_rows, self.pooled.rows);
+        self.pooled.rows -= pooled_rows;
     }
 
-    /// The bytes of the batches that are not retracted.
+    /// What they all come to.
     pub(crate) fn bytes_shown(&self) -> u64 {
-        self.listed.values().copied().fold(self.pooled, Size::plus).bytes
+        self.listed_bytes + self.pooled.bytes
     }
 }
 
@@ -90,37 +71,12 @@ impl State {
 
     pub(crate) fn from_checkpointed((mut state, sizes, leaps): Checkpointed) -> Self {
         state.catalogs.leaps = leaps;
-        for (id, sizes) in sizes {
+        for (id, mut sizes) in sizes {
+            sizes.listed_bytes = sizes.listed.iter().map(|(_, size)| size.bytes).sum();
             if let Some(catalog) = state.catalogs.by_creation.get_mut(&id) {
                 catalog.sizes = Some(sizes);
             }
         }
         state
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_largest_batches_stay_listed_and_none_goes_uncounted() {
-        let (mut sizes, count) = (Sizes::beside(0, 0), 3 * MOST_LISTED as u64);
-        sizes.add(Version(0), 1 << 30, 1);
-        (1..=count).for_each(|batch| sizes.add(Version(batch), LEAST_LISTED_BYTES, 1));
-        assert!(sizes.listed.len() <= MOST_LISTED);
-        assert_eq!(sizes.bytes_shown(), (1 << 30) + count * LEAST_LISTED_BYTES);
-        sizes.retract(Version(0), 1);
-        assert_eq!(sizes.bytes_shown(), count * LEAST_LISTED_BYTES);
-    }
-
-    #[test]
-    fn retracting_narrow_batches_does_not_make_wide_ones_count_as_narrow() {
-        let mut sizes = Sizes::beside(0, 0);
-        (0..200).for_each(|batch| sizes.add(Version(batch), 15_000, 600));
-        (1..200).for_each(|batch| sizes.retract(Version(batch), 600));
-        (200..800).for_each(|batch| sizes.add(Version(batch), 15_000, 1));
-        sizes.retract(Version(0), 600);
-        assert_eq!(sizes.bytes_shown(), 600 * 15_000);
     }
 }

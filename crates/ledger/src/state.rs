@@ -123,6 +123,7 @@ impl State {
         part: Option<Part>,
         as_of: Version,
     ) -> Result<()> {
+        self.catalogs.check_remembers(as_of)?;
         self.catalogs.check_not_dropped(name, as_of).map_err(|refusal| {
             let is_remembered = part.is_none() && self.calendar.horizon <= as_of;
             let is_verdict = is_remembered && !self.catalogs.has_taken(name, key, as_of);
@@ -369,6 +370,9 @@ impl State {
     fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {
         if let Change::Retract { catalog, .. } | Change::Drop(catalog) = &change {
             check_not_companion(catalog)?;
+        }
+        if let Change::Retract { .. } | Change::Drop(_) | Change::Rename(..) = &change {
+            self.catalogs.check_remembers(as_of)?;
         }
         let (version, freed) = match change {
             Change::Retract { catalog, key } => {

@@ -5,26 +5,40 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
-use imbl::OrdMap;
-
 use crate::history::Withdrawn;
-use crate::{Version, Versions};
+use crate::{PackedMap, Version, Versions};
 
 /// What is known of each retracted batch, by its version.
-type Retracted = OrdMap<Version, Withdrawn>;
+type Retracted = PackedMap<Version, Withdrawn>;
 
 /// Stretches of versions in which a catalog has only retracted batches. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Stretches(OrdMap<Version, Version>);
+pub struct Stretches(PackedMap<Version, Version>);
 
 impl Stretches {
+    /// Those of some `batches`, which are in order.
+    pub(crate) fn of(batches: impl Iterator<Item = Version>, retracted: &Retracted) -> Self {
+        let mut batches = batches.peekable();
+        let follows =
+            |batch: &Version, other| retracted.get(batch).is_some_and(|of| of.previous == other);
+        let stretch = || {
+            let oldest = batches.next()?;
+            let mut newest = oldest;
+            while let Some(next) = batches.next_if(|next| follows(next, newest)) {
+                newest = next;
+            }
+            Some((oldest, newest))
+        };
+        Self(std::iter::from_fn(stretch).collect())
+    }
+
     /// Those that have any of `versions`, in order.
     pub fn among(&self, versions: Versions) -> Vec<Versions> {
         if self.0.is_empty() {
             return Vec::new();
         }
         let first = self.around(versions.oldest).unwrap_or(versions).oldest;
-        let stretches = self.0.range(first..).map(|(&oldest, &newest)| Versions { oldest, newest });
+        let stretches = self.0.range(first..).map(|(oldest, newest)| Versions { oldest, newest });
         stretches.take_while(|stretch| stretch.oldest <= versions.newest).collect()
     }
 
@@ -35,14 +49,14 @@ impl Stretches {
 
     /// The last that begins no later than `version`.
     pub(crate) fn last_from(&self, version: Version) -> Option<Versions> {
-        self.0.get_prev(&version).map(|(&oldest, &newest)| Versions { oldest, newest })
+        self.0.get_prev(&version).map(|(oldest, newest)| Versions { oldest, newest })
     }
 
     /// Adds `batch`, and joins it to the stretches of the catalog's batches on either side.
     pub(crate) fn add(&mut self, batch: Version, retracted: &Retracted) {
         let previous = |batch: Version| retracted.get(&batch).map(|batch| batch.previous);
         let before = previous(batch).and_then(|previous| self.around(previous));
-        let next = self.0.get_next(&batch).map(|(&oldest, _)| oldest);
+        let next = self.0.range(batch..).next().map(|(oldest, _)| oldest);
         let after = next.filter(|&next| previous(next) == Some(batch));
         let newest = after.and_then(|next| self.0.remove(&next)).unwrap_or(batch);
         self.0.insert(before.map_or(batch, |stretch| stretch.oldest), newest);
@@ -56,7 +70,7 @@ impl Stretches {
             self.0.insert(oldest, own.previous);
         }
         let next = retracted.range((Excluded(batch), Unbounded)).next();
-        if let Some((&next, _)) = next.filter(|_| batch < newest) {
+        if let Some((next, _)) = next.filter(|_| batch < newest) {
             self.0.insert(next, newest);
         }
     }
@@ -80,6 +94,7 @@ mod tests {
             let mut stretches = Stretches::default();
             batches_of(first).rev().for_each(|batch| stretches.add(batch, &retracted));
             let before = stretches.clone();
+            assert_eq!(before, Stretches::of(batches_of(first), &retracted));
             batches_of(later).for_each(|batch| stretches.add(batch, &retracted));
 
             let is_hidden = |&batch: &Version| !stretches.among(Versions::only(batch)).is_empty();

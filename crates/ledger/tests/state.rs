@@ -2,6 +2,11 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+#[path = "state/growth.rs"]
+mod growth;
+#[path = "state/quotas.rs"]
+mod quotas;
+
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -786,37 +791,4 @@ async fn an_entry_that_no_follower_could_read_is_not_appended() {
     Arc::make_mut(layout).schema = Schema::new(vec![Field::new("deep", deep, true)]).into();
     assert!(ledger.propose(&Entry::Commit(commit)).await.is_err());
     assert_eq!(ledger.latest().await.unwrap().position, Position(0));
-}
-
-#[tokio::test]
-async fn a_retraction_frees_its_own_bytes_after_a_merge_and_a_checkpoint() {
-    let (mut cluster, name) = (Cluster::new(), "vera~alerts");
-    let mut old = Vec::new();
-    for (key, rows, mib) in [("narrow", 1_000_000, 10), ("wide", 10, 90)] {
-        let mut commit = Commit { catalog: name.into(), ..cluster.staged(key) };
-        (commit.segments[0].home_rows, commit.segments[0].bytes) = (rows, mib << 20);
-        commit.fingerprint.rows = rows.into();
-        old.push(commit.segments[0].key());
-        cluster.apply(Entry::Commit(commit)).unwrap();
-    }
-    let versions = Versions { oldest: Version(1), newest: Version(2) };
-    let new =
-        vec![Segment { versions, home_rows: 1_000_010, bytes: 100 << 20, ..segment(&[0, 1, 2]) }];
-    let merge = Replacement { owner: OwnerId(1), old, new };
-    cluster.decide(Decision::Replace(Epoch(0), vec![merge])).unwrap();
-
-    let folder = tempfile::tempdir().unwrap();
-    let log = Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap());
-    let ledger = Ledger::new(log.clone());
-    while ledger.known().position < cluster.0.position {
-        ledger.propose(&Entry::Waits(Vec::new())).await.unwrap();
-    }
-    ledger.fold(Checkpoint::of(&cluster.0).unwrap()).await.unwrap();
-    let state = Ledger::new(log).latest().await.unwrap();
-    let left_mib = ["narrow", "wide"].map(|key| {
-        let retraction = Change::Retract { catalog: name.into(), key: key.into() };
-        state.clone().after(&retraction, Version(2)).unwrap().catalogs.space("vera").used_bytes
-            >> 20
-    });
-    assert_eq!(left_mib, [90, 10]);
 }

@@ -223,8 +223,12 @@ impl Gateway {
     }
 
     fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
-        let after = state.after(change, as_of)?;
+        let after = state.clone().after(change, as_of)?;
         match change {
+            Change::Retract { .. } => {
+                let added = keys::retractions(&after) - keys::retractions(&state);
+                self.check_room_for_retractions(&state, added)
+            }
             Change::Rename(_, new) => write::ingest::check_catalog_name(new),
             Change::Drain(_) => after.members.check_racks(self.racks_needed()),
             _ => Ok(()),

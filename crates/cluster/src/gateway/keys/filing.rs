@@ -29,6 +29,13 @@ const PRESSING_PART: usize = 4;
 /// An embedded store that has failed to file tries again after so many entries.
 const ENTRIES_AFTER_A_FAILURE: u64 = 32;
 
+/// A retraction is packed into about a quarter of this. The rest is for writing a checkpoint.
+const BYTES_PER_RETRACTION: usize = 64;
+
+pub(in crate::gateway) fn retractions(state: &State) -> usize {
+    state.catalogs.kept().map(|catalog| catalog.retracted.len()).sum()
+}
+
 fn unfiled_bytes(state: &State) -> usize {
     state.catalogs.kept().map(Catalog::unfiled_bytes).sum()
 }
@@ -86,6 +93,22 @@ impl Gateway {
         metrics::counter!("skyweave_overloads_total").increment(1);
         Err(Error::overloaded(
             "too many records of batches are waiting to be moved to the nodes; try again",
+        ))
+    }
+
+    /// Succeeds if there is room for `count` more retractions. Unlike records, they are never filed.
+    pub(in crate::gateway) fn check_room_for_retractions(
+        &self,
+        state: &State,
+        count: usize,
+    ) -> Result<()> {
+        let most = self.settings.limits.most_record_bytes() / BYTES_PER_RETRACTION;
+        if count == 0 || retractions(state) + count <= most {
+            return Ok(());
+        }
+        Err(invalid!(
+            "all catalogs together may have {most} retracted or replaced batches; give the gateways \
+             more --working-memory, or have a catalog that has many dropped, and its versions expired"
         ))
     }
 

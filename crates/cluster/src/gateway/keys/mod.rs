@@ -18,6 +18,7 @@ use skyweave_ledger::{
     Catalog, Change, Event, Fingerprint, Lookup, OwnerId, Position, Record, State, Totals, Version,
 };
 
+pub(super) use self::filing::retractions;
 use self::probing::Probes;
 use crate::roster::Roster;
 
@@ -113,8 +114,7 @@ impl Keys {
         let _lease = self.roster.lease(state);
         let hashes = keys.iter().map(|key| Record::hash_of_key(key)).collect();
         let versions = self.probe(state, catalog, hashes).await?;
-        let successors = versions.iter().filter_map(|of| catalog.retracted.get(of)).copied();
-        let successors = successors.collect();
+        let successors = versions.iter().filter_map(|of| catalog.retracted.get(of)).collect();
         self.records_of(state, catalog, versions, successors).await
     }
 

@@ -223,7 +223,7 @@ impl Gateway {
         let catalog = state.catalogs.at(name, version)?;
         let own = batch_in(catalog, key)?.version;
         if query.join.is_none() {
-            let retraction = catalog.retracted.get(&own).copied();
+            let retraction = catalog.retracted.get(&own);
             let version = version_to_search(&state, key, (own, retraction), query.at)?;
             return Ok((self.keys.recall_totals(state, version).await?, version));
         }

@@ -109,6 +109,11 @@ impl Gateway {
             let batch = (&commit.catalog[..], &commit.key[..], &commit.replaces[..]);
             let state = self.keys.recall_batch(state, batch).await?;
             let fit = fit_in(&state, commit, seen, may_evolve)?;
+            if !commit.replaces.is_empty()
+                && state.catalogs.earlier(batch.0, batch.1, commit.part)?.is_none()
+            {
+                self.check_room_for_retractions(&state, commit.replaces.len())?;
+            }
             self.check_matches_of(commit, &state).await.map(|()| fit)
         };
         // A stale state may not refuse a batch.

@@ -1,0 +1,63 @@
+//! The names of what has been dropped or given up are forgotten in the end, and no attempt gains by it.
+
+use super::*;
+
+const MANY: usize = 40_000;
+
+impl Cluster {
+    /// Begins a load, and ends it by a drop or a retraction.
+    fn come_and_go(&mut self, catalog: &str, key: &str, is_dropped: bool) -> Entry {
+        let part = Some(Part { index: 0, count: 2 });
+        let (catalog, segments) = (catalog.to_owned(), Vec::new());
+        let commit = Commit { catalog: catalog.clone(), part, segments, ..self.staged(key) };
+        self.apply(Entry::Commit(commit)).unwrap();
+        let end = match is_dropped {
+            true => Change::Drop(catalog),
+            false => Change::Retract { catalog, key: key.into() },
+        };
+        let end = Entry::Change(end, self.0.version());
+        self.apply(end.clone()).unwrap();
+        end
+    }
+}
+
+#[test]
+fn old_names_and_keys_are_forgotten_and_attempts_from_before_their_end_stay_void() {
+    for is_dropped in [true, false] {
+        let mut cluster = Cluster::new();
+        let lingering = Entry::Commit(cluster.staged("forgotten"));
+        let end = cluster.come_and_go("stars", "forgotten", is_dropped);
+        let remembers = |cluster: &Cluster| {
+            let checkpoint = Checkpoint::of(&cluster.0).unwrap().state;
+            checkpoint.windows(5).any(|bytes| bytes == b"stars")
+        };
+        assert!(remembers(&cluster));
+        let mut recent = cluster.staged("recent");
+        for number in 0..MANY {
+            if number == MANY - 10_000 {
+                recent = cluster.staged("recent");
+            }
+            cluster.come_and_go(&format!("scratch{number}"), "load", is_dropped);
+        }
+        assert!(!remembers(&cluster));
+        cluster.0 = postcard::from_bytes(&postcard::to_stdvec(&cluster.0).unwrap()).unwrap();
+        assert!(cluster.apply(lingering).is_err_and(|refusal| refusal.is_overtaken()));
+        assert!(cluster.apply(end).is_err_and(|refusal| refusal.is_overtaken()));
+        cluster.apply(Entry::Commit(recent)).unwrap();
+    }
+}
+
+#[test]
+fn the_entries_of_a_release_forget_nothing() {
+    let mut cluster = Cluster::new();
+    let lingering = Entry::Commit(cluster.staged("late"));
+    let mut apply_old = |entry: Entry| cluster.apply(Entry::OfFormat11(entry.into())).unwrap();
+    let (part, mut as_of) = (Some(Part { index: 0, count: 2 }), Version(0));
+    let like = Commit { part, segments: Vec::new(), ..Cluster::new().staged("load") };
+    for catalog in (0..MANY).map(|number| format!("scratch{number}")) {
+        as_of =
+            apply_old(Entry::Commit(Commit { catalog: catalog.clone(), as_of, ..like.clone() }));
+        as_of = apply_old(Entry::Change(Change::Drop(catalog), as_of));
+    }
+    apply_old(lingering);
+}
