@@ -1,8 +1,13 @@
-//! A server's own options: its file, its folder and where it may listen.
+//! A server's own options: its file, its folder and where it may listen. And when it must not go on.
 
 use std::fs;
 
-use crate::{SMALL, Site, run, text};
+use skyweave_launcher::ledger_member::connect;
+use skyweave_ledger::{Decision, Entry, Ledger, Log, NodeId};
+use skyweave_security::GatewaySecrets;
+use tokio::runtime::Runtime;
+
+use crate::{SMALL, Site, command_line, eventually, processes, run, text};
 
 #[test]
 fn a_gateway_listens_beyond_loopback_on_neither_port_without_tls() {
@@ -52,4 +57,31 @@ fn a_flag_beats_the_variable_of_the_other_kind_and_help_shows_no_secret() {
     assert!(beside_store(&format!("catalogs --url {url}")).out.contains("optical"));
     assert!(beside_store("catalogs").errors.contains("choose with --store or --url"));
     assert!(!site.succeed("catalogs --help").out.contains(text(&site.cluster, "token")));
+}
+
+#[test]
+fn a_gateway_whose_follower_has_panicked_exits() {
+    let mut site = Site::new();
+    site.up(SMALL);
+    let in_role = |role| processes(&site.cluster).iter().filter(move |of| of["role"] == role);
+    let members = Vec::from_iter(in_role("ledger").map(|of| text(of, "address").to_owned()));
+    let gateways = Vec::from_iter(in_role("gateway"));
+    assert!(!gateways.is_empty() && gateways.iter().all(|of| !command_line(of).is_empty()));
+    Runtime::new().unwrap().block_on(async {
+        let secrets = GatewaySecrets::load(&site.path("c/secrets")).unwrap();
+        let log = std::sync::Arc::new(connect(&members, &secrets.ledger()).unwrap());
+        let term = Ledger::new(log.clone()).latest().await.unwrap().term.number;
+        // No steward would release a node that has never joined, so no follower allows for that.
+        // Only the present steward's word counts, and the office may just be changing hands.
+        for term in term..term + 3 {
+            let release = Entry::Decide(term, Decision::Release(NodeId(999)));
+            log.append(release.encode().unwrap()).await.unwrap();
+        }
+    });
+    for gateway in gateways {
+        eventually(|| command_line(gateway).is_empty());
+        let log = fs::read_to_string(site.path(&format!("c/logs/{}.log", text(gateway, "name"))))
+            .unwrap();
+        assert!(log.contains("panicked") && log.contains("the index is 999"), "{log}");
+    }
 }
