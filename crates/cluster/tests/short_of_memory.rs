@@ -28,4 +28,14 @@ async fn no_back_up_begins_until_there_is_memory_for_it() {
     assert!(begin().await.is_err_and(|refusal| refusal.is_overload()));
     budget::set(budget::USUAL_BYTES);
     assert_eq!(begin().await.unwrap().contents.rows(), 1);
+
+    // There is room for one more byte, and a back-up that has begun has yet to make its copies.
+    budget::set(0);
+    budget::set(budget::excess_bytes() + 1);
+    let mut first = begin().await.unwrap();
+    assert!(begin().await.is_err_and(|refusal| refusal.is_overload()));
+    assert!(first.segments.next().await.is_none());
+    let second = begin().await.unwrap();
+    drop(second);
+    assert!(begin().await.is_ok());
 }

@@ -23,6 +23,8 @@ pub struct Ledger {
     /// What became of the latest entries.
     verdicts: Mutex<BTreeMap<Position, Result<Version>>>,
     growth: Mutex<Growth>,
+    /// The newest checkpoint that anybody has stored, and the bytes of the entries read since that was heard of.
+    unfolded: Mutex<(Position, usize)>,
 }
 
 /// The size of the last checkpoint that this process read or wrote, and of the entries since.
@@ -35,8 +37,8 @@ struct Growth {
 impl Ledger {
     /// Starts to follow `log` from its newest checkpoint.
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (state, reading, verdicts, growth) = Default::default();
-        Self { log, state, reading, verdicts, growth }
+        let (state, reading, verdicts, growth, unfolded) = Default::default();
+        Self { log, state, reading, verdicts, growth, unfolded }
     }
 
     /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
@@ -103,6 +105,24 @@ impl Ledger {
         (growth.entry_bytes > growth.checkpoint_bytes.max(least_bytes)).then(|| self.known())
     }
 
+    /// About how much the log's members hold in memory that a checkpoint would let go, whoever stored the last.
+    pub fn unfolded_bytes(&self) -> usize {
+        self.count_unfolded(Position(0), 0)
+    }
+
+    /// The same, after an entry of so many `bytes` has been read at `position`.
+    fn count_unfolded(&self, position: Position, bytes: usize) -> usize {
+        let Some(folded) = self.log.in_memory_after() else { return 0 };
+        let mut unfolded = self.unfolded.lock();
+        if folded > unfolded.0 {
+            *unfolded = (folded, 0);
+        }
+        if position > unfolded.0 {
+            unfolded.1 += bytes;
+        }
+        unfolded.1
+    }
+
     /// Stores a checkpoint, which lets the entries before it go.
     pub async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
         let checkpoint_bytes = checkpoint.state.len();
@@ -141,6 +161,7 @@ impl Ledger {
             let entry = Entry::decode(position, bytes)?;
             let verdict = state.apply(position, entry);
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
+            self.count_unfolded(position, bytes.len() + BYTES_PER_ENTRY);
             let mut verdicts = self.verdicts.lock();
             verdicts.insert(position, verdict);
             if verdicts.len() > MOST_VERDICTS {

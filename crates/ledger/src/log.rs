@@ -52,6 +52,11 @@ pub trait Log: Send + Sync {
     /// The entries since the checkpoint before it are kept, for followers that are a little behind.
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()>;
 
+    /// The position of the newest checkpoint that has been heard of, if this log keeps the later entries in memory.
+    fn in_memory_after(&self) -> Option<Position> {
+        None
+    }
+
     /// Those of the machines that should have a copy of the log which are not serving it just now.
     async fn absent_members(&self) -> Vec<String>;
 

@@ -43,6 +43,10 @@ impl Log for ReplicatedLog {
         self.0.fold(position.0, state).await.map_err(Error::Unavailable)
     }
 
+    fn in_memory_after(&self) -> Option<Position> {
+        Some(Position(self.0.checkpoint_position()))
+    }
+
     async fn absent_members(&self) -> Vec<String> {
         self.0.absent_members().await
     }

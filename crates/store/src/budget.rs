@@ -6,11 +6,14 @@
 //!
 //! The kernel goes by what is resident, which includes freed memory that the allocator still has, and
 //! the stacks of threads. So the budget shrinks by that much. A machine may have other servers on it,
-//! so the budget also shrinks to what that machine has left.
+//! so the budget also shrinks to what that machine has left, or its container if that is less.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::read_to_string;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::container;
 
 /// The memory of the machines that the default settings suit.
 pub const USUAL_BYTES: usize = 4 << 30;
@@ -38,6 +41,8 @@ static ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// What the machine had left at the last look, which includes the kernel's cache of files.
 static LEFT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
+static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
 /// What is held, spread over counters by address, so that threads seldom meet at one.
 static HELD: [Counter; 32] = [const { Counter(AtomicUsize::new(0)) }; 32];
 
@@ -61,6 +66,7 @@ pub fn look_at_the_machine() {
     if let Some(own) = bytes("/proc/self/status", "RssAnon:")
         && let Some(left) = bytes("/proc/meminfo", "MemAvailable:")
     {
+        let left = left.min(container::left_bytes(Path::new("/")).unwrap_or(left));
         LEFT_BYTES.store(left, Relaxed);
         ROOM_BYTES.store(room_bytes(BUDGET_BYTES.load(Relaxed), held_bytes(), own, left), Relaxed);
     }
@@ -97,6 +103,23 @@ pub fn is_tight() -> bool {
 /// Whether queries and loads must take no more.
 pub fn is_short() -> bool {
     excess_bytes() > 0
+}
+
+/// Memory that is about to be allocated, and so is not counted yet. It is set aside until this is dropped.
+pub struct Reservation(usize);
+
+impl Reservation {
+    /// Sets `bytes` aside, unless the process would be short once the other reservations were used.
+    pub fn unless_short(bytes: usize) -> Option<Self> {
+        let (others, own) = (RESERVED_BYTES.fetch_add(bytes, Relaxed), Self(bytes));
+        (beyond(KEPT_FROM_QUERIES_BYTES + others) == 0).then_some(own)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        RESERVED_BYTES.fetch_sub(self.0, Relaxed);
+    }
 }
 
 /// Whether visits must take no more either.

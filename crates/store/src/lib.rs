@@ -11,6 +11,7 @@ mod bus_error;
 pub mod byte_locks;
 mod codec;
 mod column;
+mod container;
 mod disk;
 mod distrust;
 mod earlier;

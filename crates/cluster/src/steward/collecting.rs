@@ -225,7 +225,10 @@ impl Steward {
 
     /// Folds the log if that is due, and gives the size of its checkpoint.
     pub(super) async fn fold(&self) -> Result<Option<usize>> {
-        match self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes) {
+        let ledger = &self.roster.ledger;
+        let is_long = ledger.unfolded_bytes() > self.upkeep.most_unfolded_bytes / 2;
+        let due = ledger.due_for_folding(self.upkeep.least_fold_bytes);
+        match due.or_else(|| is_long.then(|| ledger.known())) {
             Some(state) => self.fold_if_under(state, usize::MAX).await,
             None => Ok(None),
         }

@@ -69,6 +69,9 @@ pub struct Upkeep {
     pub traffic_per_cell: u64,
     /// The log is not folded into a checkpoint until its entries come to this many bytes.
     pub least_fold_bytes: usize,
+    /// Batches are refused while the members hold more entries than this. At half of it, the log is
+    /// folded however large its checkpoints are.
+    pub most_unfolded_bytes: usize,
     /// How many small segments may wait to be merged. One catalog may have half of them. Each node,
     /// up to 400, adds a hundredth to this.
     pub most_unmerged: usize,
@@ -97,6 +100,7 @@ impl Default for Upkeep {
             // About a quarter of what one slow core can join.
             traffic_per_cell: 10_000_000,
             least_fold_bytes: 1 << 20,
+            most_unfolded_bytes: 512 << 20,
             most_unmerged: 200_000,
             most_scattered: 400_000,
             flush_after: Duration::from_secs(5),

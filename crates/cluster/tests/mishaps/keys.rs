@@ -315,3 +315,33 @@ async fn batches_are_refused_while_too_many_records_wait_to_be_filed() {
     assert_eq!((send(stored).await, send(0).await), (Ok(()), Ok(())));
     assert_eq!(site.state().await.version(), Version(stored + 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn retractions_stop_at_their_limit_until_a_catalog_has_gone() {
+    let site = Site::of(1, |settings| settings.limits.record_bytes = 6400);
+    tokio::spawn(site.gateway().keep_watch());
+    let replace = async |number: u64| {
+        let replaces = Vec::from_iter(number.checked_sub(1).map(|old| old.to_string()));
+        sleep(Duration::from_secs(2)).await;
+        let ingest = Ingest { replaces, ..Ingest::new("stars", number.to_string()) };
+        send(&site, ingest, rows(0)).await.map(drop)
+    };
+    let change =
+        async |change| site.gateway().change(change, site.state().await.version().into()).await;
+    let retract = |catalog: &str, key: &str| {
+        change(Change::Retract { catalog: catalog.into(), key: key.into() })
+    };
+    for number in 0..=100 {
+        replace(number).await.unwrap();
+    }
+    send(&site, Ingest::new("other", "first"), rows(0)).await.unwrap();
+    for refusal in [replace(101).await.unwrap_err(), retract("other", "first").await.unwrap_err()] {
+        assert!(
+            matches!(&refusal, Error::InvalidInput(why) if why.contains("may have 100")),
+            "{refusal}"
+        );
+    }
+    assert_eq!((replace(100).await, retract("stars", "0").await), (Ok(()), Ok(Version(2))));
+    change(Change::Expire(change(Change::Drop("stars".into())).await.unwrap())).await.unwrap();
+    retract("other", "first").await.unwrap();
+}

@@ -62,6 +62,7 @@ struct UnreliableLog {
     /// A node that is doubted just before every commit.
     unsteady: OnceLock<NodeId>,
     is_out_of_reach: AtomicBool,
+    folded: Mutex<Position>,
 }
 
 #[async_trait]
@@ -120,7 +121,12 @@ impl Log for UnreliableLog {
     }
 
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
-        self.log.fold(checkpoint).await
+        let position = checkpoint.position;
+        self.log.fold(checkpoint).await.inspect(|()| *self.folded.lock() = position)
+    }
+
+    fn in_memory_after(&self) -> Option<Position> {
+        Some(*self.folded.lock())
     }
 
     async fn absent_members(&self) -> Vec<String> {
@@ -187,9 +193,15 @@ impl Site {
         };
         let log = EmbeddedLog::open(&folder.path().join("ledger")).unwrap();
         let takes_merges = watch::Sender::new(true);
-        let (next_mishap, unsteady, is_out_of_reach) = Default::default();
-        let log =
-            Arc::new(UnreliableLog { log, next_mishap, takes_merges, unsteady, is_out_of_reach });
+        let (next_mishap, unsteady, is_out_of_reach, folded) = Default::default();
+        let log = Arc::new(UnreliableLog {
+            log,
+            next_mishap,
+            takes_merges,
+            unsteady,
+            is_out_of_reach,
+            folded,
+        });
         let ledger = Ledger::new(log.clone());
         adjust(&mut settings);
         let gateway =

@@ -114,3 +114,19 @@ async fn only_a_crowded_cell_is_merged_without_rests_and_beside_a_silent_replica
         watch.abort();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn batches_are_refused_while_nobody_folds_the_log_and_taken_once_another_gateway_has() {
+    let site = Site::of(1, |settings| settings.upkeep.most_unfolded_bytes = 20_000);
+    let (mut stored, mut refusal) = (0, None);
+    while stored < 100 && refusal.is_none() {
+        refusal = site.ingest(&stored.to_string(), stars()).await.err();
+        stored += u64::from(refusal.is_none());
+    }
+    assert!(refusal.is_some_and(|refusal| refusal.is_overload()) && stored > 10, "{stored}");
+    assert_eq!(site.read("stars").await, Ok(stored * ROWS));
+    assert!(site.ingest("0", stars()).await.is_ok(), "a repeat is owed its receipt");
+    tokio::spawn(site.another_gateway().keep_watch());
+    sleep(Duration::from_secs(30)).await;
+    site.ingest("next", stars()).await.unwrap();
+}

@@ -83,6 +83,7 @@ pub struct Client {
     /// The newest entry that it has heard of, and when a member last told it of the newest.
     seen: Mutex<Option<(Seen, Instant)>>,
     window: Mutex<Window>,
+    checkpoint_position: AtomicU64,
     pins_sent: AtomicU64,
     /// The last pin to succeed: its number among those sent, its answer and the checkpoint's position.
     last_pin: tokio::sync::Mutex<(u64, u64, u64)>,
@@ -104,6 +105,7 @@ impl Client {
             unanswered_since: Mutex::default(),
             seen: Mutex::default(),
             window: Mutex::default(),
+            checkpoint_position: AtomicU64::default(),
             pins_sent: AtomicU64::default(),
             last_pin: tokio::sync::Mutex::default(),
             last_search: Mutex::default(),
@@ -197,6 +199,11 @@ impl Client {
         }
         let published = self.propose(Content::Checkpoint { position, pieces }, rest).await;
         published.map(drop).map_err(AppendError::reason)
+    }
+
+    /// The position of the newest checkpoint that it has heard of, or 0.
+    pub fn checkpoint_position(&self) -> u64 {
+        self.checkpoint_position.load(SeqCst)
     }
 
     /// The pieces of a value, and the rest, which goes with the slot that names them.
@@ -311,6 +318,7 @@ impl Client {
     }
 
     fn hear(&self, wanted: Wanted, news: &mut News) {
+        self.checkpoint_position.fetch_max(news.checkpoint_position, SeqCst);
         let mut seen = self.seen.lock();
         let newest = seen.map(|(old, _)| old).filter(|old| old.head > news.seen.head);
         *seen = Some((newest.unwrap_or(news.seen), Instant::now()));

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures::future::join_all;
-use skyweave_ledger::{Log, Position, Stretch, WriteError};
+use skyweave_ledger::{Checkpoint, Entry, Ledger, Log, Position, Stretch, WriteError};
 
 use crate::checkpoint_at;
 use crate::members::Members;
@@ -136,4 +136,24 @@ async fn a_fold_that_halts_at_any_step_harms_nothing_and_leaves_nothing() {
             break;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_knows_how_much_is_unfolded_whoever_has_folded() {
+    let members = Members::start(1).await;
+    let [writer, follower, late] = [(); 3].map(|()| Ledger::new(members.log().0));
+    let append = async |count| {
+        for _ in 0..count {
+            writer.propose(&Entry::Waits(Vec::new())).await.unwrap();
+        }
+        follower.latest().await.unwrap();
+        follower.unfolded_bytes()
+    };
+    let one = append(1).await;
+    late.latest().await.unwrap();
+    assert!(one > 0 && append(9).await == 10 * one);
+    writer.fold(Checkpoint::of(&writer.known()).unwrap()).await.unwrap();
+    assert_eq!(append(2).await, 2 * one);
+    late.latest().await.unwrap();
+    assert_eq!(late.unfolded_bytes(), 2 * one);
 }

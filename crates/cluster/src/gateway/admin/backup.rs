@@ -4,19 +4,29 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Holders, Layout, Members, Placement, Segment, Version};
+use skyweave_ledger::{Catalog, Holders, Layout, Members, Placement, Segment, State, Version};
 use skyweave_protocol::Shipment;
-use skyweave_store::{SegmentId, budget};
+use skyweave_store::SegmentId;
+use skyweave_store::budget::Reservation;
 
 use crate::gateway::Gateway;
+use crate::gateway::keys::{BYTES_PER_RETRACTION, retractions};
 use crate::gateway::stalls::LapsingLease;
 use crate::peers::read_from;
 use crate::workers::start;
 
 /// No more segments than this wait in memory, however slow the caller is.
 pub(in crate::gateway) const READS_AT_ONCE: usize = 8;
+
+/// What a back-up's copies of one segment's description take, in two lists and as text.
+const BYTES_PER_SEGMENT: usize = 1 << 10;
+
+fn bytes_to_describe(state: &State) -> usize {
+    let lists = |of: &Catalog| of.segments.iter().count() * BYTES_PER_SEGMENT + of.unfiled_bytes();
+    state.catalogs.kept().map(lists).sum::<usize>() + retractions(state) * BYTES_PER_RETRACTION
+}
 
 /// The `rows` of `segment` with the lasting ids of their objects, for other tools read back-ups too.
 fn with_object_ids(segment: &Segment, rows: RecordBatch) -> Result<RecordBatch> {
@@ -46,12 +56,12 @@ impl Gateway {
     ) -> Result<Shipment> {
         let state = self.latest().await?;
         // Each back-up makes its own copies of the lists of segments, and of the latest records.
-        if budget::is_short() {
+        let Some(reservation) = Reservation::unless_short(bytes_to_describe(&state)) else {
             metrics::counter!("skyweave_overloads_total").increment(1);
             return Err(Error::overloaded(
                 "the gateway is too short of memory to begin a back-up; try again",
             ));
-        }
+        };
         // A client may spend hours checking the files that it has, so a silent one is not ended. It
         // only loses its lease. What it asks for after that is either still there, or an error.
         let lease = LapsingLease::new(self.roster.lease(&state), self.settings.limits.idle);
@@ -77,12 +87,17 @@ impl Gateway {
                 Ok((id, with_object_ids(&segment, rows.map_err(unread)?)?))
             })
         };
+        // The contents have been written out by the time that the first segment is asked for.
+        let wanted = stream::once(async move {
+            drop(reservation);
+            wanted
+        });
         Ok(Shipment {
             contents: contents
                 .map_segments(|_, of| Segment { holders: Holders::new(), ..of.clone() }),
             leaps,
             mark,
-            segments: wanted.map_ok(read).try_buffer_unordered(READS_AT_ONCE).boxed(),
+            segments: wanted.flatten().map_ok(read).try_buffer_unordered(READS_AT_ONCE).boxed(),
         })
     }
 

@@ -30,7 +30,7 @@ const PRESSING_PART: usize = 4;
 const ENTRIES_AFTER_A_FAILURE: u64 = 32;
 
 /// A retraction is packed into about a quarter of this. The rest is for writing a checkpoint.
-const BYTES_PER_RETRACTION: usize = 64;
+pub(in crate::gateway) const BYTES_PER_RETRACTION: usize = 64;
 
 pub(in crate::gateway) fn retractions(state: &State) -> usize {
     state.catalogs.kept().map(|catalog| catalog.retracted.len()).sum()

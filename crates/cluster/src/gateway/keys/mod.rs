@@ -18,7 +18,7 @@ use skyweave_ledger::{
     Catalog, Change, Event, Fingerprint, Lookup, OwnerId, Position, Record, State, Totals, Version,
 };
 
-pub(super) use self::filing::retractions;
+pub(super) use self::filing::{BYTES_PER_RETRACTION, retractions};
 use self::probing::Probes;
 use crate::roster::Roster;
 

@@ -161,6 +161,17 @@ impl Gateway {
         }
     }
 
+    /// Only batches wait for a checkpoint, for it may take any other entry to get a steward to make one.
+    fn check_room_in_the_log(&self) -> Result<()> {
+        if self.roster.ledger.unfolded_bytes() <= self.settings.upkeep.most_unfolded_bytes {
+            return Ok(());
+        }
+        metrics::counter!("skyweave_overloads_total").increment(1);
+        Err(Error::overloaded(
+            "the ledger's members are full until the steward has made a checkpoint; try again",
+        ))
+    }
+
     /// Proposes an entry that names what was staged, and so settles the staging's fate. If it is
     /// void because too few of its copies still count, they are renewed and it is proposed again.
     pub(in crate::gateway) async fn publish(
@@ -171,6 +182,7 @@ impl Gateway {
         let commits = commits_in(&entry);
         let reserve = || {
             if !commits.is_empty() {
+                self.check_room_in_the_log()?;
                 self.check_room_for_record()?;
             }
             commits.iter().map(|commit| self.room_for_heading(commit)).collect()
