@@ -23,6 +23,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
+- [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
+- [A store that two processes keep open frees nothing](bug-shared_store_frees_nothing.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
@@ -650,6 +652,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
 - [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
 - [A quota that had been raised still refused a batch](bug-raised_quota_still_refuses.md)
+- [The budget of memory overlooked a container's limit, and back-ups that began together](bug-budget_overlooks_containers_and_back_ups.md)
+- [A member's log grew for as long as nobody made a checkpoint](bug-members_log_grows_while_nobody_folds.md)
+- [What a batch was charged, what it counted for and what its retraction freed all differed](bug-margins_of_small_batches_pass_the_quota.md)
+- [Retractions and dropped names stayed in every gateway's memory without a limit](bug-retractions_grow_for_ever.md)
 - [Three more decisions were made on a stale state](bug-three_more_decisions_on_a_stale_state.md)
 - [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
 - [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
@@ -955,6 +961,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Fixes that had no test](0672-fixes-that-had-no-test.md)
 - [Thorough sweeps remove the last bytes of retracted rows](0630-thorough-sweeps.md)
 - [The latest state as a type](0640-the-latest-state-as-a-type.md)
+- [What the ledger keeps of what has gone](0641-what-the-ledger-keeps-of-what-has-gone.md)
+- [One charge for a batch](0642-one-charge-for-a-batch.md)
 - [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
 - [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)
 - [Settling the manual's contradictions](0680-settling-the-manuals-contradictions.md)

@@ -1,15 +1,16 @@
-# Retractions stay in every gateway's memory for ever
-
-**This is open.** It has not been fixed yet.
+# Retractions and dropped names stayed in every gateway's memory without a limit
 
 **Found by** a developer, who [listed what grows with age](0213-what-grows-with-age.md). An independent tester of healing measured it.
 
-**How it shows.** After 30,000 replacements whose old versions have all expired, a new gateway has allocated about 150 bytes more for each.
+**How it showed.** After 30,000 replacements whose old versions had all expired, a new gateway had allocated about 150 bytes more for each. Every name that was ever dropped stayed too, and so did the key of every load that was given up.
 
-**Cause.** `expire` trims neither `retracted` nor `withdrawn`, in `ledger/src/catalog.rs`.
+**Cause.** A retraction was an item in each of five maps, and nothing trimmed those or the two lists of names.
 
-**Test.** [`retractions_grow_for_ever.py`](../tests/known_issues/retractions_grow_for_ever.py), which is expected to fail.
+**Fix.** An earlier attempt stopped at the finding that none of this can simply be trimmed. [The decision](0641-what-the-ledger-keeps-of-what-has-gone.md) has the options.
+- A retraction is now packed into about 14 bytes, and a cluster has a stated limit of 16 million. They are still kept for their catalog's life.
+- Only the latest 16,384 to 32,768 dropped names are kept, and as many keys of loads. An attempt from before the newest that has been forgotten is void.
 
-**What a fix needs.** They cannot simply be trimmed. A batch that is sent again must be told that it was retracted, and at which version, for as long as its catalog lives, and only `retracted` knows that.
-It would have to move into a third kind of key file, since a batch's record is filed before its retraction comes. The digests, the counts of rows and the comparison of back-ups are made from it too.
-A dropped name is kept so that no late attempt can bring its catalog back, and an attempt has no limit on its age.
+**Test.** `crates/ledger/tests/memory.rs` measured 184 bytes for each retraction before the fix, and 14 after. `crates/ledger/tests/state/growth.rs` has the names, and `retractions_stop_at_their_limit_until_a_catalog_has_gone`, in `crates/cluster/tests/mishaps/keys.rs`, the limit.
+
+**Cost.** No format changes. To look up a retraction reads up to 128 packed items, and to make one rewrites four such blocks. A query or a digest at an old version pays that for each later retraction. A catalog with no retractions pays nothing.
+A call that outlasts 16,384 drops is sent again, and may be left in doubt if its answer was lost too.

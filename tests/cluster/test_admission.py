@@ -117,6 +117,28 @@ def test_a_batch_that_does_not_fit_is_denied_until_the_quota_is_raised(sender):
     sender.send(table)
 
 
+@pytest.mark.parametrize("sender", [of for of in ROUTES if of != "embedded"], indirect=True)
+def test_a_batch_is_charged_for_its_own_rows_and_its_retraction_frees_just_that(sender):
+    def send_to_a_corner(size):
+        """Four cells meet there, so each row is in three margins."""
+        cutouts = [os.urandom(size // sender.count) for _ in range(sender.count)]
+        offsets = np.linspace(0, 1e-5, sender.count)
+        before = shown_bytes()
+        receipt = sender.send(sender.rows(ra=45 + offsets, dec=offsets, cutout=cutouts))
+        return receipt.key, shown_bytes() - before
+
+    def shown_bytes():
+        return next(of.bytes for of in sender.sky.catalogs() if of.name == sender.catalog)
+
+    send_to_a_corner(5 * MIB)
+    sizes = 600_000, 6000
+    for size, (key, charged) in zip(sizes, list(map(send_to_a_corner, sizes)), strict=True):
+        assert size <= charged < size + 120 * sender.count
+        before = shown_bytes()
+        sender.sky.retract(sender.catalog, key)
+        assert before - shown_bytes() == charged
+
+
 def test_retracting_wide_rows_frees_their_room(cluster):
     def rows(count, width):
         place = {"ra": np.linspace(1, 2, count), "dec": np.zeros(count)}

@@ -23,9 +23,7 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
-    "margins_of_small_batches_pass_the_quota",
     "count_distinct_of_a_large_join_is_refused",
-    "retractions_grow_for_ever",
 }
 
 

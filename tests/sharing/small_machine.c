@@ -2,6 +2,8 @@
  *
  * The file that $SMALL_MACHINE names has the machine's memory in KiB, and then the ids of the
  * processes that share it.
+ *
+ * If there is a folder of that name with ".root" added, it has the files of their control group.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -40,6 +42,11 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     int mode = va_arg(rest, int);
     va_end(rest);
+    char moved[4096];
+    if (strstr(path, "/cgroup")) {
+        int end = snprintf(moved, sizeof moved, "%s.root", getenv("SMALL_MACHINE"));
+        if (!access(moved, F_OK)) snprintf(moved + end, sizeof moved - end, "%s", path), path = moved;
+    }
     FILE *machine = strcmp(path, "/proc/meminfo") ? NULL : fopen(getenv("SMALL_MACHINE"), "re");
     if (machine) return describe(machine);
     return ((__typeof__(&open64))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);

@@ -4,10 +4,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
-from tests.local_cluster import Cluster, is_alive
-from tests.sharing.crowd import crowded, own_mib, preloadable
+from tests.local_cluster import Cluster, eventually, is_alive
+from tests.sharing.crowd import are_nodes_idle, crowded, own_mib, preloadable
+from tests.sharing.test_budget import ONE_NODE
 from tests.sharing.test_every_entrance import STARS, USERS, Caller, is_served, stock
 
 SMALL = "--gateways=1", "--nodes=1", "--accept-weaker-promise", "--tls"
@@ -54,3 +56,26 @@ def test_servers_still_work_beside_a_program_that_has_taken_everything(tmp_path,
         receipt = sky.ingest("night", STARS, match="sky", radius=0.001)
         assert len(receipt.matches["sky"]) == len(STARS)
         assert len(sky.match("night", "sky", 0.001).to_arrow()) == len(STARS)
+
+
+def test_a_server_heeds_its_containers_limit(tmp_path, put_on_machine):
+    put_on_machine([], 64 << 10)
+    group, own = tmp_path / "machine.root/sys/fs/cgroup", tmp_path / "machine.root/proc/self"
+    for folder in group, own:
+        folder.mkdir(parents=True)
+    (own / "cgroup").write_text("0::/\n")
+    for name, text in {"max": 64 << 30, "current": 1 << 30, "stat": "active_file 0"}.items():
+        (group / f"memory.{name}").write_text(f"{text}\n")
+    places, image = 40 + np.arange(300) / 1e6, np.random.default_rng(0).bytes(100_000)
+    union = " UNION ALL ".join(["SELECT * FROM cutouts"] * 30)
+    with Cluster(tmp_path / "cluster", *ONE_NODE) as cluster, cluster.connect() as sky:
+        sky.ingest(
+            "cutouts", {"id": range(300), "ra": places, "dec": places, "image": [image] * 300}
+        )
+        reader = cluster.connect("reader").sql(union).batches(timeout=300)
+        next(reader)
+        eventually(lambda: are_nodes_idle(cluster))
+        assert len(sky.queries()) == 1
+        (group / "memory.max").write_text(f"{1 << 30}\n")
+        eventually(lambda: not sky.queries())
+        assert sky.search("cutouts").count(timeout=60) == 300
