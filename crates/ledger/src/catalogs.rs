@@ -113,8 +113,10 @@ impl Catalogs {
 
     /// The last version, up to `version`, that retracted a batch or dropped a catalog, or else 0.
     pub fn last_removal_by(&self, version: Version) -> Version {
-        let retractions = self.kept().flat_map(|catalog| catalog.retracted.values());
-        let removals = retractions.chain(self.last_dropped.values()).copied();
+        let retractions = self.kept().flat_map(|catalog| catalog.retracted.iter());
+        let drops = self.last_dropped.iter().map(|(_, at)| at);
+        let removals = retractions.map(|(_, at)| at).chain(drops);
+        let removals = removals.chain([self.last_dropped.forgotten_through()]);
         removals.filter(|&at| at <= version).max().unwrap_or_default()
     }
 
