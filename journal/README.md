@@ -550,6 +550,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A far date beside a time, and a time with no seconds, were refused](bug-far_date_beside_a_time_is_refused.md)
 - [Which steps refuse a statement that has very little memory](bug-statements_refused_with_little_memory.md)
 - [A saved search forgets which columns were its catalog's position](bug-saved_search_forgets_its_roles.md)
+- [A sort of a union of many catalogs was refused for want of memory](bug-sort_of_a_union_is_refused.md)
 - [A result could differ when it was read again](bug-result_differs_when_read_again.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)

@@ -71,6 +71,23 @@ def test_what_does_not_fit_in_memory_is_answered(cluster, statement):
     assert spilled_bytes(cluster) > before
 
 
+@pytest.mark.parametrize(
+    ("side", "end"),
+    [
+        ("SELECT id, mag FROM a WHERE id % 16 = {}", "ORDER BY mag, id LIMIT 25000"),
+        ("SELECT id, max(mag) OVER () FROM a WHERE id % 5 = 0 AND id <> {}", "ORDER BY id LIMIT 9"),
+    ],
+)
+def test_the_sides_of_a_union_need_not_fit_in_memory_together(cluster, side, end):
+    statement = " UNION ALL ".join(map(side.format, range(16)))
+    oracle = duckdb.connect()
+    oracle.register("a", TABLES["a"])
+    with cluster.connect() as sky:
+        found = sky.sql(f"{statement} {end}", timeout=300).to_arrow()
+    expected = pa.table(oracle.sql(f"{statement} {end}")).rename_columns(found.column_names)
+    assert found.equals(expected.cast(found.schema))
+
+
 def test_what_does_not_fit_on_the_disk_is_refused_by_the_name_of_the_setting(cluster):
     statement = "SELECT a.* FROM a, (SELECT id FROM b LIMIT 100) few ORDER BY a.mag, few.id"
     limit = r"200 MiB \(a third of --upload-disk"

@@ -56,6 +56,8 @@ pub(crate) fn session(
     options.optimizer.join_reordering = false;
     options.optimizer.enable_topk_aggregation = false;
     options.optimizer.enable_leaf_expression_pushdown = false;
+    // It would sort all the sides of a union at once, each as if it had the memory to itself.
+    options.optimizer.repartition_sorts = false;
     // These share state between operators, which may end up on different machines.
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;

@@ -3,6 +3,9 @@
 //! It takes a constant to be one still where an outer join has put nulls, and loses track of one in
 //! other joins and unions. It moves a sort under a limit, and forgets the offset. It drops a
 //! sort that only an offset relies on, unless it is told that the order is needed.
+//!
+//! It also runs all the sides of a union at once, each as if it had the memory to itself. So if
+//! several of them hold rows, their screen reads one side after another.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,12 +17,16 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{Distribution, EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::output_requirements::OutputRequirementExec;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::stream::{self, StreamExt, TryStreamExt};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -51,7 +58,25 @@ fn screen(operator: Plan, is_read: bool) -> Result<Plan> {
     if operator.is::<GlobalLimitExec>() {
         operator = operator.map_children(require_order).data()?;
     }
-    Ok(if is_read && misleads(&operator) { Arc::new(ScreenExec::new(operator)) } else { operator })
+    let is_in_turn = operator.is::<UnionExec>()
+        && operator.children().into_iter().filter(|side| holds_rows(side)).count() > 1;
+    Ok(match is_in_turn || is_read && misleads(&operator) {
+        true => Arc::new(ScreenExec::new(operator, is_in_turn)),
+        false => operator,
+    })
+}
+
+/// Whether `plan` has a sort, groups or a window. A join makes do with whatever memory is left.
+fn holds_rows(plan: &Plan) -> bool {
+    let holds = |operator: &Plan| {
+        Ok(operator.is::<SortExec>()
+            || operator.is::<WindowAggExec>()
+            || operator.is::<BoundedWindowAggExec>()
+            || operator
+                .downcast_ref::<AggregateExec>()
+                .is_some_and(|it| !it.group_expr().is_empty()))
+    };
+    plan.exists(holds).unwrap_or(true)
 }
 
 /// The rows that are counted off, with a demand for their order above the sort that gives it.
@@ -81,19 +106,22 @@ fn misleads(operator: &Plan) -> bool {
 #[derive(Debug)]
 struct ScreenExec {
     input: Plan,
+    /// Whether it has one partition, in which those of its input follow each other.
+    is_in_turn: bool,
     properties: Arc<PlanProperties>,
 }
 
 impl ScreenExec {
-    fn new(input: Plan) -> Self {
+    fn new(input: Plan, is_in_turn: bool) -> Self {
         let known = input.properties();
+        let partitions = if is_in_turn { 1 } else { known.partitioning.partition_count() };
         let properties = PlanProperties::new(
             EquivalenceProperties::new(input.schema()),
-            Partitioning::UnknownPartitioning(known.partitioning.partition_count()),
+            Partitioning::UnknownPartitioning(partitions),
             known.emission_type,
             known.boundedness,
         );
-        Self { input, properties: Arc::new(properties) }
+        Self { input, is_in_turn, properties: Arc::new(properties) }
     }
 }
 
@@ -118,7 +146,7 @@ impl ExecutionPlan for ScreenExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut inputs: Vec<Plan>) -> Result<Plan> {
-        Ok(Arc::new(Self::new(inputs.swap_remove(0))))
+        Ok(Arc::new(Self::new(inputs.swap_remove(0), self.is_in_turn)))
     }
 
     fn execute(
@@ -126,12 +154,22 @@ impl ExecutionPlan for ScreenExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        self.input.execute(partition, context)
+        if !self.is_in_turn {
+            return self.input.execute(partition, context);
+        }
+        let input = self.input.clone();
+        let partitions = stream::iter(0..input.properties().partitioning.partition_count());
+        let rows = partitions.map(move |number| input.execute(number, context.clone()));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows.try_flatten())))
     }
 }
 
 impl DisplayAs for ScreenExec {
     fn fmt_as(&self, _: DisplayFormatType, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "ScreenExec: assume no order")
+        write!(
+            out,
+            "ScreenExec: assume no order{}",
+            if self.is_in_turn { ", one side at a time" } else { "" }
+        )
     }
 }
