@@ -1,6 +1,6 @@
 # The verdict on each test that was made easier
 
-Each was put back as it had been, on today's design, and run. **None had hidden a bug.** Four could not stand as they were written, and were replaced.
+Each was put back as it had been, on today's design, and run. **None had hidden a bug.** Those marked as wrong could not stand as they were written, and were replaced.
 A change to a fault test needs a check by someone who did not write it, and these changes have had none yet.
 
 | test | what had changed | the old form today | what it is now |

@@ -960,6 +960,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The verdict on each test that was made easier](0670-the-tests-that-were-made-easier.md)
 - [Are this round's changes to fault tests as strict?](0671-checking-the-changed-fault-tests.md)
 - [Fixes that had no test](0672-fixes-that-had-no-test.md)
+- [Why some tests fail now and then](0673-why-some-tests-are-unsteady.md)
 - [Thorough sweeps remove the last bytes of retracted rows](0630-thorough-sweeps.md)
 - [The latest state as a type](0640-the-latest-state-as-a-type.md)
 - [What the ledger keeps of what has gone](0641-what-the-ledger-keeps-of-what-has-gone.md)
