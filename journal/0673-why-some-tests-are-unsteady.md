@@ -5,12 +5,12 @@ Load alone made few fail. What found causes was to stall their disks on purpose.
 
 | test | runs under load | cause | what was done |
 |---|---|---|---|
-| `test_nodes_killed_in_mid_answer_cost_no_row` | 22 passed | **Reproduced.** A gateway gives no work to a node whose disk is slow. With slow syncs on the two victims, their deaths cost no failover | The test was wrong. It now kills the two nodes that have done most of that answer, and reads only the gateway's own count, from just before. It passes with those slow syncs, and ten times under load |
-| `test_every_entrance` | 5 passed, one of them only after 30 latecomers | **Seen at work.** See below | Its latecomers are smaller. It passed seven times since |
+| `test_nodes_killed_in_mid_answer_cost_no_row` | 22 passed | **Reproduced.** A gateway gives no work to a node whose disk is slow. With slow syncs on the two victims, their deaths cost no failover | The test was wrong. It now kills the two nodes that have done most of that answer, and reads only the gateway's own count, from just before. It passes with those slow syncs, and 11 times under load |
+| `test_every_entrance` | 5 passed, one of them only after 30 latecomers | **Seen at work.** See below | Its latecomers are smaller. It passed eight times since |
 | `damage::`, and the two members' tests that failed in an append | 53 runs of all nine passed | **Reproduced.** See below | Nothing: they still fail on such a machine |
 | `test_the_ledger_is_whole...` | 132 passed | **Likely.** A member whose sync hangs through the roll call's two seconds is rightly called absent, and five of five such trials said so | Nothing, for that answer is true |
-| `test_hats`'s fixture | 27 passed | Not found | A test that has run for 15 minutes now prints the stack of each thread |
-| the examples of `docs/night.md` | 31 passed, and 4 more with syncs that stalled for 6 s | Not reproduced. The stale version numbers that 0421 names would explain it | Nothing |
+| `test_hats`'s fixture | 29 passed | Not found | A test that has run for 15 minutes now prints the stack of each thread |
+| the examples of `docs/night.md` | 31 passed, and 5 more with syncs that stalled for 6 s | Not reproduced. The stale version numbers that 0421 names would explain it | Nothing |
 
 ## Filling the gateway
 
