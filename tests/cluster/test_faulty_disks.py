@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from unittest import mock
 
@@ -191,6 +191,25 @@ def test_starting_a_node_waits_until_it_has_checked_its_disk(cluster, tmp_path, 
     with disk_fault(cluster, "node-1", "slow-check"):
         cluster.start(nodes)
         assert not any(node["unchecked_bytes"] for node in cluster.health()["nodes"])
+
+
+def test_nodes_that_start_on_disks_whose_syncs_fail_still_serve_their_rows(
+    cluster, sky, tmp_path, monkeypatch
+):
+    def rows_read():
+        with suppress(skyweave.Unavailable):
+            return len(sky.search("stars").to_arrow())
+
+    nodes = cluster.processes(role="node")
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "faulty_disk.so"))
+    with ExitStack() as stack:
+        cluster.send(nodes)
+        for node in nodes:
+            stack.enter_context(disk_fault(cluster, node["name"], "bad-syncs"))
+            # This would wait a minute for the node to vouch for its disk.
+            line = [cluster.binary, "cluster", "start", "--dir", cluster.folder, node["name"]]
+            stack.callback(stack.enter_context(subprocess.Popen(line)).kill)
+        assert eventually(rows_read) == STARS
 
 
 def test_health_names_an_idle_node_whose_syncs_fail(cluster):

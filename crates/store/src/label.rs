@@ -158,13 +158,19 @@ fn labels_among(names: &[String], kind: &str) -> Vec<String> {
 fn establish(disk: &dyn Disk, kind: &str, proposed: &str) -> Result<String> {
     let find_or_make = || -> io::Result<Vec<String>> {
         let _alone = disk.lock(LOCK)?;
-        let mut names = labels_among(&disk.list()?, kind);
+        let files = disk.list()?;
+        let mut names = labels_among(&files, kind);
+        // No pack is written until the labels are durable, and a disk that fails its syncs may still be read.
+        let is_durable = !names.is_empty() && files.iter().any(|file| file.ends_with(".pack"));
         if names.is_empty() {
             disk.create(proposed)?.sync()?;
             names.push(proposed.to_owned());
         }
         // A name that is found may be the work of a process that died before it synced.
-        disk.sync_folder().map(|()| names)
+        match disk.sync_folder() {
+            Err(cause) if !is_durable => Err(cause),
+            _ => Ok(names),
+        }
     };
     let names = find_or_make().map_err(|cause| unwritable(disk.path(), &cause))?;
     let [name] = <[String; 1]>::try_from(names).map_err(|names| {
