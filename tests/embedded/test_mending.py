@@ -94,6 +94,37 @@ def test_a_server_that_is_behind_mends_the_page_of_checkpoints(tmp_path):
     assert rows_in(tmp_path) == 300
 
 
+@pytest.mark.parametrize("damage", ["sqlite_master", "log", "emptied"])
+@pytest.mark.parametrize("write", ["ingest", "retract"])
+def test_a_writer_that_runs_into_the_damage_mends_it_and_goes_on(tmp_path, damage, write):
+    fill(tmp_path, 2)
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", all_sky(8, 100), key="last")
+        if damage == "emptied":
+            os.truncate(tmp_path / "ledger.sqlite", 0)
+        else:
+            lose_page(tmp_path, damage)
+        if write == "ingest":
+            sky.ingest("stars", all_sky(9, 100))
+        else:
+            sky.retract("stars", "last")
+    assert rows_in(tmp_path) == {"ingest": 400, "retract": 200}[write]
+
+
+def test_a_sender_that_cannot_mend_the_ledger_is_told_how_to_save_the_store(tmp_path):
+    store = tmp_path / "store"
+    fill(store, 2)
+    (store / "ledger.damaged").touch()  # It is in the way of the mending's last step.
+    with skyweave.open(store) as sky:
+        lose_page(store, "log")
+        with pytest.raises(skyweave.Unavailable, match="keep this process running"):
+            sky.ingest("stars", all_sky(9, 100), key="later")
+        assert sky.export("stars", tmp_path / "export").rows == 200
+        (store / "ledger.damaged").unlink()
+        sky.ingest("stars", all_sky(9, 100), key="later")
+    assert rows_in(store) == 300
+
+
 def test_a_ledger_whose_last_entry_is_an_earlier_builds_is_mended_too(tmp_path):
     fill(tmp_path, 2)
     for _ in range(2):

@@ -63,7 +63,7 @@ pub async fn open_embedded_with(
     limits: Limits,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
     let (gateway, lock, (node, _)) = open(folder, tiling, limits, Purpose::Use).await?;
-    if let Some(check) = gateway.ledger_check.get().cloned() {
+    if let Some(check) = gateway.steward().roster.ledger_check.get().cloned() {
         tokio::spawn(async move { check.keep_running().await });
     }
     tokio::spawn(async move { node.keep_scrubbing().await });
@@ -159,8 +159,9 @@ async fn open(
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
     gateway.steward().roster.leases.show_in(&lock);
-    let ledger = gateway.steward().roster.ledger.clone();
-    gateway.ledger_check.get_or_init(|| Arc::new(LedgerCheck::new(log.clone(), ledger)));
+    let roster = gateway.steward().roster;
+    let check = LedgerCheck::new(log.clone(), roster.ledger.clone());
+    roster.ledger_check.get_or_init(|| Arc::new(check));
     if is_alone {
         if tidies
             && let Err(error) =

@@ -7,6 +7,7 @@ mod locks;
 mod mending;
 mod tail;
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -83,6 +84,8 @@ pub struct EmbeddedLog {
     guard: Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>,
     /// What the last [check](Self::check) found.
     damage: Mutex<Option<Error>>,
+    /// How many appends have run into damage.
+    spoilt: Arc<AtomicU64>,
     /// How the log ended when it was last pinned or appended to. It is locked only with the connection.
     tail: Arc<Mutex<Option<Tail>>>,
 }
@@ -108,8 +111,20 @@ impl EmbeddedLog {
         }
         let (path, database) = (path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1 & !1;
-        let (lock, witness, synced, is_tidying, guard, damage, tail) = Default::default();
-        Ok(Self { path, database, lock, witness, writer, synced, is_tidying, guard, damage, tail })
+        let (lock, witness, synced, is_tidying, guard, damage, spoilt, tail) = Default::default();
+        Ok(Self {
+            path,
+            database,
+            lock,
+            witness,
+            writer,
+            synced,
+            is_tidying,
+            guard,
+            damage,
+            spoilt,
+            tail,
+        })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -315,13 +330,21 @@ impl Log for EmbeddedLog {
         let (lock, path) = (self.held_lock().map_err(WriteError::Refused)?, self.path.clone());
         let (witness, synced) = (self.witness.clone(), self.synced.clone());
         let writer = self.writer + u64::from(self.is_tidying.load(Ordering::Relaxed));
-        let (guard, tail) = (self.guard.clone(), self.tail.clone());
+        let (guard, tail, spoilt) = (self.guard.clone(), self.tail.clone(), self.spoilt.clone());
+        if self.is_damaged() {
+            spoilt.fetch_add(1, Ordering::Relaxed);
+        }
         let appended = self.with_own_file(true, move |connection| {
             let _held = lock;
             if let Some(Err(refusal)) = guard.map(|guard| guard()) {
                 return Ok(Err(WriteError::Refused(refusal)));
             }
-            let inserted = insert_entry(connection, &entry, writer, &path, witness.as_ref());
+            let has_met_damage = Cell::new(false);
+            let inserted =
+                insert_entry(connection, &entry, writer, &path, witness.as_ref(), &has_met_damage);
+            if has_met_damage.get() {
+                spoilt.fetch_add(1, Ordering::Relaxed);
+            }
             let inserted = inserted.map(|new| tail.lock().insert(new).note.last.position);
             Ok(inserted.inspect(|position| _ = synced.fetch_max(position.0, Ordering::Relaxed)))
         });
@@ -430,11 +453,18 @@ fn insert_entry(
     writer: u64,
     path: &Path,
     witness: Option<&Witness>,
+    has_met_damage: &Cell<bool>,
 ) -> Result<Tail, WriteError> {
-    let refused = |cause| WriteError::Refused(unavailable(path, &cause));
+    let refused = |cause| {
+        has_met_damage.set(is_damage(&cause));
+        WriteError::Refused(unavailable(path, &cause))
+    };
     let transaction = connection.transaction_with_behavior(Immediate).map_err(refused)?;
-    let head = witnessed_head(&transaction, path, witness).map_err(refused)?;
-    let (head, seen) = head.map_err(WriteError::Refused)?;
+    let head = witnessed_head(&transaction, path, witness).map_err(refused);
+    let (head, seen) =
+        head.and_then(|head| head.map_err(WriteError::Refused)).inspect_err(|_| {
+            has_met_damage.set(has_met_damage.get() || is_blank(&transaction));
+        })?;
     transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry]).map_err(refused)?;
     let position = Position(transaction.last_insert_rowid() as u64);
     if head.writer != writer {

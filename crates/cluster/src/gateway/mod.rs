@@ -83,9 +83,8 @@ pub struct Gateway {
     enrolled: OnceCell<()>,
     /// Only an embedded store has this.
     opening: OnceLock<Opening>,
-    /// And these.
+    /// And this.
     pub(crate) collector: OnceLock<crate::embedded::Collector>,
-    pub(crate) ledger_check: OnceLock<Arc<crate::embedded::LedgerCheck>>,
     /// Places for each priority, so that loads and look-ups never take those of visits.
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
@@ -128,7 +127,6 @@ impl Gateway {
             enrolled,
             opening: OnceLock::new(),
             collector: OnceLock::new(),
-            ledger_check: OnceLock::new(),
             batches,
             desk,
             stager,

@@ -1,5 +1,7 @@
 //! Reading the embedded log as its next opening will have to. A follower reads each entry only once.
 
+use std::sync::atomic::Ordering;
+
 use skyweave_error::{Error, Result};
 use tokio::task::spawn_blocking;
 
@@ -25,6 +27,11 @@ impl EmbeddedLog {
     /// Whether the last check found damage.
     pub fn is_damaged(&self) -> bool {
         self.damage.lock().is_some()
+    }
+
+    /// How many appends have been refused for damage so far. A check should follow each.
+    pub fn spoilt_appends(&self) -> u64 {
+        self.spoilt.load(Ordering::Relaxed)
     }
 
     async fn read_afresh(&self, head: Position) -> Result<()> {

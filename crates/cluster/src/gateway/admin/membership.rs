@@ -108,7 +108,7 @@ impl Gateway {
         let state = state?;
         self.check_founded(&state)?;
         let mut faulty_disks = faulty_disks(&state, &self.roster.sightings());
-        if let Some(check) = self.ledger_check.get() {
+        if let Some(check) = self.roster.ledger_check.get() {
             faulty_disks.extend(check.run().await.err().map(|error| format!("ledger: {error}")));
         }
         let (roster, workers) = (self.roster.clone(), self.workers.clone());

@@ -120,7 +120,8 @@ impl Gateway {
     /// Nothing runs in the background there, so its files change only while a call is under way.
     pub(super) async fn tidy_if_embedded(self: &Arc<Self>, ingest: &Ingest) {
         let Flushing { waiting, last_tidied, tidying_since, .. } = &self.writing.flushing;
-        let Some((collector, ledger_check)) = self.collector.get().zip(self.ledger_check.get())
+        let Some((collector, ledger_check)) =
+            self.collector.get().zip(self.roster.ledger_check.get())
         else {
             return;
         };

@@ -63,7 +63,11 @@ impl Gateway {
         }
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
-        let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
+        let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal));
+        let stored = stored.map_err(|error| match self.roster.ledger_check.get() {
+            Some(check) => check.explain(error),
+            None => error,
+        })?;
         self.acknowledge(ingest, stored, &[], arrival).await
     }
 
