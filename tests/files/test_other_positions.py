@@ -53,6 +53,13 @@ def test_a_dash_that_stands_for_missing_values_is_still_a_sign(sky, name, tmp_pa
     assert (row["dec"], row["mag"]) == (-30.25, None)
 
 
+def test_a_sexagesimal_file_after_a_decimal_one_is_not_skipped_as_invalid(tmp_path):
+    (tmp_path / "a.csv").write_text("id,ra,dec\n1,10.5,20.5\n2,11.5,21.5\n")
+    (tmp_path / "b.csv").write_text("id,ra,dec\n3,12:30:49.4,-00:30:15\n")
+    with pytest.raises(InvalidInput, match=r"b\.csv.*'12:30:49.4'"):
+        count(tmp_path, skip_invalid=True)
+
+
 def test_a_sexagesimal_ra_is_in_degrees_only_if_that_is_said():
     table = Table({"ra": PLACES.ra.to_string(sep=":"), "dec": PLACES.dec.to_string(sep=":")})
     with pytest.raises(InvalidInput, match=r"row 1: .*'187:42.* set unit to 'deg'"):

@@ -109,7 +109,9 @@ pub(super) fn parse_text(
         } else if may_lack {
             let field = Some(field.clone().with_data_type(DataType::Float64));
             let make = Arc::new(|given: &[ArrayRef], rows| {
-                check_has_no_decimal_commas(&given[0], rows).and_then(|()| as_numbers(&given[0]))
+                check_has_no_decimal_commas(&given[0], Range::clone(&rows))?;
+                check_none_is_sexagesimal(&given[0], rows)?;
+                as_numbers(&given[0])
             });
             rules.push((Some(column), Rule { field, needs: vec![column], make }));
         }
@@ -205,6 +207,21 @@ fn check_has_no_decimal_commas(values: &ArrayRef, rows: Range<u64>) -> Result<()
         if let Some(text) = text.filter(|text| text.split([':', ' ']).any(has_decimal_comma)) {
             let error =
                 invalid!("the position has '{text:.40}', with a decimal comma; write a point");
+            return Err(error.at_row(0, row));
+        }
+    }
+    Ok(())
+}
+
+/// Nor is a sexagesimal position among decimal ones.
+fn check_none_is_sexagesimal(values: &ArrayRef, rows: Range<u64>) -> Result<()> {
+    let is_angle = |text: &&str| Axis::RaInDegrees.parse(text).or(Axis::Declination.parse(text)).is_some();
+    for (row, text) in zip(rows, as_type(values, &DataType::Utf8)?.as_string::<i32>()) {
+        if let Some(text) = text.map(str::trim).filter(is_angle) {
+            let error = invalid!(
+                "the position has '{text:.40}', among others in decimal degrees; send the \
+                 sexagesimal rows as a table of their own"
+            );
             return Err(error.at_row(0, row));
         }
     }
