@@ -6,6 +6,7 @@
 mod create;
 mod exposure;
 mod gate;
+mod moving;
 mod layout;
 mod passes;
 mod role;
@@ -15,6 +16,7 @@ mod tokens;
 pub use create::create_secrets;
 pub use exposure::check_exposure;
 pub use gate::{Gate, Place, tune};
+pub use moving::until_moved;
 pub use layout::{LEDGER_NAME, NODE_NAME};
 pub use passes::{PassRules, Passes};
 pub use role::{Role, is_ledger_member};

@@ -130,7 +130,8 @@ impl Link<Arc<Line>> {
             let dial: Dial = Box::new(move || {
                 let (address, tls, name, sockets) = means.clone();
                 let connect = async move {
-                    let socket = Counted::among(door::connect(address, priority).await?, sockets);
+                    let socket = door::connect(address.clone(), priority).await?;
+                    let socket = Counted::among(socket, sockets).following(address)?;
                     Ok(Box::new(tls.connect(name, socket).await?) as Box<dyn Duplex>)
                 };
                 async { timeout(CONNECT_TIMEOUT, connect).await? }.boxed()

@@ -1,6 +1,7 @@
 //! The sockets under every connection: counting what crosses them, and reading them in large gulps.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,8 +9,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, FusedFuture, FutureExt, Shared};
 use metrics::Counter;
 use parking_lot::Mutex;
+use skyweave_security::until_moved;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -26,7 +29,11 @@ pub(crate) struct Sockets {
     /// How many stand.
     pub(crate) open: AtomicUsize,
     last_sign_of_life: Mutex<Option<Instant>>,
+    /// The machine that they lead to, and the end of its name's leading there. One look-up does for all.
+    far_end: Mutex<Option<(SocketAddr, Moved)>>,
 }
+
+type Moved = Shared<BoxFuture<'static, ()>>;
 
 impl Sockets {
     /// How long ago any of them had a [sign of life](Silence).
@@ -46,18 +53,35 @@ pub(crate) struct Counted {
     /// Whether the last read got all that it asked for, so that more is likely to be waiting.
     is_busy: bool,
     silence: Option<Silence>,
+    moved: Option<Moved>,
 }
 
 impl Counted {
     pub(crate) fn new(socket: TcpStream) -> Self {
         let bytes = metrics::counter!("skyweave_network_bytes_total");
-        Self { socket, bytes, link: None, unread: Bytes::new(), is_busy: false, silence: None }
+        Self::with(socket, bytes, None)
     }
 
     pub(crate) fn among(socket: TcpStream, link: Arc<Sockets>) -> Self {
         link.open.fetch_add(1, Relaxed);
-        let (bytes, link) = (Counter::noop(), Some(link));
-        Self { socket, bytes, link, unread: Bytes::new(), is_busy: false, silence: None }
+        Self::with(socket, Counter::noop(), Some(link))
+    }
+
+    fn with(socket: TcpStream, bytes: Counter, link: Option<Arc<Sockets>>) -> Self {
+        let (unread, is_busy, silence, moved) = Default::default();
+        Self { socket, bytes, link, unread, is_busy, silence, moved }
+    }
+
+    /// The same socket, which fails once the host name in its `address` leads to another machine.
+    pub(crate) fn following(mut self, address: String) -> io::Result<Self> {
+        let peer = self.socket.peer_addr()?;
+        self.moved = self.link.as_ref().map(|link| {
+            let mut far_end = link.far_end.lock();
+            far_end.take_if(|(known, moved)| *known != peer || moved.peek().is_some());
+            let watch = async move { until_moved(&address, peer).await };
+            far_end.get_or_insert_with(|| (peer, watch.boxed().shared())).1.clone()
+        });
+        Ok(self)
     }
 
     /// The same socket, which fails once its other end has shown no [sign of life](Silence) for so long.
@@ -67,6 +91,12 @@ impl Counted {
     }
 
     fn wait<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
+        // One that has ended must not be polled again.
+        if let Some(moved) = &mut self.moved
+            && (moved.is_terminated() || moved.poll_unpin(context).is_ready())
+        {
+            return Poll::Ready(Err(io::Error::other("its name now leads to another machine")));
+        }
         if let Some(silence) = &mut self.silence
             && silence.check(&self.socket, context)?
         {
@@ -157,5 +187,31 @@ impl AsyncWrite for Counted {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_sockets_of_a_link_end_once_its_host_name_leads_to_another_machine() {
+        for (machine, has_moved) in [("127.0.0.1", false), ("127.0.0.2", true)] {
+            let listener = std::net::TcpListener::bind((machine, 0)).unwrap();
+            let (far, link) = (listener.local_addr().unwrap(), Arc::<Sockets>::default());
+            let mut sockets = Vec::new();
+            for _ in 0..3 {
+                let socket = Counted::among(TcpStream::connect(far).await.unwrap(), link.clone());
+                sockets.push(socket.following(format!("localhost:{}", far.port())).unwrap());
+            }
+            for socket in &mut sockets {
+                let read = timeout(Duration::from_secs(20), socket.read_u8()).await;
+                assert_eq!(read.is_ok_and(|read| read.is_err()), has_moved);
+            }
+        }
     }
 }

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use skyweave_consensus::{Failure, Link, Reply, Request};
 use skyweave_error::Result;
-use skyweave_security::{Credentials, LEDGER_NAME, tune};
+use skyweave_security::{Credentials, LEDGER_NAME, tune, until_moved};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::runtime::Handle;
@@ -33,8 +33,6 @@ const SEND_RECONNECTS_EVERY: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// After a cut, TCP itself would wait ever longer before it tried again.
 const MOST_UNANSWERED_PINGS: u32 = 3;
-/// This often, the member's name is looked up again, in case it has moved.
-const LOOK_UP_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct TlsLink {
     address: String,
@@ -233,15 +231,4 @@ async fn open(
         }
     };
     timeout(HANDSHAKE_TIMEOUT, greet).await?
-}
-
-/// Returns once `address` no longer leads to `peer`. A look-up that fails shows nothing.
-async fn until_moved(address: &str, peer: SocketAddr) {
-    loop {
-        sleep(LOOK_UP_EVERY).await;
-        let is_same = |now: SocketAddr| now.ip() == peer.ip() || now.ip().is_unspecified();
-        if lookup_host(address).await.is_ok_and(|mut all| !all.any(is_same)) {
-            return;
-        }
-    }
 }
