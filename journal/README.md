@@ -411,6 +411,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Files without a key slipped past the look for their rows](bug-keyless_file_slips_past_its_sample.md)
 - [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
+- [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
+- [A folder's sexagesimal file was skipped as invalid](bug-sexagesimal_file_of_a_folder_is_skipped.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
