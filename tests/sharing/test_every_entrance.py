@@ -203,6 +203,12 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
             # This shows that the callers were enough to fill the gateway.
             eventually(is_full)
             visit()
+            # This one takes it over its budget.
+            with suppress(skyweave.Unavailable):
+                batches = cluster.connect(next(latecomers)).sql(UNION).batches()
+                next(batches)
+                held.callback(lambda: batches)
+            visit()
             outcomes = zip(calls, under_way, strict=True)
             served = {call.__name__ for call, outcome in outcomes if outcome.result()}
         assert all(map(is_alive, cluster.processes()))

@@ -158,8 +158,12 @@ async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_column
         let state = site.state().await;
         let all = state.catalogs.get("stars").unwrap().segments.cut();
         let flushed = Vec::from_iter(all.filter(|it| it.versions.newest.0 > 1).map(|it| it.cell));
-        let cells = BTreeSet::from_iter(&flushed).len();
-        assert_eq!(flushed.len(), districts.len() * cells.max(10), "{flushed:?}");
+        let cells = BTreeSet::from_iter(&flushed);
+        assert!(cells.len() >= 10, "{flushed:?}");
+        for cell in cells {
+            let segments = flushed.iter().filter(|other| *other == cell).count();
+            assert_eq!(segments, districts.len(), "{flushed:?}");
+        }
     }
 }
 

@@ -106,7 +106,13 @@ fn no_seed_breaks_a_promise() {
     let (failures, totals) = (failures.into_inner(), totals.into_inner());
     println!("{totals:#?}");
     assert!(failures.is_empty(), "{failures:#?}");
-    if seeds.start == 0 && seeds.end >= 900 {
+    let check_some_seed_had = |what: &str| {
+        assert!(totals.get(what).is_some_and(|count| *count > 0), "no seed had {what}");
+    };
+    if seeds.start <= 600 && seeds.end >= 900 {
+        ["prompt blows", "blows after a slow spell"].into_iter().for_each(check_some_seed_had);
+    }
+    if seeds.end - seeds.start >= 600 {
         for what in [
             "acknowledged",
             "in doubt",
@@ -118,10 +124,8 @@ fn no_seed_breaks_a_promise() {
             "replacements that a member missed",
             "folders without their newest files",
             "late links",
-            "prompt blows",
-            "blows after a slow spell",
         ] {
-            assert!(totals.get(what).is_some_and(|count| *count > 0), "no seed had {what}");
+            check_some_seed_had(what);
         }
     }
 }

@@ -15,8 +15,8 @@ use crate::files::{Files, Found, Spares, recover};
 /// A client's patience and a member's pace both follow the network, and lag behind it by this much.
 const SLOWNESS_IS_FORGOTTEN_IN: Duration = Duration::from_millis(2600);
 
-/// From this seed on, the last leader fails as soon as all have come back.
-const FIRST_SEED_WITH_A_PROMPT_BLOW: u64 = 600;
+/// With these seeds, the last leader fails as soon as all have come back.
+const SEEDS_WITH_A_PROMPT_BLOW: std::ops::Range<u64> = 600..900;
 
 /// The issue of a run. Two runs that drew as many random numbers are all but surely the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ async fn tell(world: &Arc<World>, seed: u64) -> Result<(), String> {
     // Messages that the weather delayed may still change who votes, but only for a moment.
     check_mending(&nemesis).await?;
     until_all_vote(&nemesis).await?;
-    check_failover(&nemesis, &follower, seed >= FIRST_SEED_WITH_A_PROMPT_BLOW).await?;
+    check_failover(&nemesis, &follower, SEEDS_WITH_A_PROMPT_BLOW.contains(&seed)).await?;
     read_everything(&Follower::new(world, 1)).await
 }
 
