@@ -413,6 +413,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A folder's sexagesimal file was skipped as invalid](bug-sexagesimal_file_of_a_folder_is_skipped.md)
+- [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
@@ -975,3 +976,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Settling the manual's contradictions](0680-settling-the-manuals-contradictions.md)
 - [The promises that were softened](0681-the-promises-that-were-softened.md)
 - [Overload, tried again on one machine](0682-overload-on-one-machine.md)
+- [Checking the restored fault tests](0683-checking-the-restored-fault-tests.md)

@@ -82,3 +82,18 @@ def test_an_up_that_is_killed_before_it_has_recorded_a_process_leaves_none_runni
     finally:
         for process in running():
             os.kill(process, signal.SIGKILL)
+
+
+def test_a_cluster_is_unhealthy_once_a_node_has_moved_out_of_its_fifth_rack(tmp_path):
+    with Cluster(tmp_path, "--gateways=1") as cluster:
+        cluster.connect().ingest("stars", all_sky(1, 10))
+        [process] = cluster.processes(name="node-0")
+        cluster.send([process])
+        line = [BINARY, "node", "--name=node-0", "--rack=rack-1", "--listen", process["address"]]
+        line += ["--dir", process["dir"], "--secrets", tmp_path / "secrets"]
+        with subprocess.Popen(line) as node:
+            try:
+                eventually(lambda: "4 racks" in str(cluster.health()["faulty_disks"]))
+                assert not cluster.health()["healthy"]
+            finally:
+                node.kill()

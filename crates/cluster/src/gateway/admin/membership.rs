@@ -108,6 +108,9 @@ impl Gateway {
         let state = state?;
         self.check_founded(&state)?;
         let mut faulty_disks = faulty_disks(&state, &self.roster.sightings());
+        // Nodes may have been restarted in other racks.
+        let too_few_racks = state.members.check_racks(self.racks_needed()).err();
+        faulty_disks.extend(too_few_racks.map(|error| format!("racks: {error}")));
         if let Some(check) = self.roster.ledger_check.get() {
             faulty_disks.extend(check.run().await.err().map(|error| format!("ledger: {error}")));
         }
