@@ -14,6 +14,9 @@
 **Fix.** Each sampled row is converted by itself, by the catalog's own widening, and a CSV is sampled in both of its readings. Sixteen further rows are spread over the block, and half of those are evidence too.
 A quarter would refuse one in fourteen of the tiles that overlap by a tenth, by chance. The rows of replaced batches are subtracted, and the rest still count. A call without a key asks for the latest version.
 
+**Independent check.** A tester of this fix doubled rows in two more ways. Only the first block of a single file was sampled, and now every block is, which reads such a file once more.
+And the rows of a replaced batch counted against the half. So with `replaces` three other stored rows are enough, and a refusal names every batch that has any of the sample.
+
 **What is left.** A file that has more than doubled, with new rows among its first three and all through the rest, is taken for a new one unless its earlier key was made from its rows and they still lie together.
 
 **Test.** `tests/test_grown_files.py`, and the last test of `tests/cluster/test_connecting.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** A last `N` or `S` of an unsigned declination is its hemisphere. It marks seconds only if the minutes are marked by a letter too. `30d15m10S` and `30 15 10 s` could mean either, and are refused. A dash in `DE-` is never a null.
 
+**Independent check.** A tester found that our first fix accepted `30D15M10N`, and so read the southern rows of such a column as northern ones with seconds. That form is refused again.
+
 **Test.** Three tests in `tests/files/test_other_positions.py`, from `test_a_declination_may_end_in_its_hemisphere` on.
 
 **Cost.** An unsigned `30 15 10s`, which was read as north, is now refused.

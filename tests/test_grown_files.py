@@ -2,6 +2,7 @@
 
 import re
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -37,6 +38,31 @@ def test_a_file_that_has_new_rows_among_its_first_is_refused(sky, name, tmp_path
     old = [row for row in range(100) if not is_new(row)]
     sky.ingest(name, write(tmp_path / "a.csv", old), key="first")
     assert check_is_refused(sky, name, write(tmp_path / "a.csv", range(100))) == "first"
+
+
+def test_a_large_file_that_has_grown_at_its_top_is_refused(sky, name, tmp_path):
+    def write_newest_first(count):
+        ids = np.arange(count)[::-1]
+        pq.write_table(pa.table({"id": ids, "ra": ids / 1e4, "dec": ids / 1e5}), path)
+
+    path = tmp_path / "a.parquet"
+    write_newest_first(100_000)
+    sky.ingest(name, path, key="first")
+    write_newest_first(300_000)
+    assert check_is_refused(sky, name, path) == "first"
+
+
+def test_a_file_must_replace_every_batch_whose_rows_it_has(sky, name, tmp_path):
+    for night in 0, 1:
+        sky.ingest(
+            name, write(tmp_path / "a.csv", range(50 * night, 50 * night + 50)), key=f"{night}"
+        )
+    path = write(tmp_path / "a.csv", range(150))
+    with pytest.raises(skyweave.Conflict, match="the key '1' and the key '0'"):
+        sky.ingest(name, path)
+    assert check_is_refused(sky, name, path, replaces="0") == "1"
+    sky.ingest(name, path, replaces=["0", "1"])
+    assert sky.search(name).count() == 150
 
 
 def test_a_file_that_overlaps_the_last_a_little_is_stored(sky, name, tmp_path):

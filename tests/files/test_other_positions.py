@@ -39,7 +39,9 @@ def test_a_declination_may_end_in_its_hemisphere(load, sign, texts):
     assert np.allclose(load(table).to_pandas().dec, sign * (30 + 15 / 60 + 10 / 3600), rtol=1e-12)
 
 
-@pytest.mark.parametrize("dec", ["30d15m10S", "30 15 10 s", "+30 15 10 S", "-30 15 10 N"])
+@pytest.mark.parametrize(
+    "dec", ["30d15m10S", "30D15M10N", "30 15 10 s", "+30 15 10 S", "-30 15 10 N"]
+)
 def test_a_declination_whose_last_letter_has_two_meanings_is_refused(dec):
     with pytest.raises(InvalidInput, match="row 1: "):
         count({"ra": ["1:2:3"] * 2, "dec": ["1:2:3", dec]})

@@ -1,4 +1,4 @@
-"""A folder without a key is stored twice if it grows, and its job is run again before the first run has ended."""
+"""A folder without a key is stored twice if it grows, and two runs of its job overlap."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,4 @@
-"""A token that may not read stores a grown folder twice, if its new CSV has a column's first fraction."""
+"""A token that may not read stores a grown folder twice, if a column gains its first fraction."""
 
 import skyweave
 from tests.known_issues._scene import fails, play

@@ -53,12 +53,14 @@ impl Sample {
         UInt32Array::from_iter_values((0..leading).chain(spread).map(|row| row as u32))
     }
 
-    fn is_among(&self, copies: &HashMap<u64, i64>) -> bool {
+    /// Whether the usual share of its rows have `copies`, or so many as are `enough`.
+    fn is_among(&self, copies: &HashMap<u64, i64>, enough: Option<usize>) -> bool {
         let is_stored = |hash: &&Option<u64>| hash.is_some_and(|hash| copies[&hash] > 0);
         let (leading, spread) = self.hashes.split_at(self.hashes.len().min(LEADING_ROWS));
         let found = spread.iter().filter(is_stored).count();
         leading.iter().all(|hash| is_stored(&hash))
             || found >= spread.len().div_ceil(2).max(LEADING_ROWS)
+            || enough.is_some_and(|enough| self.hashes.iter().filter(is_stored).count() >= enough)
     }
 }
 
@@ -98,7 +100,9 @@ impl Sky {
         // A batch is meant to have the rows of those that it replaces.
         let replaced = replaces.iter().map(|key| (search(Some(key.clone())), -1));
         let searches = Vec::from_iter([(search(None), 1)].into_iter().chain(replaced));
-        let Some(sample) = self.first_found(&samples, &searches, shape, call)? else {
+        // Such a table has been stored before, so a few more of its rows are no chance overlap.
+        let enough = (!replaces.is_empty()).then_some(LEADING_ROWS);
+        let Some(sample) = self.first_found(&samples, &searches, shape, enough, call)? else {
             return Ok(None);
         };
         // If the whole batch is there, the gateway says so.
@@ -108,16 +112,18 @@ impl Sky {
             return Ok(None);
         }
         let rows = format!("the rows that begin at {}", input.table.locate(sample.first_row));
-        let has_them = |key: &&String| {
+        let has_some = |key: &&String| {
             let search = [(search(Some(String::clone(key))), 1)];
-            matches!(
-                self.first_found(std::slice::from_ref(sample), &search, shape, call),
-                Ok(Some(_))
-            )
+            let found =
+                self.first_found(std::slice::from_ref(sample), &search, shape, Some(1), call);
+            matches!(found, Ok(Some(_)))
         };
-        Ok(Some(match known.latest_keys.iter().take(MOST_BATCHES_SEARCHED).find(has_them) {
-            Some(key) => format!("{rows}, with the key '{key}'"),
-            None => rows,
+        let keys = known.latest_keys.iter().take(MOST_BATCHES_SEARCHED).filter(has_some);
+        let keys = Vec::from_iter(keys.map(|key| format!("the key '{key}'")));
+        Ok(Some(if keys.is_empty() {
+            rows
+        } else {
+            format!("{rows}, with {}", keys.join(" and "))
         }))
     }
 
@@ -127,6 +133,7 @@ impl Sky {
         samples: &'a [Sample],
         searches: &[(Query, i64)],
         (layout, columns): (&Layout, &[String]),
+        enough: Option<usize>,
         call: &Shared,
     ) -> Result<Option<&'a Sample>> {
         for samples in samples.chunks(SAMPLES_PER_SEARCH) {
@@ -147,7 +154,7 @@ impl Sky {
                     }
                 }
             }
-            if let Some(sample) = samples.iter().find(|sample| sample.is_among(&copies)) {
+            if let Some(sample) = samples.iter().find(|sample| sample.is_among(&copies, enough)) {
                 return Ok(Some(sample));
             }
         }
@@ -224,9 +231,6 @@ fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<S
                 samples.push(Sample { first_row, keys, hashes });
             }
             first_row += rows.num_rows() as u64;
-            if first_row > 0 && !table.is_in_several_files() {
-                break;
-            }
         }
     }
     Ok((shared.iter().map(|&column| name(column).clone()).collect(), samples))

@@ -6,8 +6,8 @@
 mod create;
 mod exposure;
 mod gate;
-mod moving;
 mod layout;
+mod moving;
 mod passes;
 mod role;
 mod secrets;
@@ -16,8 +16,8 @@ mod tokens;
 pub use create::create_secrets;
 pub use exposure::check_exposure;
 pub use gate::{Gate, Place, tune};
-pub use moving::until_moved;
 pub use layout::{LEDGER_NAME, NODE_NAME};
+pub use moving::until_moved;
 pub use passes::{PassRules, Passes};
 pub use role::{Role, is_ledger_member};
 pub use secrets::{

@@ -53,6 +53,8 @@ impl Axis {
             ('S', true) if angle.contains('M') => signed.or(Some((false, text))),
             ('s', _) => signed,
             ('S', true) if angle.contains('m') => signed,
+            // The southern rows of such a column could not be told from seconds.
+            ('N', true) if angle.contains(['m', 'M']) => None,
             (letter, _) => signed.is_none().then_some((letter == 'S', angle)),
         }
     }
@@ -215,7 +217,8 @@ fn check_has_no_decimal_commas(values: &ArrayRef, rows: Range<u64>) -> Result<()
 
 /// Nor is a sexagesimal position among decimal ones.
 fn check_none_is_sexagesimal(values: &ArrayRef, rows: Range<u64>) -> Result<()> {
-    let is_angle = |text: &&str| Axis::RaInDegrees.parse(text).or(Axis::Declination.parse(text)).is_some();
+    let is_angle =
+        |text: &&str| Axis::RaInDegrees.parse(text).or(Axis::Declination.parse(text)).is_some();
     for (row, text) in zip(rows, as_type(values, &DataType::Utf8)?.as_string::<i32>()) {
         if let Some(text) = text.map(str::trim).filter(is_angle) {
             let error = invalid!(
