@@ -23,7 +23,9 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
-    "count_distinct_of_a_large_join_is_refused",
+    "calls_wait_on_a_dead_connection",
+    "paused_reader_on_a_slow_line_keeps_its_place",
+    "slow_upload_is_ended_as_idle",
 }
 
 
