@@ -387,6 +387,13 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`trunc`, `floor` and `ceil` rounded long ids in SQL](bug-trunc_rounds_a_long_id.md)
 - [TAP compared an upload's times as text](bug-uploaded_times_are_compared_as_text.md)
 - [A whole sky in hours passed in parts](bug-whole_sky_in_hours_passes_in_parts.md)
+- [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
+- [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
+- [`sep_arcsec` in a condition was an earlier match's](bug-sep_arcsec_in_a_condition_is_the_earlier_matchs.md)
+- [A star with no magnitude passed `mag > 20`](bug-missing_magnitude_passes_a_faint_cut.md)
+- [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
+- [Replacing a batch gave other ids to unrelated groups](bug-replaced_batch_renumbers_unrelated_groups.md)
+- [A self-match with a prior had each pair twice](bug-self_match_with_a_prior_has_each_pair_twice.md)
 
 ### Fixed or looked into, and not yet checked independently
 
@@ -500,10 +507,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
-- [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
 - [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
-- [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
 - [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
@@ -557,6 +562,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Which steps refuse a statement that has very little memory](bug-statements_refused_with_little_memory.md)
 - [A saved search forgets which columns were its catalog's position](bug-saved_search_forgets_its_roles.md)
 - [A sort of a union of many catalogs was refused for want of memory](bug-sort_of_a_union_is_refused.md)
+- [A window in the order of bytes was an internal error](bug-window_ordered_by_bytes_is_an_internal_error.md)
 - [A result could differ when it was read again](bug-result_differs_when_read_again.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
 - [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
@@ -579,7 +585,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A mended ledger could never finish a checkpoint](bug-mended_ledger_never_folds_again.md)
 - [`cluster down` left a moved cluster running](bug-down_leaves_a_moved_cluster_running.md)
 - [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
-- [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
 - [A local cluster whose nodes all had new disks never came up](bug-local_cluster_with_new_disks_never_comes_up.md)
@@ -613,7 +618,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
 - [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
 - [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
-- [A star with no magnitude passed `mag > 20`](bug-missing_magnitude_passes_a_faint_cut.md)
 - [A visit was stored with a condition that could never work](bug-mistaken_filter_stores_the_visit.md)
 - [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
 - [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
@@ -670,7 +674,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
 - [A rename that raised `Conflict` took effect later](bug-refused_rename_lands_later.md)
 - [A save that was settled as `Denied` made its table later](bug-refused_save_lands_later.md)
-- [Replacing a batch gave other ids to unrelated groups](bug-replaced_batch_renumbers_unrelated_groups.md)
 - [A cold start counted a replaced machine, and lost a batch](bug-replaced_machine_votes_again_after_a_catch_up.md)
 - [Replacing a node before the first batch stopped a cluster](bug-replaced_node_stops_a_new_cluster.md)
 - [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
@@ -681,8 +684,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
 - [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
 - [A scanner gave a computed column the old unit](bug-scanner_gives_a_computed_column_the_old_unit.md)
-- [A self-match with a prior had each pair twice](bug-self_match_with_a_prior_has_each_pair_twice.md)
-- [`sep_arcsec` in a condition was an earlier match's](bug-sep_arcsec_in_a_condition_is_the_earlier_matchs.md)
 - [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
 - [`skip_invalid` skipped sound rows](bug-skip_invalid_skips_sound_rows.md)
 - [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)

@@ -17,3 +17,5 @@ under a mended condition.
 
 **What the fix broke at first.** Sending such a stored visit again was `InvalidInput`, which says that it is not stored.
 A repeat is no longer judged by the matches that were stored with it. `tests/embedded/test_store_of_5727d02d.py` pins that.
+
+**Independent check.** Bare, quoted and wrongly spelled names were tried beside each side's, in nine conditions of a match and one of a receipt. Each term that had a bare name with two meanings beside a name with a side was refused, and the others gave the right rows or named the unknown column.

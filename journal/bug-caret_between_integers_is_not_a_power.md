@@ -11,3 +11,5 @@
 **Test.** The refusal of `id / (2 ^ 35)`, in `tests/test_forms.py`. It fails on 5727d02d.
 
 **Cost.** A statement that means exclusive or must be rewritten.
+
+**Independent check.** Integers, floats and brackets were tried on each side of it, in SQL and in a search's condition. All were refused.

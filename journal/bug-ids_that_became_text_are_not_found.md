@@ -17,3 +17,5 @@ every change between types of number, a change of decimals, columns of nulls, an
 kind fails on 5727d02d.
 
 **Cost.** A look-up of text ids in a catalog that has changed reads one more block of each large segment.
+
+**Independent check.** A catalog had 30,000 ids that were integers, then three words, and then 30,000 more integers. Eight look-ups in a search and in SQL, with `0777`, `+777` and `777.0` among them, and a join on the ids all gave just the equal texts.

@@ -13,3 +13,5 @@ skipped by their bounds. SQL keeps PostgreSQL's order.
 expect those rows to be left out.
 
 **Cost.** Each such comparison of floats makes one more pass over its column. This was not timed.
+
+**Independent check.** NaNs of both signs were put through twelve cuts, with single floats, a struct's field, `NOT BETWEEN`, `abs`, `round` and a quoted number among them. None passed. A NaN does pass `<>` and `NOT IN`, which are no cuts.

@@ -13,3 +13,5 @@ nothing, because a grouping of one round added up its counts twice, which had be
 **Test.** `test_groups_keep_their_ids_when_an_earlier_batch_is_replaced`.
 
 **Cost.** In a catalog that already has a retraction, the ids change once, back to what they were before it.
+
+**Independent check.** Two catalogs were grouped. One batch was then retracted and another replaced, and their versions were expired. The other groups kept their ids each time, and the new row got an unused one.

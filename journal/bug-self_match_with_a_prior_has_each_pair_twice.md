@@ -14,3 +14,5 @@ candidates. We take this to be right because a prior should add columns and not 
 with `keep="left"` as strictly as its forerunner did. The reference matcher follows the same rule.
 
 **Cost.** A program that wants both ways round must pass `keep="left"`.
+
+**Independent check.** A catalog of four batches whose ids repeat was matched with itself, with no condition, with one on a side and with one on pairs. Each time it had as many pairs with a prior as without.

@@ -14,3 +14,5 @@ new separation. See [0531](0531-names-are-bound-before-terms-are-placed.md).
 **Test.** `test_an_earlier_matchs_numbers_are_not_taken_for_those_of_the_pair`.
 
 **Cost.** Such a condition must be spelled out, and a stored receipt that has one is refused.
+
+**Independent check.** A table that had its own `sep_arcsec` was matched on the left and on the right. The bare name was refused both times, and `pair.`, `left.` and `right.` each chose the column that they name.

@@ -227,6 +227,25 @@ def test_a_window_in_the_order_of_structs_has_equal_ones_for_peers(sky):
     assert [column.to_pylist() for column in found.to_arrow().columns] == list(windows.values())
 
 
+@pytest.mark.parametrize(
+    ("low", "high", "kind"),
+    [
+        (b"a", b"b", pa.binary()),
+        (b"a", b"b", pa.binary(1)),
+        (b"a", b"b", pa.dictionary(pa.int32(), pa.binary())),
+        (1, 2, pa.duration("s")),
+        (1, 2, pa.time32("s")),
+        ((0, 1, 0), (0, 2, 0), pa.month_day_nano_interval()),
+    ],
+    ids=str,
+)
+def test_a_window_may_be_in_the_order_of_bytes_spans_or_times_of_day(sky, low, high, kind):
+    table = {"id": range(4), "x": pa.array([high, low, high, None], kind)}
+    statement = "SELECT rank() OVER (ORDER BY x), count(*) OVER (ORDER BY x) FROM t ORDER BY id"
+    found = sky.sql(statement, tables={"t": table}).to_arrow()
+    assert [column.to_pylist() for column in found.columns] == [[2, 1, 2, 4], [3, 1, 3, 4]]
+
+
 def test_an_order_may_name_a_column_though_a_field_is_selected_under_its_name(sky):
     table = {"id": [2, 1], "fit": [{"id": 5}, {"id": 6}]}
     found = sky.sql("SELECT fit.id AS id FROM t ORDER BY t.id", tables={"t": table})

@@ -18,7 +18,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
     Language, coerce, coerce_with, compare_as_instants, give_comparable_types, is_short_constant,
     keep_declared, needs_sort_key, sort_by_time, take_constants_for_dates, types_to_compare_in,
-    types_to_mix_in, with_its_digits, would_be_rounded,
+    types_to_mix_in, unpacked, with_its_digits, would_be_rounded,
 };
 
 use super::defaults::make_room_for_default;
@@ -92,7 +92,7 @@ fn settle(
     );
     let mut operator = operator.map_expressions(|mut whole| {
         let name = names.save(&whole);
-        frame_structs_by_groups(&mut whole, schema);
+        frame_by_groups(&mut whole, schema);
         let mut whole = coerce_with(whole, schema, &|part| arithmetic.rewrite(part, schema))?;
         make_room_for_default(&mut whole, schema)?;
         let mut whole = name.restore(whole);
@@ -110,17 +110,23 @@ fn settle(
     }
 }
 
-/// DataFusion has no `RANGE` of structs. With no offsets, a frame of `GROUPS` has the same rows.
-fn frame_structs_by_groups(value: &mut Expr, schema: &DFSchema) {
-    let is_struct = |of: DataType| matches!(of, DataType::Struct(_)) && needs_sort_key(&of);
+/// DataFusion has no `RANGE` of structs, bytes, spans or times of day. With no offsets, a frame of
+/// `GROUPS` has the same rows.
+fn frame_by_groups(value: &mut Expr, schema: &DFSchema) {
+    use DataType::{Duration, Interval, Map, Struct, Time32, Time64};
+    let has_no_range = |of: DataType| match unpacked(&of) {
+        Struct(_) | Map(..) => needs_sort_key(&of),
+        Duration(_) | Interval(_) | Time32(_) | Time64(_) => true,
+        other => other.is_binary(),
+    };
     match value {
-        Expr::Alias(named) => frame_structs_by_groups(&mut named.expr, schema),
+        Expr::Alias(named) => frame_by_groups(&mut named.expr, schema),
         Expr::WindowFunction(window) => {
             let (keys, frame) = (&window.params.order_by, &mut window.params.window_frame);
             let is_plain = |end: &Bound| end.is_unbounded() || *end == Bound::CurrentRow;
             if frame.units == WindowFrameUnits::Range
                 && [&frame.start_bound, &frame.end_bound].into_iter().all(is_plain)
-                && keys.first().is_some_and(|key| key.expr.get_type(schema).is_ok_and(is_struct))
+                && keys.first().is_some_and(|key| key.expr.get_type(schema).is_ok_and(has_no_range))
             {
                 let (start, end) = (frame.start_bound.clone(), frame.end_bound.clone());
                 *frame = WindowFrame::new_bounds(WindowFrameUnits::Groups, start, end);
