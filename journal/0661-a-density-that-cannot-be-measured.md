@@ -13,4 +13,5 @@ Only the last option was built.
 | **Try both readings in a small table, and refuse if they disagree** | Chosen |
 
 What tells a survey from a tiny field is the rest of the table. So the plan tells each unit about how many rows the right table has, and stops counting at 4,000.
-The count only decides on a refusal, and never changes a probability. So it may be the ledger's estimate, which can include retracted rows.
+The count only decides on a refusal, and never changes a probability. So at an older version it may be the ledger's estimate.
+At first it included retracted rows, which a tester showed to hide a tiny field. A snapshot now carries its catalog's count without them.

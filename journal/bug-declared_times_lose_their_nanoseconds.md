@@ -12,3 +12,5 @@ Looking for the same mistake, we found that `ORDER BY`, `coalesce` and `CASE` st
 **Test.** The last two tests of `tests/web/test_uploaded_times.py`. Both fail without the fix.
 
 **Cost.** A sort by such a column parses it, which was not timed. `min` and `max` are text again, as they were in 5727d02d.
+
+**Independent check.** A tester found that `DISTINCT ON` still chose its row by the letters. That was mended, and the test has such a statement.

@@ -14,3 +14,5 @@ A tiny field inside a large table is the same bytes as a clump, or one star's de
 **Test.** `test_a_density_that_the_rows_cannot_show_is_asked_for`, in `tests/test_probabilities.py`, fails without the fix. The test after it has small tables that must still be answered.
 
 **Cost.** Some matches with a very small right table now need a `density`. A unit of a match with a prior carries one more number.
+
+**Independent check.** A tester found that a retracted batch made a tiny catalog pass for a survey. That was mended, and the test has such a batch.

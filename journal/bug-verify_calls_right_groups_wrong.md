@@ -17,3 +17,5 @@ In a file with no `sep_arcsec`, an empty id and no partner are the same bytes, s
 **Test.** `crates/reference/tests/groups.rs`, and `test_verify_tells_an_empty_id_in_a_csv_from_a_missing_partner` in `tests/files/test_meanings.py`.
 
 **Cost.** None.
+
+**Independent check.** A tester found that a file which lacked a row was left undecided too. The rows are now compared first.

@@ -320,6 +320,8 @@ def test_a_density_that_the_rows_cannot_show_is_asked_for(sky, name, rows, width
     random = np.random.default_rng(1)
     left, right = (at_arcsec(width_arcsec * random.random((count, 2))) for count in (200, rows))
     sky.ingest(name, right, error=1e-3)
+    sky.ingest(name, at_arcsec(36_000 * random.random((5000, 2))), key="mistake", error=1e-3)
+    sky.retract(name, "mistake")
     asked = {"sigma": 5, "error": width_arcsec / rows**0.5 / 6}
     for table, errors in [(right, {"right_error": 1e-3}), (name, {})]:
         with pytest.raises(InvalidInput, match="give the density yourself"):

@@ -119,6 +119,8 @@ TIMES = [
         ),
         ("SELECT id FROM x ORDER BY t", [0, 1, 2, 3, 4]),
         ("SELECT id FROM x ORDER BY t DESC LIMIT 2", [4, 3]),
+        ("SELECT DISTINCT ON (id < 4) id FROM x ORDER BY id < 4, t DESC", [4, 3]),
+        ("SELECT DISTINCT ON (t) id FROM x WHERE id IN (0, 4) ORDER BY t", [0, 4]),
         ("SELECT rank() OVER (ORDER BY t) FROM x ORDER BY id", [1, 2, 3, 4, 5]),
         ("SELECT first_value(id ORDER BY t) FROM x WHERE id > 0", [1]),
     ],

@@ -96,6 +96,8 @@ pub struct Snapshot {
     pub versions: Versions,
     /// and none of these.
     pub retracted: Stretches,
+    /// No more rows than this count, if that is known. It is exact for a whole catalog's latest version.
+    pub most_rows: Option<u64>,
     /// Where each segment has the columns.
     pub shapes: Shapes,
 }
@@ -261,6 +263,7 @@ impl Catalog {
             segments: self.segments.clone(),
             versions: Versions::through(version),
             retracted: self.stretches_retracted_by(version),
+            most_rows: Some(self.rows_shown(self.totals(), version)),
             shapes: self.shapes.clone(),
         }
     }
@@ -290,6 +293,7 @@ impl Catalog {
             segments: segments.cloned().collect(),
             versions: Versions::only(batch.version),
             retracted: Stretches::default(),
+            most_rows: None,
             shapes: self.shapes.clone(),
         }
     }

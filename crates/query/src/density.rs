@@ -50,6 +50,6 @@ impl Plan {
                 break;
             }
         }
-        rows
+        rows.min(right.most_rows.unwrap_or(rows))
     }
 }

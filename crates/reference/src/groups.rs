@@ -97,7 +97,11 @@ impl<'a> Grouping<'a> {
     pub fn check(&self, claims: &'a [Membership]) -> GroupReport {
         let (links, borderline) = self.links(claims);
         let mut unclaimed = BTreeMap::<_, usize>::new();
-        let (groups, is_undecided) = self.groups_most_like(claims, &links);
+        let (groups, is_open) = self.groups_most_like(claims, &links);
+        // No choice of pairs changes which rows there are.
+        let is_undecided = is_open
+            && sorted(claims.iter().map(Membership::name))
+                == sorted((0..self.rows.len()).map(|row| self.name(row)));
         for rows in groups {
             *unclaimed.entry(sorted(rows.iter().map(|&row| self.name(row)))).or_default() += 1;
         }

@@ -26,6 +26,8 @@ fn a_pair_at_the_radius_may_be_left_out_though_another_group_has_its_ids() {
     }
 }
 
+const LEFT_OUT: i32 = -1;
+
 /// The report on a line of rows that are each just the radius from the next.
 fn judge_line(ids: impl Fn(i32) -> i32, group_ids: impl Fn(i32) -> i32) -> GroupReport {
     let rows =
@@ -36,7 +38,8 @@ fn judge_line(ids: impl Fn(i32) -> i32, group_ids: impl Fn(i32) -> i32) -> Group
         group_id: group_ids(number).into(),
         group_size: None,
     };
-    let claims = Vec::from_iter(rows.iter().zip(0..).map(claim));
+    let mut claims = Vec::from_iter(rows.iter().zip(0..).map(claim));
+    claims.retain(|claim| claim.group_id != LEFT_OUT.into());
     Grouping { rows: &rows, catalogs: &["stars"; 40], radius_arcsec: 1.0, motion: None }
         .check(&claims)
 }
@@ -47,6 +50,8 @@ fn groups_are_called_wrong_only_if_no_choice_of_borderline_pairs_gives_them() {
     assert!(twos.is_undecided && !twos.is_correct());
     assert!(judge_line(|row| row, |row| row / 2).is_correct());
     assert!(judge_line(|row| row % 2, |_| 0).is_correct());
+    let short = judge_line(|row| row % 2, |row| if row == 39 { LEFT_OUT } else { row / 2 });
+    assert!(!short.is_undecided && !short.is_correct());
     let with_a_stranger = judge_line(|row| row, |row| i32::from(row >= 30 && row != 39));
     assert!(!with_a_stranger.is_undecided && !with_a_stranger.is_correct());
 }

@@ -101,8 +101,14 @@ fn settle(
         }
         Ok(Transformed::yes(whole))
     })?;
-    if let LogicalPlan::Sort(sort) = &mut operator.data {
-        sort_by_time(&mut sort.expr, schema)?;
+    match &mut operator.data {
+        LogicalPlan::Sort(sort) => sort_by_time(&mut sort.expr, schema)?,
+        // The first keys must stay those of the groups.
+        LogicalPlan::Distinct(Distinct::On(rows)) => {
+            let keys = rows.sort_expr.as_mut().and_then(|keys| keys.get_mut(rows.on_expr.len()..));
+            sort_by_time(keys.unwrap_or_default(), schema)?;
+        }
+        _ => {}
     }
     match operator.data {
         LogicalPlan::Union(union) => settle_union(union),
