@@ -1,4 +1,4 @@
-"""`max(x) OVER (ORDER BY x)`, where x is a CASE over a declared time, fails with a dump of the plan.
+"""`max(x) OVER (ORDER BY x)`, where x is a CASE over a declared time, is refused.
 
 --control leaves the column plain text.
 """
