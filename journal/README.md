@@ -371,6 +371,16 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A refused batch whose future nobody read left no trace](bug-refused_submit_is_lost_without_a_word.md)
 - [The disk of a replaced clone completed a quorum in a cold start](bug-replaced_clone_completes_a_cold_quorum.md)
 - [Retracting wide rows freed almost none of their room](bug-retraction_frees_no_room.md)
+- [A gateway that had been paused answered at an expired version](bug-paused_gateway_answers_at_an_expired_version.md)
+- [A visit was stored with a condition that could never work](bug-mistaken_filter_stores_the_visit.md)
+- [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
+- [A quota that had been raised still refused a batch](bug-raised_quota_still_refuses.md)
+- [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
+- [A table that had just become private was read at an old version](bug-old_version_is_read_with_stale_grants.md)
+- [The direct route stored a row without an epoch](bug-direct_visit_with_a_null_epoch_is_stored.md)
+- [A visit was refused for a column that had just been added](bug-visit_refused_for_a_column_that_exists.md)
+- [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
+- [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [A returning member deleted its log before it had a copy](bug-returning_member_deletes_its_log_before_it_has_a_copy.md)
 - [A served store with a rotten ledger was healthy, and took batches that were then lost](bug-served_store_is_healthy_with_a_rotten_ledger.md)
 - [`1 << 64` was 1](bug-shift_wraps_round.md)
@@ -467,7 +477,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
-- [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
 - [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
 - [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
 - [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
@@ -498,7 +507,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
-- [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
 - [An astropy table differed from its file](bug-astropy_table_differs_from_its_file.md)
 - [Root's back-up of a user's store locked its owner out](bug-back_up_by_root_locks_the_owner_out.md)
@@ -506,6 +514,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
 - [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
+- [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
@@ -522,7 +531,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Copying a store's folder from the program that wrote to it ruined the ledger](bug-copying_the_folder_while_ingesting_ruins_the_ledger.md)
 - [A damaged Avro file was read for ever](bug-damaged_avro_spins_for_ever.md)
 - [A deposed leader kept a backlog that could never be committed](bug-deposed_leader_keeps_a_backlog.md)
-- [The direct route stored a row without an epoch](bug-direct_visit_with_a_null_epoch_is_stored.md)
 - [A disk that failed every sync passed for healthy between visits](bug-disk_that_fails_every_sync_passes_health.md)
 - [A drop never succeeded while loads kept beginning](bug-drop_starves_beside_loads_in_parts.md)
 - [A sound stream was refused when another batch declared the epochs](bug-embedded_stream_fails_beside_a_first_epoch.md)
@@ -542,7 +550,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
 - [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
 - [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
-- [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](bug-prior_misjudges_clusters_and_tiny_fields.md)
 - [A join whose radius is a column gave no partial answer](bug-partial_join_with_a_radius_from_a_column_is_refused.md)
 - [Some comparisons still took a VOTable's times for text](bug-first_time_of_a_votable_is_compared_as_text.md)
@@ -617,6 +624,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
 - [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
 - [A visit was stored with a condition that could never work](bug-mistaken_filter_stores_the_visit.md)
+- [A star with no magnitude passed `mag > 20`](bug-missing_magnitude_passes_a_faint_cut.md)
 - [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
 - [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
 - [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
@@ -624,7 +632,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A NUL in a column's name broke everyone's listing](bug-nul_in_a_csv_header_spoils_a_catalog_for_good.md)
 - [`null` did not reach an alert's fields](bug-null_option_skips_an_alerts_fields.md)
 - [An old batch stayed `Unavailable` once a saved result had the name](bug-old_batch_unreadable_after_a_rename.md)
-- [A table that had just become private was read at an old version](bug-old_version_is_read_with_stale_grants.md)
 - [An older ledger deleted later batches if one listing failed](bug-older_copy_deletes_batches_if_a_listing_fails.md)
 - [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
 - [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
@@ -657,10 +664,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
 - [Seconds under an unknown name were left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
-- [A gateway that had been paused answered at an expired version](bug-paused_gateway_answers_at_an_expired_version.md)
 - [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
 - [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
-- [A quota that had been raised still refused a batch](bug-raised_quota_still_refuses.md)
+- [Versions expired up to a second early](bug-versions_expire_a_part_of_a_second_early.md)
+- [A limited token could neither see nor cancel its own batch's match](bug-limited_token_cannot_see_its_own_batch.md)
+- [One paused sender held up every other user's receipts](bug-stalled_sender_stops_others_receipts.md)
+- [A small load that fitted its quota was denied halfway](bug-small_load_that_fits_is_denied_halfway.md)
 - [The budget of memory overlooked a container's limit, and back-ups that began together](bug-budget_overlooks_containers_and_back_ups.md)
 - [A member's log grew for as long as nobody made a checkpoint](bug-members_log_grows_while_nobody_folds.md)
 - [What a batch was charged, what it counted for and what its retraction freed all differed](bug-margins_of_small_batches_pass_the_quota.md)
@@ -716,7 +725,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Small batches that fitted their quota were denied if they were sent at once](bug-grouped_batches_that_fit_are_denied.md)
 - [A rename whose call could not be closed raised `Conflict`, and then landed](bug-unsettled_conflict_still_lands.md)
 - [`r / 3600` cut an unsigned radius to four places](bug-unsigned_radius_over_3600_loses_pairs.md)
-- [A visit was refused for a column that had just been added](bug-visit_refused_for_a_column_that_exists.md)
 - [Words passed for a key's nulls](bug-words_pass_for_a_keys_nulls.md)
 
 ## The decisions

@@ -166,7 +166,11 @@ impl Catalogs {
         let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
         self.check_author(commit.author.as_ref(), &name)?;
         let is_new = matches!(commit.target, Target::Like(_)) && self.ownership(&name).is_none();
-        let least = if is_new { least_bytes_of_table(&cut) } else { 0 };
+        let is_further_load = self.rules == Rules::Current
+            && part.is_some_and(|part| part.count > 1)
+            && self.load(&name, &key).is_none()
+            && self.loads_of(&name).next().is_some();
+        let least = if is_new || is_further_load { least_bytes_of_table(&cut) } else { 0 };
         if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
             space.check_room(least.max(*bytes) + object_bytes)?;
         } else if logged_in.is_none() || is_new {

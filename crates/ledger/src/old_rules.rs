@@ -21,6 +21,7 @@ pub(crate) enum Rules {
     /// - An expired catalog's key files were not kept for the work that was under way.
     /// - A batch's matches might have been checked against an earlier catalog of the same name.
     /// - A batch's margins needed room too, and a tiny batch needed no more than its rows.
+    /// - Every unfinished load counted as a table, but only one that began a catalog needed that room.
     /// - No dropped name was ever forgotten, nor the key of a load that was given up.
     OfFormat11,
 }

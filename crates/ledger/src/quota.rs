@@ -168,14 +168,24 @@ impl Catalogs {
         let catalogs = self.kept().map(|catalog| (&catalog.name, catalog.as_owner()));
         let loads = self.loads.iter().map(|((name, _), load)| (name, load.as_owner(name)));
         let theirs = catalogs.chain(loads).filter(|(name, _)| space_of(name) == Some(user));
-        let count = match self.rules {
-            Rules::Current => Owner::counted_bytes,
-            Rules::OfFormat11 => Owner::counted_evenly,
+        let count = |name, table: Owner| match self.rules {
+            Rules::Current if self.is_covered(name, &table) => {
+                (bytes_without_margins(table.segments.iter()), 0)
+            }
+            Rules::Current => table.counted_bytes(),
+            Rules::OfFormat11 => table.counted_evenly(),
         };
-        let (used_bytes, old_bytes) = (theirs.map(|(_, table)| count(&table)))
+        let (used_bytes, old_bytes) = (theirs.map(|(name, table)| count(name, table)))
             .fold((0, 0), |(used, old), table| (used + table.0, old + table.1));
         let quota_bytes = quota.copied().unwrap_or(USUAL_QUOTA_BYTES);
         Space { user: user.into(), used_bytes, old_bytes, quota_bytes }
+    }
+
+    /// Whether `table` is the oldest unfinished load of a catalog. The least that the catalog counts
+    /// for covers that one too. Any other load counts as a table.
+    fn is_covered(&self, name: &str, table: &Owner) -> bool {
+        let oldest = || self.loads_of(name).map(|(_, load)| load.as_owner(name).id).min();
+        table.catalog.is_none() && oldest() == Some(table.id) && self.get(name).is_some()
     }
 
     /// The space whose quota holds for what `author` writes to `name`, if any does.

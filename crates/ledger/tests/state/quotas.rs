@@ -125,3 +125,19 @@ async fn a_retraction_frees_its_own_bytes_after_a_merge_and_a_checkpoint() {
     });
     assert_eq!(left_mib, [90, 10]);
 }
+
+#[test]
+fn one_load_needs_only_its_own_room_beside_its_table_and_a_further_one_that_of_a_table() {
+    let mut cluster = Cluster::new();
+    cluster.apply(Entry::Change(Change::Quota("vera".into(), 10 << 20), Version(0))).unwrap();
+    cluster.store("first", 100, 7 << 20);
+    let mut send = |key, index| {
+        let author = Some(skyweave_ledger::Principal::new("vera", &[]).author());
+        let part = Some(Part { index, count: 2 });
+        let sent =
+            cluster.apply(Entry::Commit(Commit { part, author, ..cluster.sized(key, 1, 1 << 20) }));
+        (sent.is_ok(), cluster.used_bytes() >> 20)
+    };
+    let sent = [send("load", 0), send("further", 0), send("load", 1)];
+    assert_eq!(sent, [(true, 8), (false, 8), (true, 9)]);
+}
