@@ -125,7 +125,8 @@ impl Steward {
     }
 
     pub(super) fn beat(&self, seconds: u64, lease_seconds: u64) -> Beat {
-        Beat { seconds, lease_seconds, retention_seconds: self.upkeep.keep_versions.as_secs() }
+        let retention_seconds = self.upkeep.keep_versions.as_secs_f64().ceil() as u64;
+        Beat { seconds, lease_seconds, retention_seconds }
     }
 
     fn beat_seconds(&self) -> u64 {

@@ -130,3 +130,19 @@ async fn batches_are_refused_while_nobody_folds_the_log_and_taken_once_another_g
     sleep(Duration::from_secs(30)).await;
     site.ingest("next", stars()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_version_is_kept_for_the_part_of_a_second_too() {
+    let kept = Duration::from_millis(900);
+    let site = Site::of(1, |settings| settings.upkeep.keep_versions = kept);
+    tokio::spawn(site.gateway().keep_watch());
+    for round in 0..20 {
+        sleep(Duration::from_millis(170 * round)).await;
+        let began = Instant::now();
+        let next = site.ingest(&round.to_string(), stars()).await.unwrap().version;
+        while site.state().await.calendar.horizon < next {
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(began.elapsed() >= kept, "{round}");
+    }
+}
