@@ -90,6 +90,9 @@ pub struct Principal {
 pub struct Author {
     /// The name that their token was issued to.
     pub user: Arc<str>,
+    /// Their token's [account](Principal::account). Only the gateway that took the batch knows it.
+    #[serde(skip)]
+    pub account: Arc<str>,
     pub(crate) is_operator: bool,
     pub(crate) is_curator: bool,
     pub(crate) takes_ownership: bool,
@@ -137,7 +140,8 @@ impl Principal {
     pub fn author(&self) -> Author {
         let (is_operator, takes_ownership) = (self.has(Right::Admin), self.takes_ownership);
         let is_curator = self.has(Right::Curate);
-        Author { user: self.user.as_str().into(), is_operator, is_curator, takes_ownership }
+        let (user, account) = (self.user.as_str().into(), self.account().into());
+        Author { user, account, is_operator, is_curator, takes_ownership }
     }
 
     /// Whether only a grant could let it see `name`, which is so in another user's space.

@@ -40,6 +40,8 @@ pub(crate) struct Account {
 #[derive(Debug)]
 struct Stock {
     size: usize,
+    /// Whether all its users together have only the credit that a lone one would, besides what is sure.
+    has_common_credit: bool,
     /// Makes one step of looking and taking.
     taking: Mutex<()>,
     freed: Notify,
@@ -55,7 +57,17 @@ pub(crate) struct Holding {
 impl Account {
     /// The account of a whole stock.
     pub(super) fn of_stock(size: usize) -> Arc<Self> {
-        Self::new(Arc::new(Stock { size, taking: Mutex::default(), freed: Notify::new() }), None)
+        Self::of_new_stock(size, false)
+    }
+
+    /// The same, for a stock whose holders cannot be ended when memory runs short.
+    pub(super) fn of_stock_with_common_credit(size: usize) -> Arc<Self> {
+        Self::of_new_stock(size, true)
+    }
+
+    fn of_new_stock(size: usize, has_common_credit: bool) -> Arc<Self> {
+        let (taking, freed) = Default::default();
+        Self::new(Arc::new(Stock { size, has_common_credit, taking, freed }), None)
     }
 
     /// A new account within this one.
@@ -135,6 +147,7 @@ impl Account {
         let owed = |account: Option<&Self>| account.map_or(0, |of| of.owed.load(Relaxed));
         let (size, by_all) = (self.stock.size, owed(self.line().last()));
         let is_sure = owed(self.parent.as_deref()) <= size / SURE_CREDIT_IS_ONE_IN;
+        let above = if self.stock.has_common_credit { above.max(by_all) } else { above };
         let is_due = above + above.max(by_all) < CREDIT_IN_STOCKS * size;
         (is_sure || is_due).then(|| self.borrow(amount))
     }

@@ -35,8 +35,8 @@ use super::WAIT_FOR_A_TURN;
 /// More of a user's queries than this would only wait to be refused, with their uploads in memory.
 const MOST_WAITING: usize = 32;
 
-/// The stock of memory for the pairs of receipts, which is apart from what queries share. Receipts
-/// count as one user of it: they can have half, and beyond that the same credit as any user.
+/// The stock of memory for the pairs of receipts, which is apart from what queries share. Its
+/// senders share it as users do, but together they have only the credit of one.
 const RECEIPT_MEMORY_BYTES: usize = 512 << 20;
 
 /// A sender who stops reading its pairs holds memory that other visits need, so it is ended soon.
@@ -157,6 +157,8 @@ impl Accounts {
 struct Share {
     accounts: Accounts,
     debtor: Arc<Debtor>,
+    /// The same for the pairs of their receipts.
+    receipts: (Arc<Account>, Arc<Debtor>),
     rota: Rota,
     /// Small queries also have a queue of their own, so that they never wait behind large ones.
     small: Queue,
@@ -182,7 +184,9 @@ pub(super) struct Desk {
     accounts: Accounts,
     shares: Mutex<BTreeMap<User, Arc<Share>>>,
     tickets: Mutex<Vec<Weak<Ticket>>>,
-    receipts: (Accounts, Arc<Debtor>),
+    receipt_memory: Arc<Account>,
+    /// What else all receipts share. None of it is waited for.
+    receipts: Accounts,
 }
 
 impl Desk {
@@ -191,17 +195,18 @@ impl Desk {
         let accounts =
             Accounts::of_stocks([answer_memory_bytes, working_memory_bytes, upload_disk_bytes]);
         let (shares, tickets) = Default::default();
-        let receipts = (
-            Accounts::of_stocks([RECEIPT_MEMORY_BYTES, RECEIPT_MEMORY_BYTES / 2, 0]).open(),
-            Arc::default(),
-        );
+        let receipts = Accounts::of_stocks([0, RECEIPT_MEMORY_BYTES / 2, 0]).open();
+        let receipt_memory = Account::of_stock_with_common_credit(RECEIPT_MEMORY_BYTES);
         let places = Account::of_stock(limits.queries);
-        Self { limits, places, accounts, shares, tickets, receipts }
+        Self { limits, places, accounts, shares, tickets, receipt_memory, receipts }
     }
 
-    /// A ticket for the pairs of a receipt, which wait for nothing that queries hold.
-    pub(super) fn issue_for_receipt(&self) -> Arc<Ticket> {
-        let (accounts, debtor) = self.receipts.clone();
+    /// A ticket for the pairs of a receipt, which wait for nothing that queries hold. Those
+    /// of a group have no one `sender`, and wait for no reader.
+    pub(super) fn issue_for_receipt(&self, sender: Option<&Author>) -> Arc<Ticket> {
+        let user = sender.map(|sender| User::from(&*sender.user)).unwrap_or_default();
+        let (answer_memory, debtor) = self.share(&user).receipts.clone();
+        let accounts = Accounts { answer_memory, ..self.receipts.clone() };
         let idle = self.limits.idle.min(LONGEST_STALL_OF_A_RECEIPT);
         let mut ticket = Ticket::blank(accounts, debtor, Limits { idle, ..self.limits });
         ticket.id = Ticket::listed_id(fresh_id().as_u64_pair().1);
@@ -217,9 +222,9 @@ impl Desk {
         loop {
             sleep(BATCH_IS_LISTED_AFTER).await;
             // It holds nothing, so it is only listed again if it is ended for want of memory.
-            let mut ticket = Ticket::blank(self.receipts.0.open(), Arc::default(), self.limits);
+            let mut ticket = Ticket::blank(self.receipts.open(), Arc::default(), self.limits);
             ticket.id = Ticket::listed_id(fresh_id().as_u64_pair().1);
-            ticket.user = author.map(|author| User::from(&*author.user)).unwrap_or_default();
+            ticket.user = author.map(|author| User::from(&*author.account)).unwrap_or_default();
             ticket.question = work();
             if let cancelled @ Error::Cancelled(_) = self.list(Arc::new(ticket)).end().await {
                 return cancelled;
@@ -318,11 +323,47 @@ impl Desk {
             Arc::new(Share {
                 accounts: self.accounts.open(),
                 debtor: Arc::default(),
+                receipts: (self.receipt_memory.open(), Arc::default()),
                 rota: Rota::default(),
                 small: queue(),
                 any: queue(),
             })
         };
         self.shares.lock().entry(user.clone()).or_insert_with(open).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use skyweave_ledger::Principal;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_senders_unread_receipts_hold_up_no_others_and_no_group() {
+        let desk = Desk::new(Limits::default());
+        let room = |user: Option<&str>| {
+            let author = user.map(|user| Principal::new(user, &[]).author());
+            desk.issue_for_receipt(author.as_ref()).window(0).room(16 << 20).now_or_never()
+        };
+        let stall = |user| Vec::from_iter((0..128).filter_map(|_| room(Some(user))));
+        let unread = ["ada", "ben"].map(stall);
+        assert_eq!(unread.each_ref().map(Vec::len), [64, 5]);
+        assert!(room(Some("vera")).is_some() && room(None).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_limited_token_may_cancel_its_own_batch_and_its_users_other_tokens_do_not_see_it() {
+        let desk = Desk::new(Limits::default());
+        let limited = Principal { catalogs: vec!["night".into()], ..Principal::new("vera", &[]) };
+        let (author, account) = (limited.author(), User::from(limited.account().as_str()));
+        let cancel = async {
+            sleep(2 * BATCH_IS_LISTED_AFTER).await;
+            assert!(desk.running(Some(&"vera".into())).is_empty());
+            desk.cancel(&desk.running(Some(&account))[0].id, Some(&account))
+        };
+        let ended = tokio::join!(desk.until_cancelled(Some(&author), || "match".into()), cancel);
+        assert!(matches!(ended, (Error::Cancelled(_), Ok(true))));
     }
 }

@@ -184,7 +184,7 @@ impl Gateway {
         }
         all.sort_by_key(|(_, askers)| Reverse(askers.len()));
         all.truncate(MOST_MATCHES);
-        let (ticket, _lease) = (self.desk.issue_for_receipt(), self.roster.lease(state));
+        let (ticket, _lease) = (self.desk.issue_for_receipt(None), self.roster.lease(state));
         let (mut lefts, mut planned) = (Lefts::new(), Vec::new());
         let mut room_bytes = MOST_BYTES_EXPECTED;
         for (wanted, askers) in all {

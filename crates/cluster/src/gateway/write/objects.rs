@@ -137,7 +137,7 @@ impl Gateway {
         if plan.wide_radius().is_some() {
             return Ok(None);
         }
-        let job = self.job(plan, state, self.desk.issue_for_receipt());
+        let job = self.job(plan, state, self.desk.issue_for_receipt(None));
         let matching = Matching::new(job, &at_home.cells(), at_home.into());
         Ok(self.match_together(vec![matching]).await?.0.pop().flatten())
     }
@@ -159,7 +159,7 @@ impl Gateway {
         let heading = Heading { schema, names };
 
         let query = Query { left: Source::Upload(0), ..task.binding().query.clone() };
-        let (ticket, want) = (self.desk.issue_for_receipt(), Want::Rows);
+        let (ticket, want) = (self.desk.issue_for_receipt(None), Want::Rows);
         let headings = std::slice::from_ref(&heading);
         let (task, _) = self.bind(query, headings, (state, version), want, &ticket).await?;
         let reading = Reading { state, version, want, missing: &[], save: None };

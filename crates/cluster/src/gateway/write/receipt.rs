@@ -56,7 +56,8 @@ impl Gateway {
         let asked = asked.map(|catalog| Objects::unread(&catalog.layout));
         let objects = stored.objects.take().or(receipt.objects).or(asked);
         let receipt = Receipt { era: self.era(&stored.state), objects, ..receipt };
-        let (ticket, Stored { state, shared, .. }) = (self.desk.issue_for_receipt(), stored);
+        let (ticket, Stored { state, shared, .. }) =
+            (self.desk.issue_for_receipt(ingest.author.as_ref()), stored);
         let find = |tables| {
             let (gateway, ticket) = (self.clone(), ticket.clone());
             let settled = settled.iter().map(|cells| cells.to_vec()).collect();
