@@ -22,3 +22,4 @@ A table's least weight in a quota came from Arrow's `Fields::size`, which a new 
 ## Entries that no follower could pass
 A review found no such entry, but also nothing that would contain one. An entry is now decoded before it is appended, which costs its proposer one more decoding. A gateway whose following, flushing or steward panics now exits, where it used to go on answering without them.
 We did not make a panic void its entry, for the verdict would change once the panic was mended. Nor did we turn on overflow checks, which could make a panic of an old entry that replays today.
+`a_gateway_whose_follower_has_panicked_exits`, in `crates/cli/tests/cluster/servers.rs`, needs no hook. With a gateway's own key, it appends the release of a node that never joined, which no steward would propose.

@@ -11,3 +11,5 @@
 **Test.** `a_key_that_came_after_the_version_asked_for_is_known`, in `crates/cluster/tests/mishaps/behind.rs`.
 
 **Cost.** A query asks the ledger for its position when it runs, as well as when it is prepared. That is one more round trip for each stripe, and a held result cannot be read while the ledger has no leader. Visits are not affected.
+
+**Independent check.** A developer who did not write the fix searched for a key through a second gateway, at an older version, just after it was stored. All ten tries were told at which version it came.

@@ -11,3 +11,5 @@
 **Test.** `test_a_batch_that_does_not_fit_is_denied_until_the_quota_is_raised`, in `tests/cluster/test_admission.py`.
 
 **Cost.** [A new format](0521-format-12.md). Each gateway adds up a private space once for each group that is sent to it. Public catalogs are not affected.
+
+**Independent check.** A developer who did not write the fix sent sixty such batches through two gateways, twelve at a time. Twenty were denied, and the space stayed within its quota.

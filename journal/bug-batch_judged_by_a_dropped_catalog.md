@@ -11,3 +11,5 @@
 **Test.** `values_that_only_a_dropped_catalog_would_refuse_are_asked_for_again`, in `crates/cluster/tests/mishaps/behind.rs`, and `test_a_batch_is_not_judged_by_a_dropped_catalog`, in `tests/cluster/test_admission.py`.
 
 **Cost.** A refused batch takes one more call to the ledger.
+
+**Independent check.** A developer who did not write the fix sent text for a column of numbers, just after another gateway had dropped that catalog. All ten batches were stored.

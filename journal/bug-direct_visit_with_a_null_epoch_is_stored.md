@@ -11,3 +11,5 @@
 **Test.** `test_a_row_without_an_epoch_is_refused_once_epochs_are_declared`, in `tests/cluster/test_admission.py`.
 
 **Cost.** A node makes one more pass over those columns of a direct visit. A load in parts that began before it was [mended later](bug-load_is_not_checked_for_null_epochs.md).
+
+**Independent check.** A developer who did not write the fix sent small and large visits with NaN for their epochs, just after another gateway had declared those. All ten were refused.

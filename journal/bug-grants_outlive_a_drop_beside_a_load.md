@@ -11,3 +11,5 @@
 **Test.** `test_a_load_that_begins_beside_a_drop_goes_with_it_and_leaves_no_grants`, in `tests/cluster/test_lost_answers.py`, and `tests/backup/test_old_verdicts.py`.
 
 **Cost.** [A new format](0521-format-12.md). A table that has already inherited grants keeps them, for nothing tells them from grants that were meant.
+
+**Independent check.** A developer who did not write the fix raced a drop against three loads of a user who had a grant, through two gateways, and made the table anew. That user could read it in none of ten tries.

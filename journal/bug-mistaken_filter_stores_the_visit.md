@@ -12,3 +12,5 @@ could never be read.
 **Test.** `test_a_visit_is_refused_for_a_condition_that_no_row_could_be_tested_by`.
 
 **Cost.** One more evaluation when a condition is compiled, which a night's batches share.
+
+**Independent check.** A developer who did not write the fix sent small and large visits with two other conditions that mix numbers and text. All ten were `InvalidInput`.

@@ -11,3 +11,5 @@
 **Test.** `a_table_that_has_just_become_private_is_hidden_in_its_old_versions` and `an_overview_lacks_a_table_that_has_just_been_unshared`, in `crates/cluster/tests/mishaps/behind.rs`.
 
 **Cost.** That of the other entry.
+
+**Independent check.** A developer who did not write the fix asked a second gateway for a table just after its unshare: by a search and by SQL at an old version, a group, its batches, a receipt and a visit. All sixty were `NotFound`.

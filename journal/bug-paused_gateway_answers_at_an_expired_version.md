@@ -11,3 +11,5 @@
 **Test.** `a_version_that_has_just_expired_is_not_answered`, in `crates/cluster/tests/mishaps/behind.rs`.
 
 **Cost.** That of the other entry.
+
+**Independent check.** A developer who did not write the fix asked a running gateway for SQL at a version that had just expired. All ten tries were `NotFound`. No gateway was paused.

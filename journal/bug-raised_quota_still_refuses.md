@@ -11,3 +11,5 @@
 **Test.** `a_batch_is_not_cut_short_for_a_quota_that_has_just_been_raised`, in `crates/cluster/tests/mishaps/behind.rs`.
 
 **Cost.** One call to the ledger for such a batch.
+
+**Independent check.** A developer who did not write the fix raised the quota of a full space, and at once sent a large batch with `associate` through another gateway. It was stored.

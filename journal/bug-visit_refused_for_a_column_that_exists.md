@@ -11,3 +11,5 @@
 **Test.** `a_match_may_ask_for_a_column_that_has_just_been_added`, in `crates/cluster/tests/mishaps/behind.rs`, and the same by every route in `tests/cluster/test_admission.py`.
 
 **Cost.** None for a sound visit.
+
+**Independent check.** A developer who did not write the fix sent small and large visits whose condition named a column that another gateway had just added. All ten were stored.
