@@ -345,7 +345,8 @@ mod tests {
         let desk = Desk::new(Limits::default());
         let room = |user: Option<&str>| {
             let author = user.map(|user| Principal::new(user, &[]).author());
-            desk.issue_for_receipt(author.as_ref()).window(0).room(16 << 20).now_or_never()
+            let window = desk.issue_for_receipt(author.as_ref()).window(0);
+            tokio::task::coop::unconstrained(window.room(16 << 20)).now_or_never()
         };
         let stall = |user| Vec::from_iter((0..128).filter_map(|_| room(Some(user))));
         let unread = ["ada", "ben"].map(stall);
