@@ -493,6 +493,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
+- [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
 - [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
 - [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
 - [A writer that ran into a damaged ledger did not mend it](bug-writer_that_meets_the_damage_does_not_mend_it.md)

@@ -21,3 +21,6 @@ They bound the most files as well as the fewest.
 
 **Cost.** Up to two system calls for each call to an embedded store, and one more read of its ledger for each batch.
 A process that is paused for over 10 s between reading the ledger and taking its lease can now get `Unavailable` beside another writer.
+
+**A regression of the second try.** A tester paused a process while it swept, and every other writer then waited for it in an ingest. A collector now takes a turn that nobody waits for, and collects nothing without it.
+The test is `test_no_batch_waits_for_a_process_that_is_paused_while_it_collects`.

@@ -334,11 +334,13 @@ class Sky:
                     )
             return rows.to_arrow()
 
+        # Those functions hold `fields`, and a cycle would keep a closed store in use.
+        lazy: dict[str, Any] = {}
         if objects := fields.pop("objects"):
-            fields["_objects"] = Objects(partial(read_objects, *objects))
+            lazy["_objects"] = Objects(partial(read_objects, *objects))
         if fields["unread"]:
-            fields["matches"] = UnreadMatches(fields["matches"], read)
-        return Receipt(**fields, skipped=skipped)
+            lazy["matches"] = UnreadMatches(fields["matches"], read)
+        return Receipt(**fields | lazy, skipped=skipped)
 
     def batches(
         self, catalog: str, since: int | None = None, *, timeout: float | None = None

@@ -1,8 +1,12 @@
 """What nothing needs leaves the disk, whoever else has the store open."""
 
+import fcntl
+import gc
 import os
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +15,7 @@ import pytest
 import skyweave
 from tests.embedded import child
 from tests.embedded.test_evidence import packs_of
+from tests.local_cluster import eventually
 from tests.skies import all_sky
 
 
@@ -47,7 +52,7 @@ def test_no_byte_of_an_expired_retraction_outlasts_the_next_opening(tmp_path):
 def replace_in_a_short_opening(store, number):
     """It comes a minute after the last, as far as the store can tell."""
     os.utime(store / "lock.users", (time.time() - 60,) * 2)
-    with skyweave.open(store) as sky:
+    with skyweave.open(store, timeout=60) as sky:
         rows = all_sky(number, 20_000)
         sky.expire(sky.ingest("stars", rows, key=str(number), replaces=str(number - 1)).version)
 
@@ -83,3 +88,57 @@ def test_the_drafts_of_a_killed_process_go_once_nobody_can_be_writing_them(tmp_p
         assert draft.exists()
     skyweave.open(tmp_path).close()
     assert not draft.exists() and note.exists()
+
+
+def test_no_batch_waits_for_a_process_that_is_paused_while_it_collects(tmp_path):
+    collector = """
+        import fcntl
+        sky = skyweave.open(arguments[0])
+        sweep = open(arguments[0] + "/segments/sweep.lock", "a")
+        turn = open(arguments[0] + "/lock.users", "a")
+        fcntl.flock(sweep, fcntl.LOCK_EX)
+        fcntl.lockf(turn, fcntl.LOCK_EX, 1, 1 << 62)
+        print("paused")
+        sys.stdin.read()
+    """
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", all_sky(0, 20_000), key="0")
+    with child.start(collector, tmp_path) as process:
+        assert process.stdout.readline() == "paused\n"
+        for number in range(1, 31):
+            replace_in_a_short_opening(tmp_path, number)
+
+
+def test_an_expired_retraction_leaves_the_log_segment_that_it_shared(tmp_path):
+    notes = [os.urandom(24) for _ in range(9)]
+
+    def send(number):
+        row = {"id": [number], "ra": [10.0], "dec": [20.0], "note": [notes[number]]}
+        sky.ingest("stars", row, key=str(number))
+
+    with skyweave.open(tmp_path) as sky, ThreadPoolExecutor(8) as pool:
+        send(0)
+        list(pool.map(send, range(1, 9)))
+        packs = [pack.read_bytes() for pack in packs_of(tmp_path)]
+        fullest = max(([n for n in range(9) if notes[n] in pack] for pack in packs), key=len)
+        sky.expire(sky.retract("stars", str(fullest[0])))
+    with skyweave.open(tmp_path) as sky:
+        assert not is_in_a_pack(notes[fullest[0]], tmp_path)
+        assert sky.search("stars").count() == 8
+
+
+def test_closing_lets_go_of_a_store_after_a_batch_with_objects(tmp_path):
+    gc.disable()
+    try:
+        with skyweave.open(tmp_path) as sky:
+            sky.ingest("stars", all_sky(0, 10), associate=1)
+        with (tmp_path / "lock").open() as lock:
+            eventually(lambda: is_free(lock), within_seconds=30)
+    finally:
+        gc.enable()
+
+
+def is_free(lock):
+    with suppress(BlockingIOError):
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True

@@ -4,6 +4,7 @@ use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
@@ -12,6 +13,9 @@ use skyweave_store::{Access, Epoch, byte_locks, fresh_id};
 use tokio::time::sleep;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
+
+/// The byte of `lock.users` that a collector locks. It is beyond every epoch.
+const COLLECTING_BYTE: u64 = 1 << 62;
 
 /// Says that an embedded store is in use, until the process that opened it drops this.
 ///
@@ -76,6 +80,12 @@ impl StoreLock {
             .map_err(|cause| Error::writing(path, &cause))
     }
 
+    /// The turn to collect garbage, unless another user has it. That one may be paused, so nobody waits.
+    pub(crate) fn try_collecting(self: &Arc<Self>) -> Option<Collecting> {
+        let is_ours = byte_locks::try_lock(&self.users.1, COLLECTING_BYTE, true);
+        is_ours.is_ok_and(|is_ours| is_ours).then(|| Collecting(self.clone()))
+    }
+
     /// Tells those who open the store later that garbage is being collected, by the time of a file.
     pub(crate) fn note_collection(&self) {
         let _ = self.users.1.set_len(0);
@@ -126,6 +136,15 @@ impl StoreLock {
             }
         }
         Ok(())
+    }
+}
+
+/// Keeps the store in use, and other users from collecting.
+pub(crate) struct Collecting(Arc<StoreLock>);
+
+impl Drop for Collecting {
+    fn drop(&mut self) {
+        let _ = byte_locks::unlock(&self.0.users.1, COLLECTING_BYTE, 1);
     }
 }
 

@@ -64,6 +64,7 @@ impl Collector {
         let Some(lock) = self.lock.upgrade().filter(|_| is_due) else {
             return Ok(());
         };
+        let Some(turn) = lock.try_collecting() else { return Ok(()) };
         // The fence may move even if this call is given up.
         self.put_off(&lock, state.calendar.now);
         let state = steward.move_fence_towards(lock.oldest_other_lease(epoch_then)?).await?;
@@ -71,9 +72,8 @@ impl Collector {
         let (store, log, abandoned) =
             (self.store.clone(), self.log.clone(), CancellationToken::new());
         let _when_dropped = abandoned.clone().drop_guard();
-        let in_use = lock.clone();
         let sweep = move || {
-            let _in_use = in_use;
+            let _turn = turn;
             super::sweep(
                 &store,
                 &log,

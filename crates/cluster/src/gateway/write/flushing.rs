@@ -160,8 +160,16 @@ impl Gateway {
     /// written to anyway, and so even the shortest tail is flushed.
     pub(crate) async fn flush_on_opening(self: &Arc<Self>) {
         let state = self.roster.ledger.known();
-        let enough = if state.has_retired() { 1 } else { ENOUGH_SEGMENTS_IF_EMBEDDED };
+        let has_garbage = state.has_retired();
         for catalog in state.catalogs.iter() {
+            // The rows of an expired retraction leave a log segment only by a flush.
+            let has_expired_rows = catalog.segments.tail().any(|log| {
+                let mut later = catalog.retracted_after(log.versions.oldest);
+                later
+                    .any(|(at, batch)| at <= state.calendar.horizon && log.versions.contains(batch))
+            });
+            let enough =
+                if has_garbage || has_expired_rows { 1 } else { ENOUGH_SEGMENTS_IF_EMBEDDED };
             self.flush_tail(catalog, enough).await;
         }
     }
