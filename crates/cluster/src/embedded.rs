@@ -471,11 +471,12 @@ mod tests {
             counts[115..].sort_unstable();
             (counts[115], counts[149])
         };
+        // Each flush leaves one more live file, so the peak is higher after 600 batches.
         let are_few = |(least, most)| assert!(least < 80 && most < 100, "{least} to {most} files");
-        are_few(files_after_more_batches().await);
+        assert!(files_after_more_batches().await.1 < 80);
 
         let (other, _its_lock) = open().await;
-        are_few(files_after_more_batches().await);
+        assert!(files_after_more_batches().await.1 < 80);
 
         for (reader, stars) in [(other, 300), (gateway.clone(), 600)] {
             let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
