@@ -21,11 +21,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
 - [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
-- [The bytes of an expired retraction can stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
-- [A store that two processes keep open frees nothing](bug-shared_store_frees_nothing.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
 
 ### Fixed, and checked independently
