@@ -982,3 +982,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The promises that were softened](0681-the-promises-that-were-softened.md)
 - [Overload, tried again on one machine](0682-overload-on-one-machine.md)
 - [Checking the restored fault tests](0683-checking-the-restored-fault-tests.md)
+- [A third search, and trying its fixes](0684-a-third-search-and-its-fixes.md)
