@@ -18,8 +18,6 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
-- [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
-- [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
@@ -511,7 +509,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
-- [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
 - [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
@@ -621,7 +618,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
 - [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
 - [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
-- [A visit was stored with a condition that could never work](bug-mistaken_filter_stores_the_visit.md)
 - [A star with no magnitude passed `mag > 20`](bug-missing_magnitude_passes_a_faint_cut.md)
 - [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
 - [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
