@@ -50,6 +50,8 @@ def test_a_remark_gives_its_unit_to_each_error_that_it_names(tmp_path, remark):
     [
         "pmra and pmdec in arcsec/yr",
         "pmra, pmdec [arcsec / yr]",
+        ",deg,deg,arcsec / yr,arcsec / yr,yr",
+        "- deg deg arcsec.yr-1 arcsec.yr-1 yr",
         "pmra (arcsec yr-1), pmdec (arcsec per year)",
     ],
 )
@@ -160,3 +162,7 @@ def test_sexagesimal_text_may_be_said_to_be_in_hours(tmp_path, ra):
         f"# ra, dec (h m s, d m s)\nid,ra,dec\n1,{ra},00:30:00\n"
     )
     assert skyweave.match(path, {"ra": [15.0], "dec": [0.5]}, 1).count() == 1
+
+
+def test_a_listed_unit_that_is_spelt_out_is_not_passed_over(tmp_path):
+    assert pairs_of(errors_under(tmp_path, ",deg,deg,milliarcsec,milliarcsec,")) == 1

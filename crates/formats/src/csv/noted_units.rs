@@ -37,28 +37,31 @@ pub(super) fn listed_in(
     delimiter: u8,
 ) -> Result<Option<Vec<String>>, Flaw> {
     let is_label = |label: &str| ["unit", "units"].contains(&label.trim().to_lowercase().as_str());
+    let comment = &*with_plain_rates(comment);
     let labelled = comment.split_once([':', '=']).filter(|(label, _)| is_label(label));
     let list = labelled.map_or(comment, |(_, list)| list);
     for mark in [delimiter, b',', b' '] {
         let fields = fields_in(list, mark);
         let units = Vec::from_iter(fields.iter().map(|field| unit_in(field, false).to_owned()));
-        let usual = || units.iter().filter(|unit| is_usual(unit) || *unit == "h");
+        let usual = || units.iter().filter(|unit| is_unit(unit));
         let words = units.iter().filter(|unit| !unit.is_empty() && *unit != "/").count();
         let is_a_list = (units.len() > 1 || labelled.is_some())
             && units != names
             && (2 * usual().count() > words || (usual().count() > 1 && !list.trim().contains(' ')));
         let moves_stars = usual().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
-            || units.concat().contains("arcsec/yr");
+            || OTHER_MOTIONS.split(' ').any(|unit| units.concat().contains(unit));
         let may_be_of_errors = usual().filter(|unit| unit.starts_with("deg")).count() > 2
             || (units.iter().enumerate()).any(|(at, unit)| {
-                matches!(&**unit, "mas" | "arcmin") && units.get(at + 1).is_none_or(|it| it != "/")
+                is_in(OTHER_ANGLES, unit)
+                    && !unit.starts_with("deg")
+                    && units.get(at + 1).is_none_or(|it| it != "/")
             });
         if !is_a_list || !(moves_stars || may_be_of_errors) {
             continue;
         } else if units.len() == names.len() && !units.iter().any(|unit| unit == "/") {
             // Such a list may start with a label, and have `J2000` or the like among its units.
             let unit = |(at, word): (usize, &String)| {
-                let is_known = is_usual(word) || word == "h" || word.contains('/');
+                let is_known = is_unit(word) || word.contains('/');
                 if is_known || (moves_stars && at > 0) { word.clone() } else { String::new() }
             };
             return Ok(Some(units.iter().enumerate().map(unit).collect()));
@@ -180,20 +183,17 @@ pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -
         .map(String::from)
 }
 
-/// The `comments` with each rate as one word, such as `mas/yr`, and each end of a clause as the word `;`.
+/// The `text` with each rate as one word, such as `mas/yr`.
+fn with_plain_rates(text: &str) -> String {
+    let text = text.replace(" / ", "/").replace(" per ", "/");
+    let yearly = ["/year", " yr-1", ".yr-1", " yr^-1", ".yr**-1"];
+    yearly.into_iter().fold(text, |text, spelling| text.replace(spelling, "/yr"))
+}
+
+/// The `comments` with plain rates, and with each end of a clause as the word `;`.
 pub(super) fn respelt(comments: &str) -> String {
-    let spellings = [
-        (" / ", "/"),
-        (" per ", "/"),
-        ("/year", "/yr"),
-        (" yr-1", "/yr"),
-        (".yr-1", "/yr"),
-        (" yr^-1", "/yr"),
-        (". ", ";"),
-        (";", " ; "),
-    ];
     let lines = Vec::from_iter(comments.lines().take(MOST_WORDS)).join("\n");
-    spellings.into_iter().fold(lines, |text, (theirs, ours)| text.replace(theirs, ours))
+    with_plain_rates(&lines).replace(". ", ";").replace(';', " ; ")
 }
 
 /// The words of each of the [`respelt`] `comments` that has a unit or an old frame which is not among the `names` of
