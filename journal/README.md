@@ -18,10 +18,17 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
+- [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
+- [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
+- [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
+- [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
 - [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
+- [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 
 ### Fixed, and checked independently
 
@@ -400,9 +407,11 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
 - [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
+- [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
@@ -412,6 +421,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
 - [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
+- [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
+- [Sound sexagesimal positions were skipped among decimal ones](bug-sexagesimal_file_of_a_folder_is_skipped.md)
 - [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
 - [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
 - [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
@@ -422,13 +433,11 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
-- [A folder's sexagesimal file was skipped as invalid](bug-sexagesimal_file_of_a_folder_is_skipped.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
-- [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
 - [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
@@ -979,3 +988,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Overload, tried again on one machine](0682-overload-on-one-machine.md)
 - [Checking the restored fault tests](0683-checking-the-restored-fault-tests.md)
 - [A third search, and trying its fixes](0684-a-third-search-and-its-fixes.md)
+- [The last leads on files and clients](0651-the-last-leads-on-files.md)
