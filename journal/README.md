@@ -18,6 +18,10 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
+- [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
+- [The point of an abbreviation hides a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
+- [A slash between remarks hides their units](bug-slash_between_remarks_hides_their_units.md)
 - [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
 - [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
