@@ -21,7 +21,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
 - [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
 - [The point of an abbreviation hides a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
-- [A slash between remarks hides their units](bug-slash_between_remarks_hides_their_units.md)
 - [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
 - [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
@@ -427,6 +426,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
 - [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
 - [Sound sexagesimal positions were skipped among decimal ones](bug-sexagesimal_file_of_a_folder_is_skipped.md)
+- [A slash between remarks hid their units](bug-slash_between_remarks_hides_their_units.md)
 - [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
 - [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
 - [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)

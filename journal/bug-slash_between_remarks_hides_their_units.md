@@ -1,9 +1,13 @@
-# A slash between remarks hides their units
+# A slash between remarks hid their units
 
-**This is open.** **Found by** an independent tester of the fixes to files. It is a regression from one of them.
+**Found by** an independent tester of the fixes to files. It was a regression from [reading a remark on two columns](bug-unit_of_two_columns_reaches_only_the_last.md).
 
-**How it shows.** A CSV's remark with a slash between its parts, such as `# RA in hours / Dec in degrees`, is ignored. Set `unit`, or write a comma.
+**How it showed.** Under `# RA in hours / Dec in degrees`, hours were stored as degrees.
 
-**Cause.** `with_plain_rates`, in `formats/src/csv/noted_units.rs`, joins every ` / ` and ` per ` to its neighbours, and not only those of a rate. Commit `5727d02d` ignored such remarks too.
+**Cause.** Every ` / ` was joined to its neighbours, as that of a rate is.
 
-**Test.** [`slash_between_remarks_hides_their_units.py`](../tests/known_issues/slash_between_remarks_hides_their_units.py), which is expected to fail.
+**Fix.** [The next change to remarks](bug-usual_remarks_on_hours_and_radians_are_ignored.md) divides such words again, unless they end in a unit of time.
+
+**Tests.** The last two in [`test_remarks.py`](../tests/files/test_remarks.py). They were written after the fix, from the tester's script, which failed before it.
+
+**Cost.** None.

@@ -166,3 +166,17 @@ def test_sexagesimal_text_may_be_said_to_be_in_hours(tmp_path, ra):
 
 def test_a_listed_unit_that_is_spelt_out_is_not_passed_over(tmp_path):
     assert pairs_of(errors_under(tmp_path, ",deg,deg,milliarcsec,milliarcsec,")) == 1
+
+
+@pytest.mark.parametrize("remark", ["RA in hours / Dec in degrees", "RA / Dec in radians"])
+def test_a_slash_between_remarks_does_not_hide_a_unit(tmp_path, remark):
+    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec\n1,1.5,0.5\n")
+    with pytest.raises(skyweave.InvalidInput, match="set unit"):
+        skyweave.match(path, path, 1).count()
+
+
+@pytest.mark.parametrize(
+    "remark", ["ra [deg] / ra_err, dec_err [mas]", "ra_err, dec_err in mas per axis"]
+)
+def test_only_a_time_makes_a_rate_of_a_unit(tmp_path, remark):
+    assert pairs_of(errors_under(tmp_path, remark)) == 1

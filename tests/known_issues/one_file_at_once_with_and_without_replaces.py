@@ -1,10 +1,11 @@
-"""One keyless file is sent twice at once, once with `replaces`. The keys differ, so both are stored.
+"""One keyless file is sent twice at once, once with `replaces`. Both are stored.
 
 --control gives both runs the same `replaces`.
 """
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -18,10 +19,8 @@ def stands(folder):
     with skyweave.open(folder / "sky") as sky, ThreadPoolExecutor(2) as pool:
 
         def send(name, replaces):
-            try:
+            with suppress(skyweave.Conflict):
                 sky.ingest(name, path, replaces=replaces)
-            except skyweave.Conflict:
-                pass
 
         counts = []
         for name in (f"stars{round}" for round in range(8)):

@@ -1,4 +1,4 @@
-"""Sixteen-digit numbers of one width, of which a later CSV's begins with 0, can no longer be sorted.
+"""Sixteen-digit numbers of one width, of which a later CSV's begins with 0, cannot be sorted.
 
 --control has fifteen digits.
 """
