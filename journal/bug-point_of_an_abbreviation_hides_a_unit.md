@@ -1,9 +1,13 @@
-# The point of an abbreviation hides a unit
+# The point of an abbreviation hid a unit
 
-**This is open.** **Found by** an independent tester of the fixes to files. It is a regression from one of them.
+**Found by** an independent tester of the fixes to files. It was a regression from one of them.
 
-**How it shows.** A CSV's remark is ignored if a point stands between the name and its unit, as in `# RA, Dec. (rad)`. Set `unit`, or take the point out.
+**How it showed.** A CSV's remark was ignored if a point stood between the name and its unit, as in `# RA, Dec. (rad)`. Commit `5727d02d` ignored such remarks too.
 
-**Cause.** `respelt`, in `formats/src/csv/noted_units.rs`, takes every point before a space for the end of a clause. Commit `5727d02d` ignored such remarks too.
+**Cause.** `respelt`, in `formats/src/csv/noted_units.rs`, took every point before a space for the end of a clause.
 
-**Test.** [`point_of_an_abbreviation_hides_a_unit.py`](../tests/known_issues/point_of_an_abbreviation_hides_a_unit.py), which is expected to fail.
+**Fix.** A point ends one only before a capitalised word. Where that joins two sentences, a unit can only cast a doubt on more columns.
+
+**Test.** The remarks with points in `tests/files/test_remarks.py`.
+
+**Cost.** A few more remarks may need an option.

@@ -36,6 +36,7 @@ def pairs_of(path, error=("ra_err", "dec_err")):
     "remark",
     [
         "ra_err, dec_err in mas",
+        "pos. ra_err, dec_err. [mas]",
         "ra_err and dec_err are in mas",
         "ra & dec [deg], ra_err & dec_err [mas]",
         "ra, dec, ra_err, dec_err [deg, deg, mas, mas]",
@@ -95,6 +96,7 @@ def test_a_later_batch_is_doubted_by_its_own_remark_alone(sky, name, tmp_path):
         "radius 5 arcmin",
         "errors in arcsec, plx in mas",
         "ra_err is rough; plx in mas",
+        "ra_err is rough. The plx is in mas",
         "errors of the motions in mas / yr",
         "id, ra [deg], dec [deg], ra_err, dec_err",
     ],
@@ -121,6 +123,9 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
     ("remark", "remedy"),
     [
         ("RA/Dec in radians", "unit"),
+        ("R.A. and Dec. in radians", "unit"),
+        ("RA, Dec. (rad)", "unit"),
+        ("coords. in radians", "unit"),
         ("ra [h], dec [deg]", "unit"),
         ("ra, dec [h, deg]", "unit"),
         ("ra [hour]", "unit"),

@@ -193,7 +193,13 @@ fn with_plain_rates(text: &str) -> String {
 /// The `comments` with plain rates, and with each end of a clause as the word `;`.
 pub(super) fn respelt(comments: &str) -> String {
     let lines = Vec::from_iter(comments.lines().take(MOST_WORDS)).join("\n");
-    with_plain_rates(&lines).replace(". ", ";").replace(';', " ; ")
+    let text = with_plain_rates(&lines);
+    // A point ends a sentence only before a capitalised word, and otherwise an abbreviation.
+    let with_its_start = |(at, piece): (usize, &str)| match piece.as_bytes() {
+        [b'A'..=b'Z', b'a'..=b'z', ..] if at > 0 => format!(";{piece}"),
+        _ => format!(" {piece}"),
+    };
+    String::from_iter(text.split(". ").enumerate().map(with_its_start)).replace(';', " ; ")
 }
 
 /// The words of each of the [`respelt`] `comments` that has a unit or an old frame which is not among the `names` of
