@@ -18,20 +18,18 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
-- [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
 - [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
-- [The point of an abbreviation hides a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
+- [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
+- [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)
+- [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
 - [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
-- [A prior is too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
-- [Times that are declared in text lose their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
-- [The margins of small batches can take a private space past its quota](bug-margins_of_small_batches_pass_the_quota.md)
-- [Retractions stay in every gateway's memory for ever](bug-retractions_grow_for_ever.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
+- [Calls wait on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
+- [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
+- [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
 - [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
-- [The refusal of a rerun no longer names the earlier key](bug-refused_rerun_names_no_key.md)
-- [Counting a join on a declared time can be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 
 ### Fixed, and checked independently
 
@@ -438,6 +436,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
+- [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
@@ -522,7 +521,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
-- [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
@@ -631,7 +629,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
 - [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
 - [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
-- [A star with no magnitude passed `mag > 20`](bug-missing_magnitude_passes_a_faint_cut.md)
 - [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
 - [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
 - [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
