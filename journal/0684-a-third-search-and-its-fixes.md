@@ -32,6 +32,10 @@ Further testers then read the first fixes and tried to break them, for under hal
 | declared times | 1,600 statements against plain text | One hole and one regression |
 | priors and thin covariances | small fields, and axes in a ratio of 10⁹ | Retracted rows hid a tiny field |
 | verifying groups | chains of borderline pairs | One regression |
+| packed retractions, charges and forgotten names | three stores and three clusters of the release, upgraded and backed up, and 33,000 drops | Held, but [a restore can put a space over its quota](bug-restore_puts_a_space_over_its_quota.md) |
+| sorted unions | 740 against DuckDB | No wrong answer, and [one refusal](bug-union_of_medians_is_refused.md) is left |
+| host names and racks | all five nodes replaced under a live sender | Senders did not follow the name |
+| 61 earlier fixes that nobody had tried | a neighbouring case of each | 46 held, and 15 had a hole that the release has too |
 
 ## Leads that nobody has followed
 

@@ -18,15 +18,26 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [A store on an old copy of its segments takes batches](bug-store_on_its_stale_segments_takes_batches.md)
+- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
+- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
+- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
+- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
 - [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
 - [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
 - [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)
 - [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
+- [A copy with other units answers a held match](bug-twin_with_other_units_answers_a_held_match.md)
+- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
+- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
 - [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
+- [A mistaken list in a filter stores the visit](bug-mistaken_list_stores_the_visit.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [Calls wait on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [A restore can put a space over its quota](bug-restore_puts_a_space_over_its_quota.md)
+- [A union of many medians is refused for want of memory](bug-union_of_medians_is_refused.md)
 - [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
 - [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
 - [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
@@ -405,6 +416,83 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [Replacing a batch gave other ids to unrelated groups](bug-replaced_batch_renumbers_unrelated_groups.md)
 - [A self-match with a prior had each pair twice](bug-self_match_with_a_prior_has_each_pair_twice.md)
+- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
+- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
+- [Files without a key slipped past the look for their rows](bug-keyless_file_slips_past_its_sample.md)
+- [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
+- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
+- [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
+- [A gateway that was left running claimed the empty nodes of the next cluster](bug-old_gateway_claims_new_nodes.md)
+- [A pyarrow scanner could still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
+- [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
+- [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
+- [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
+- [A catalog's name meant an upload of the same name, once the catalog had an AS](bug-short_name_means_the_upload.md)
+- [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
+- [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
+- [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
+- [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
+- [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
+- [An astropy table differed from its file](bug-astropy_table_differs_from_its_file.md)
+- [Root's back-up of a user's store locked its owner out](bug-back_up_by_root_locks_the_owner_out.md)
+- [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
+- [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
+- [Copying a store's folder from the program that wrote to it ruined the ledger](bug-copying_the_folder_while_ingesting_ruins_the_ledger.md)
+- [A disk that failed every sync passed for healthy between visits](bug-disk_that_fails_every_sync_passes_health.md)
+- [An emptied alert was left out of its folder](bug-emptied_alert_is_skipped_in_a_folder.md)
+- [A first row of words became the header](bug-first_row_of_words_becomes_the_header.md)
+- [A null id in FITS was a number to astropy](bug-fits_null_id_is_a_number_to_astropy.md)
+- [A `SkyCoord` in FK5 lay 25 mas from its own file](bug-fk5_file_is_not_converted.md)
+- [A folder hid a later file's frame](bug-folder_hides_a_later_files_frame.md)
+- [A member's folder without its log files passed for a sound disk](bug-folder_without_its_log_files_passes_for_sound.md)
+- [A follower missed batches once a saved result had the name](bug-follower_skips_batches_after_a_rename.md)
+- [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
+- [`verify` could call a right answer wrong](bug-verify_calls_right_groups_wrong.md)
+- [Times that are declared in text lost their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
+- [A prior was too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
+- [A period was a bare count over HTTP](bug-period_over_http_is_a_count.md)
+- [The mean of an upload's radians was taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
+- [`nanvl` and its like rounded a long id](bug-nanvl_rounds_a_long_id.md)
+- [A guessed id repeated in a large table](bug-guessed_id_repeats_in_a_large_table.md)
+- [A batch's match with HATS in a region lost fast stars](bug-hats_region_drops_fast_stars_of_a_batchs_epoch.md)
+- [`health` passed while two members of the ledger were dead](bug-healthy_with_two_members_dead.md)
+- [The name `ra_hmsdms` turned hours into degrees](bug-hmsdms_name_turns_hours_into_degrees.md)
+- [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
+- [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
+- [A later sexagesimal batch became hours](bug-later_sexagesimal_batch_becomes_hours.md)
+- [The frame of a FITS_LDAC catalog was ignored](bug-ldac_frame_is_ignored.md)
+- [Two lone quotes swallowed the rows between them](bug-lone_quotes_swallow_rows.md)
+- [Masked values came back through pandas](bug-masked_values_come_back_through_pandas.md)
+- [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
+- [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
+- [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
+- [Names with spaces shifted the position](bug-names_with_spaces_shift_the_position.md)
+- [`null` did not reach an alert's fields](bug-null_option_skips_an_alerts_fields.md)
+- [An older ledger deleted later batches if one listing failed](bug-older_copy_deletes_batches_if_a_listing_fails.md)
+- [The sound originals of a damaged file were deleted](bug-originals_are_deleted_though_their_merge_is_damaged.md)
+- [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
+- [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
+- [An id lost its plus sign](bug-signed_id_loses_its_plus.md)
+- [A line of totals was read as a row](bug-line_of_totals_is_a_row.md)
+- [A table with no header lost its first row](bug-table_with_no_header_loses_its_first_row.md)
+- [A first row of words became the header if one of them was a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
+- [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
+- [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
+- [A cold start counted a replaced machine, and lost a batch](bug-replaced_machine_votes_again_after_a_catch_up.md)
+- [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
+- [A held result changed when a copy with other motions or names was served](bug-result_changes_on_an_older_copy.md)
+- [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
+- [A scanner gave a computed column the old unit](bug-scanner_gives_a_computed_column_the_old_unit.md)
+- [`skip_invalid` skipped sound rows](bug-skip_invalid_skips_sound_rows.md)
+- [A server wrote to a mirror that had been replaced under it](bug-stale_server_spoils_a_refreshed_mirror.md)
+- [Stated hours were ignored](bug-stated_hours_are_ignored.md)
+- [A store took batches while its folder of segments was not mounted](bug-store_without_its_segments_takes_batches.md)
+- [An ingest that stored its batch raised `NotFound`](bug-stored_batch_is_told_not_found.md)
+- [The unit of other rows rescaled motions](bug-unit_of_other_rows_rescales_motions.md)
+- [Units slid to other columns](bug-units_slide_to_other_columns.md)
+- [A disk that gave nothing back was filled again and again, and passed for healthy](bug-unreadable_disk_passes_for_healthy.md)
+- [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
 
 ### Fixed or looked into, and not yet checked independently
 
@@ -415,11 +503,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
-- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
 - [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
 - [The partitions of a result had other rows than it had given](bug-partitions_of_a_result_have_other_rows.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
-- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
 - [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
 - [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
@@ -427,11 +513,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A slash between remarks hid their units](bug-slash_between_remarks_hides_their_units.md)
 - [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
 - [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
-- [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
 - [The old machine of a moved node took its name back](bug-old_copy_of_a_moved_node_takes_over.md)
 - [A visit whose attempt took most of a turn was never stored](bug-middling_visit_never_wins_its_turn.md)
 - [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
-- [Files without a key slipped past the look for their rows](bug-keyless_file_slips_past_its_sample.md)
 - [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
@@ -452,29 +536,18 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
 - [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
-- [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
 - [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
-- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
-- [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A gateway that was left running claimed the empty nodes of the next cluster](bug-old_gateway_claims_new_nodes.md)
 - [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
 - [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
 - [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
-- [A pyarrow scanner could still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
-- [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
-- [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
-- [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
-- [A catalog's name meant an upload of the same name, once the catalog had an AS](bug-short_name_means_the_upload.md)
-- [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
-- [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 - [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
 - [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
@@ -484,7 +557,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
-- [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
 - [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
 - [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
 - [An embedded batch was refused beside a drop](bug-embedded_batch_fails_beside_a_drop.md)
@@ -499,7 +571,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
-- [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
 - [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
 - [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
 - [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
@@ -515,14 +586,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
-- [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
-- [An astropy table differed from its file](bug-astropy_table_differs_from_its_file.md)
-- [Root's back-up of a user's store locked its owner out](bug-back_up_by_root_locks_the_owner_out.md)
-- [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
 - [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
-- [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
 - [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
@@ -534,37 +600,24 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The console read a southern declination as a northern one](bug-console_reads_south_as_north.md)
 - [The console showed one user's private table to the next](bug-console_shows_the_last_users_tables.md)
 - [A copy of a cluster's folder could start members for the original](bug-copy_starts_members_for_the_original.md)
-- [Copying a store's folder from the program that wrote to it ruined the ledger](bug-copying_the_folder_while_ingesting_ruins_the_ledger.md)
 - [A damaged Avro file was read for ever](bug-damaged_avro_spins_for_ever.md)
 - [A deposed leader kept a backlog that could never be committed](bug-deposed_leader_keeps_a_backlog.md)
-- [A disk that failed every sync passed for healthy between visits](bug-disk_that_fails_every_sync_passes_health.md)
 - [A drop never succeeded while loads kept beginning](bug-drop_starves_beside_loads_in_parts.md)
 - [A sound stream was refused when another batch declared the epochs](bug-embedded_stream_fails_beside_a_first_epoch.md)
-- [An emptied alert was left out of its folder](bug-emptied_alert_is_skipped_in_a_folder.md)
 - [The empty rows of a spreadsheet were refused](bug-empty_rows_of_a_spreadsheet_are_refused.md)
 - [An export forgot the declared columns](bug-export_forgets_the_declared_columns.md)
 - [A restore with swapped paths turned the place into a store](bug-failed_restore_makes_the_place_a_store.md)
 - [A filtered match with no radius froze a gateway](bug-filtered_nearest_with_no_radius_freezes_a_gateway.md)
-- [A first row of words became the header](bug-first_row_of_words_becomes_the_header.md)
-- [A null id in FITS was a number to astropy](bug-fits_null_id_is_a_number_to_astropy.md)
-- [A `SkyCoord` in FK5 lay 25 mas from its own file](bug-fk5_file_is_not_converted.md)
-- [A folder hid a later file's frame](bug-folder_hides_a_later_files_frame.md)
-- [A member's folder without its log files passed for a sound disk](bug-folder_without_its_log_files_passes_for_sound.md)
 - [A nearest match could have gained rows beyond the nearest](bug-chosen_neighbour_gains_farther_rows.md)
 - [A follower was advised to skip a batch](bug-follower_is_advised_to_skip_a_batch.md)
-- [A follower missed batches once a saved result had the name](bug-follower_skips_batches_after_a_rename.md)
 - [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
-- [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
 - [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](bug-prior_misjudges_clusters_and_tiny_fields.md)
 - [A join whose radius is a column gave no partial answer](bug-partial_join_with_a_radius_from_a_column_is_refused.md)
 - [Some comparisons still took a VOTable's times for text](bug-first_time_of_a_votable_is_compared_as_text.md)
 - [The console showed no saved table, and had three small flaws](bug-console_lacks_saved_tables.md)
-- [`verify` could call a right answer wrong](bug-verify_calls_right_groups_wrong.md)
 - [The root of a negative variance paired a row with its neighbours only](bug-negative_variance_loses_far_pairs.md)
-- [Times that are declared in text lost their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
 - [Counting a join on a declared time could be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
-- [A prior was too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [Two stars that were each seen twice passed for a small field](bug-repeated_detections_pass_for_a_small_field.md)
 - [The console's map by cell counted retracted rows](bug-map_by_cell_counts_retracted_rows.md)
 - [A pile of rows costs the square of their number, but is bounded](bug-piles_cost_the_square_of_their_rows.md)
@@ -581,15 +634,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [ADBC could miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
 - [A far date could not be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
 - [A day could not be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
-- [A period was a bare count over HTTP](bug-period_over_http_is_a_count.md)
 - [A column that was converted from hours was still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
-- [The mean of an upload's radians was taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [A parameter in `ORDER BY` was taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
-- [`nanvl` and its like rounded a long id](bug-nanvl_rounds_a_long_id.md)
-- [A guessed id repeated in a large table](bug-guessed_id_repeats_in_a_large_table.md)
-- [A batch's match with HATS in a region lost fast stars](bug-hats_region_drops_fast_stars_of_a_batchs_epoch.md)
-- [`health` passed while two members of the ledger were dead](bug-healthy_with_two_members_dead.md)
-- [The name `ra_hmsdms` turned hours into degrees](bug-hmsdms_name_turns_hours_into_degrees.md)
 - [Idle forked workers kept a store from freeing anything](bug-idle_pool_keeps_expired_space.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](bug-idle_senders_refusal_becomes_outcome_unknown.md)
 - [A mending that failed stopped the back-up that would have saved the store](bug-failed_mending_stops_the_rescuing_back_up.md)
@@ -597,7 +643,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`cluster down` left a moved cluster running](bug-down_leaves_a_moved_cluster_running.md)
 - [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
 - [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
-- [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
 - [A local cluster whose nodes all had new disks never came up](bug-local_cluster_with_new_disks_never_comes_up.md)
 - [`cluster up` deleted a cluster that had taken batches](bug-cluster_up_discards_a_cluster_with_rows.md)
 - [A place whose newest back-up had no mark could take a diverged copy](bug-place_with_no_mark_goes_by_names.md)
@@ -614,38 +659,24 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)
 - [A node confirmed copies for its dead twin](bug-twin_confirms_a_copy_for_a_dead_node.md)
-- [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [A late attempt at a join undid a later drain](bug-late_join_undoes_a_confirmed_drain.md)
 - [A later CSV lost the words of a column of text](bug-later_csv_loses_words_of_a_text_column.md)
-- [A later sexagesimal batch became hours](bug-later_sexagesimal_batch_becomes_hours.md)
-- [The frame of a FITS_LDAC catalog was ignored](bug-ldac_frame_is_ignored.md)
 - [A leader behind a late link never gave way](bug-leader_behind_a_late_link_never_gives_way.md)
 - [A leader that could not commit never gave way](bug-leader_that_cannot_commit_never_gives_way.md)
 - [A linked copy still ruined an original that had been renamed](bug-linked_copy_still_ruins_a_renamed_store.md)
-- [Two lone quotes swallowed the rows between them](bug-lone_quotes_swallow_rows.md)
-- [Masked values came back through pandas](bug-masked_values_come_back_through_pandas.md)
 - [A member whose disk was full of its own old log stayed stopped](bug-member_full_of_its_own_old_log_never_resumes.md)
 - [A member that answered could become overdue](bug-member_is_overdue_though_it_answers.md)
 - [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
 - [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
-- [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
-- [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
 - [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
-- [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
-- [Names with spaces shifted the position](bug-names_with_spaces_shift_the_position.md)
 - [A NUL in a column's name broke everyone's listing](bug-nul_in_a_csv_header_spoils_a_catalog_for_good.md)
-- [`null` did not reach an alert's fields](bug-null_option_skips_an_alerts_fields.md)
 - [An old batch stayed `Unavailable` once a saved result had the name](bug-old_batch_unreadable_after_a_rename.md)
-- [An older ledger deleted later batches if one listing failed](bug-older_copy_deletes_batches_if_a_listing_fails.md)
 - [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
 - [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
 - [A store that was opened on a full disk later wrote into its snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md)
 - [Ordinary spellings were refused](bug-ordinary_spellings_are_refused.md)
-- [The sound originals of a damaged file were deleted](bug-originals_are_deleted_though_their_merge_is_damaged.md)
 - [The owner's first opening locked a store's group out](bug-owners_read_locks_the_group_out.md)
-- [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
 - [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
-- [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
 - [The HATS export of an empty catalog was refused](bug-empty_hats_export_is_refused.md)
 - [Units in comments were passed over](bug-units_in_comments_are_passed_over.md)
 - [A later CSV with the name 1.10 was refused](bug-later_csv_with_name_1_10_is_refused.md)
@@ -656,19 +687,14 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
 - [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
-- [An id lost its plus sign](bug-signed_id_loses_its_plus.md)
 - [A column of names accounted for VizieR's frame](bug-name_accounts_for_a_frame.md)
 - [An empty catalog of SExtractor's stopped its folder](bug-empty_sextractor_catalog_stops_its_folder.md)
 - [One comma between semicolons refused a whole catalog](bug-one_comma_refuses_a_whole_catalog.md)
-- [A line of totals was read as a row](bug-line_of_totals_is_a_row.md)
-- [A table with no header lost its first row](bug-table_with_no_header_loses_its_first_row.md)
-- [A first row of words became the header if one of them was a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
 - [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
 - [The scale of a unit was cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
 - [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
 - [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
 - [Seconds under an unknown name were left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
-- [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
 - [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
 - [Versions expired up to a second early](bug-versions_expire_a_part_of_a_second_early.md)
 - [A limited token could neither see nor cancel its own batch's match](bug-limited_token_cannot_see_its_own_batch.md)
@@ -682,32 +708,21 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
 - [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
 - [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
-- [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
 - [A rename that raised `Conflict` took effect later](bug-refused_rename_lands_later.md)
 - [A save that was settled as `Denied` made its table later](bug-refused_save_lands_later.md)
-- [A cold start counted a replaced machine, and lost a batch](bug-replaced_machine_votes_again_after_a_catch_up.md)
 - [Replacing a node before the first batch stopped a cluster](bug-replaced_node_stops_a_new_cluster.md)
-- [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
 - [A repeated restore said "restored" after one of its results had been renamed](bug-restore_says_restored_after_a_rename.md)
-- [A held result changed when a copy with other motions or names was served](bug-result_changes_on_an_older_copy.md)
 - [One back-up by root locked a place's owner out of it](bug-roots_back_up_locks_the_owner_out_of_the_place.md)
 - [Rot in the ledger's table of writers passed for healthy](bug-rotten_table_of_writers_passes_health.md)
 - [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
-- [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
-- [A scanner gave a computed column the old unit](bug-scanner_gives_a_computed_column_the_old_unit.md)
 - [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
-- [`skip_invalid` skipped sound rows](bug-skip_invalid_skips_sound_rows.md)
 - [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)
 - [Small batches of unlike widths passed a quota many times over](bug-small_batches_pass_the_quota_manyfold.md)
 - [A small batch's matches outlived their call](bug-small_batchs_matches_outlive_their_call.md)
 - [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
 - [A member's stale label was never mended](bug-stale_label_is_never_mended.md)
-- [A server wrote to a mirror that had been replaced under it](bug-stale_server_spoils_a_refreshed_mirror.md)
-- [Stated hours were ignored](bug-stated_hours_are_ignored.md)
 - [A steward whose errands all failed kept the office](bug-steward_whose_errands_all_fail_never_gives_way.md)
 - [A store that was full of its own garbage never took another batch](bug-store_full_of_its_own_garbage_never_resumes.md)
-- [A store took batches while its folder of segments was not mounted](bug-store_without_its_segments_takes_batches.md)
-- [An ingest that stored its batch raised `NotFound`](bug-stored_batch_is_told_not_found.md)
 - [An integer inside a struct could not become a float](bug-struct_field_cannot_become_float.md)
 - [One stuck disk, the leader's, stopped every write](bug-stuck_disk_of_the_leader_stops_all_writes.md)
 - [The tail's metrics never fell after a drop](bug-tail_metric_never_falls_after_a_drop.md)
@@ -716,10 +731,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Touching a store's files during a query stopped all collection](bug-touched_file_stops_all_collection.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](bug-truncate_changes_a_value_that_has_no_more_places.md)
 - [A copy with other positions shared its store's place, and was restored instead of it](bug-twins_back_up_displaces_the_stores_own.md)
-- [The unit of other rows rescaled motions](bug-unit_of_other_rows_rescales_motions.md)
-- [Units slid to other columns](bug-units_slide_to_other_columns.md)
-- [A disk that gave nothing back was filled again and again, and passed for healthy](bug-unreadable_disk_passes_for_healthy.md)
-- [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
 - [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
 - [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
 - [An error took a unit that a remark meant for another column](bug-error_takes_the_first_unit_of_a_list.md)

@@ -13,3 +13,5 @@
 **Cost.** A query asks the ledger for its position when it runs, as well as when it is prepared. That is one more round trip for each stripe, and a held result cannot be read while the ledger has no leader. Visits are not affected.
 
 **Independent check.** A developer who did not write the fix searched for a key through a second gateway, at an older version, just after it was stored. All ten tries were told at which version it came.
+
+**Independent check.** A tester used a key that had just been acknowledged through another gateway, in a match and a save at an old version, a retraction and a replacement. None of the twelve calls denied the key.

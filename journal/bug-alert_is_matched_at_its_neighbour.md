@@ -13,3 +13,5 @@
 **Its test** is `test_an_alert_is_at_its_detection_whatever_a_broker_has_added` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester found that the detection wins over another structure and over target_ra, while a usual name such as RAJ2000 wins over it, as the manual says. With candidate wrapped in one more structure, the alert was still matched at gaia_ra and gaia_dec. That has [its own entry](bug-near_names_are_still_misread.md).

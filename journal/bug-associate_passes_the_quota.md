@@ -13,3 +13,5 @@
 **Cost.** [A new format](0521-format-12.md). Each gateway adds up a private space once for each group that is sent to it. Public catalogs are not affected.
 
 **Independent check.** A developer who did not write the fix sent sixty such batches through two gateways, twelve at a time. Twenty were denied, and the space stayed within its quota.
+
+**Independent check.** A tester sent twelve batches with associate at once, a large one that replaced another, and a large first batch of a new catalog. What did not fit was denied, and the space stayed under its 10 MiB.

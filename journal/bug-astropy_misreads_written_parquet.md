@@ -13,3 +13,5 @@
 **Its test** is `test_astropy_reads_a_long_id_beside_a_missing_one` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester followed the new advice with extreme integers of five types and with text, each beside a null. Plain and gzipped ECSV, and to_astropy, gave every value and every null exactly.

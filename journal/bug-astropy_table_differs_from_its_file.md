@@ -13,3 +13,5 @@
 **Its test** is `test_an_astropy_table_has_the_frame_and_the_nulls_of_its_file` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester compared IPAC files that declare B1950, FK4 or an epoch with their Table, QTable, ECSV and Parquet forms, and tried nulls in positions in hours and microarcseconds. Every form gave the same refusal or the same rows.

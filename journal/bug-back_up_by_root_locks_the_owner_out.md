@@ -12,3 +12,5 @@ That covers root's ingests as well as its tidying.
 **Test.** `test_all_that_root_makes_in_a_users_store_belongs_to_that_user`, in `tests/embedded/test_copies.py`.
 
 **Cost.** None in a user's own store.
+
+**Independent check.** A tester had root, with a umask of 077, back up, ingest, retract, expire and export in a user's store, and back up an earlier release's store and one with a snapshot of hard links. Every file in the store stayed the owner's, who could still write, query and back up.

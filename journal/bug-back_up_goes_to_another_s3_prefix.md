@@ -11,3 +11,5 @@
 **Test.** `test_a_prefix_means_itself_and_an_earlier_releases_encoded_one_is_still_found`, in `tests/backup/test_object_store.py`.
 
 **Cost.** The next back-up to such a prefix copies everything.
+
+**Independent check.** A tester backed up to and restored from eleven prefixes with spaces, percent signs, question marks, brackets, backslashes and Chinese on a mock of S3. All restored, and all were under the named prefix except one with a doubled slash.

@@ -13,3 +13,5 @@
 **Cost.** A refused batch takes one more call to the ledger.
 
 **Independent check.** A developer who did not write the fix sent text for a column of numbers, just after another gateway had dropped that catalog. All ten batches were stored.
+
+**Independent check.** A tester dropped catalogs that had floats, objects or declared epochs, and at once sent parts, small batches and large ones that only the old catalog would refuse through another gateway. All twelve were accepted.

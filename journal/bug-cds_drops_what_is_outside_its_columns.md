@@ -13,3 +13,5 @@
 **Its test** is `test_nothing_outside_the_columns_is_dropped` in [`test_fixed_widths.py`](../tests/files/test_fixed_widths.py).
 
 **The cost.** A table that has a column which its ReadMe leaves out is refused.
+
+**Independent check.** A tester tried rows shifted right, a sign in a gap, a tab, joined lines, a form feed, a byte order mark, CRLF and a typographic minus. Each file was either read rightly or refused.

@@ -14,3 +14,5 @@ The reader could then take the live journal for a dead one, and roll it back.
 **Cost.** Each transaction of an embedded store opens and closes one more descriptor. It takes a small module of unsafe code.
 
 **What remains.** The fix is for Linux, the only system on which Skyweave has been run.
+
+**Independent check.** A tester ran two writing processes while a thread kept opening and closing the ledger and lock files, and all 3,047 acknowledged batches were there. Killing a writer that had forked 60 children left no lock behind in six tries.

@@ -13,3 +13,5 @@
 **Cost.** A node makes one more pass over those columns of a direct visit. A load in parts that began before it was [mended later](bug-load_is_not_checked_for_null_epochs.md).
 
 **Independent check.** A developer who did not write the fix sent small and large visits with NaN for their epochs, just after another gateway had declared those. All ten were refused.
+
+**Independent check.** A tester sent a null epoch, a NaN and no epoch column from a sender that had the direct route before epochs were declared, and each was refused. A part that was acknowledged before the declaration stood, as the journal says it does.

@@ -11,3 +11,5 @@
 **Test.** `test_health_names_an_idle_node_whose_syncs_fail`, in `tests/cluster/test_faulty_disks.py`.
 
 **Cost.** A node syncs one small file every ten seconds.
+
+**Independent check.** A tester failed the syncs of an idle node and of an idle member of the ledger, and health failed within about ten seconds and stayed so. The node exited when it was restarted on that disk, which another tester has reported.

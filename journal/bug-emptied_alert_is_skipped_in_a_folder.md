@@ -13,3 +13,5 @@
 **Its test** is `test_an_empty_table_is_not_left_out_of_its_folder` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester put empty, blank and zero-filled tables in folders, with capitals in their endings, gzipped, and in a subfolder. All thirteen folders were refused.

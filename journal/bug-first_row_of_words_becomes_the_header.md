@@ -15,3 +15,5 @@ One case cannot be told from a sound file: a row of words, one of which is `id` 
 **Its test** is `test_a_row_of_words_is_not_the_header_under_a_comment_that_may_be` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** A table of nothing but words, with no usual name, is refused under a comment. Such a table has no positions, so only SQL could use it.
+
+**Independent check.** A tester tried blank lines, second comments, other separators and missing values, and those files were refused. Under the comment star kind, a first row Vega,A above HD1,B and HD2,B still became the header, as the fix's rule about digits allows. That has [its own entry](bug-near_names_are_still_misread.md).

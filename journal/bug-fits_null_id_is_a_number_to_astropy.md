@@ -13,3 +13,5 @@
 **Its test** is `test_astropy_reads_a_long_id_beside_a_missing_one` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** Other readers see one more column, such as `right_id.mask`.
+
+**Independent check.** A tester found that nulls beside extreme integers of five types are read rightly, also gzipped and in a full outer match. A null inside an array of unsigned 64-bit integers was still read by astropy as 18446744073709551615. That has [its own entry](bug-fits_null_in_unsigned_array_is_a_number.md).

@@ -13,3 +13,5 @@
 **Its test** is `test_any_file_may_show_that_its_positions_are_not_icrs_degrees` in [`test_each_file.py`](../tests/files/test_each_file.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester put a doubtful description or UCD in the third file of ECSV, FITS, VOTable and Parquet folders, and all were refused. The same Parquet folder passed as a pyarrow dataset was stored as ICRS degrees. That has [its own entry](bug-dataset_hides_a_later_files_frame.md).

@@ -14,3 +14,5 @@ The number goes at the end of the label, where 5727d02d does not look. A label o
 **The test.** `three_folders_that_have_lost_their_newest_files_keep_the_ledger_down`, in `crates/consensus/src/simulation/folders.rs`, and `a_folder_of_5727d02d_is_sound_only_with_its_log`.
 
 **The cost.** One commit in every 4 MiB of the log waits for two more syncs. A last file that is cut short, but not to nothing, still looks like an old disk.
+
+**Independent check.** A tester deleted, emptied and rotated the logs of three members and restarted them three times, once with --found, and in another run deleted only their newest used file. The ledger stayed down each time, and losing only an unused spare file cost no row.

@@ -11,3 +11,5 @@
 **Test.** `test_a_follower_keeps_to_its_catalog_when_an_older_table_takes_the_name`, in `tests/test_following.py`.
 
 **Cost.** None.
+
+**Independent check.** A tester passed one name from a saved result to a catalog, to another result and to a new catalog, and followed it from six starting points. Each follower got the changes of the right table and was told of the drop or rename.

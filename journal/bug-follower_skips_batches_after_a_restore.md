@@ -11,3 +11,5 @@
 **Test.** [`test_lost_versions.py`](../tests/backup/test_lost_versions.py), all of which fails without the fix.
 
 **Cost.** The first version after a restore is no longer the back-up's plus one, and it has 15 digits. Each commit looks into a map that is nearly always empty.
+
+**Independent check.** A tester restored one back-up twice and also restored a back-up of a restored store, then used old versions with follow, batches and at. Lost versions were refused, and kept ones gave every later batch.

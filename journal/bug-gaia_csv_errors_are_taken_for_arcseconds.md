@@ -13,3 +13,5 @@
 **Its test** is `test_gaias_errors_need_their_unit` in [`test_each_file.py`](../tests/files/test_each_file.py).
 
 **The cost.** A program that converted these columns in place must now name them as `ra_error:arcsec`.
+
+**Independent check.** A tester tried Gaia's errors in capitals, under VizieR's names, with few other columns, as an ellipse, on the right side and in an ingest. All were refused, and naming the unit mas gave the right 50 sigma.

@@ -13,3 +13,5 @@
 **Cost.** [A new format](0521-format-12.md). A table that has already inherited grants keeps them, for nothing tells them from grants that were meant.
 
 **Independent check.** A developer who did not write the fix raced a drop against three loads of a user who had a grant, through two gateways, and made the table anew. That user could read it in none of ten tries.
+
+**Independent check.** A tester raced a drop with loads by both the owner and a guest through another gateway, and sent their last parts before the name was used anew. In 24 rounds nobody else could read or write the new table.

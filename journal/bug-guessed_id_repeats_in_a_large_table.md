@@ -13,3 +13,5 @@
 **Its test** is `test_one_repeat_among_millions_of_guessed_ids_is_found` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** Such a table takes 8 bytes a row in `TMPDIR` meanwhile.
+
+**Independent check.** A tester repeated the first of nine million ids in the last row of a second file, as integers and as strings. The rows were numbered in both cases, and the ids were kept when nothing repeated.

@@ -12,3 +12,5 @@
 
 **Cost.** A batch's match with a HATS catalog reads all of it, even if the batch has no epoch, for the client does not
 know that.
+
+**Independent check.** A tester matched a fast star in HATS by nearest and mutual matches of a batch, by a catalog with at_epoch, and from exported files. The count was the same with and without a region, and the same as for the stored catalog.

@@ -11,3 +11,5 @@
 **The test.** `a_roll_call_misses_the_members_that_its_client_was_not_given`, in `crates/consensus/src/simulation/leaders.rs`.
 
 **The cost.** A site that lists only some members must complete the list for `health` to pass.
+
+**Independent check.** A tester gave a gateway lists with four members, with repeated members, and with one member under two host names, while an unlisted member was dead. Health failed each time and said that a member was not listed.

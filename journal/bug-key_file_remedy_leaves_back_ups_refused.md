@@ -16,3 +16,5 @@ A copy of the tester's script passes with one more step, which is the `skyweave 
 **Test.** `test_a_back_up_says_how_to_get_past_the_lost_files_of_a_dropped_catalog`, in `tests/backup/test_files.py`.
 
 **Cost.** None.
+
+**Independent check.** A tester ran the very expire command that the back-up's error gives, after which the back-up and health passed and a restore had all 2,370 rows. The first script fails only for lack of that step, which it allows, though the step gives up every catalog's older versions.

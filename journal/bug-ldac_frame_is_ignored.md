@@ -13,3 +13,5 @@
 **Its test** is `test_the_world_coordinates_of_sextractor_are_in_their_images_frame` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester tried a galactic second image, a chosen HDU, ecliptic and supergalactic axes, RADECSYS, an equinox or epoch of 1950, and windowed columns. All of those were refused, and the ICRS image was read.

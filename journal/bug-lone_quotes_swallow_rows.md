@@ -13,3 +13,5 @@
 **Its test** is `test_two_lone_quotes_do_not_swallow_the_rows_between_them` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** A real value of several lines is refused if each line happens to have a field for every column.
+
+**Independent check.** A tester put blank lines, comments, CRLF and 300,000 rows between two lone quotes, and those files were refused. With a rule of dashes between the quotes, four rows were still stored as two. That has [its own entry](bug-rule_between_lone_quotes_hides_rows.md).

@@ -13,3 +13,5 @@
 **Its test** is `test_a_mask_holds_after_another_library_has_dropped_its_note` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester found that masks of numbers, text, booleans and positions hold through pandas, also after saving as CSV or Parquet. Masked elements of an array column were stored as data when pandas had read the file.

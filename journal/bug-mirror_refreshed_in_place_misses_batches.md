@@ -11,3 +11,5 @@
 **Test.** `test_a_reader_is_refused_once_its_mirror_has_been_refreshed_in_place`, in `tests/embedded/test_copies.py`.
 
 **Cost.** One more look-up in SQLite when another process has added entries.
+
+**Independent check.** A tester refreshed an open mirror in place with 0 to 60 new batches, and then searched, followed and wrote. The reader either got every batch or was refused, and opening it again gave all the rows.

@@ -14,3 +14,5 @@ could never be read.
 **Cost.** One more evaluation when a condition is compiled, which a night's batches share.
 
 **Independent check.** A developer who did not write the fix sent small and large visits with two other conditions that mix numbers and text. All ten were `InvalidInput`.
+
+**Independent check.** A tester found that mjd in (60000, '2026-01-01'), the same with a column in the list, and n % 0 = 1 still store the visit with a table that cannot be read. The same mistake with OR, BETWEEN, CASE or both sides was refused. That has [its own entry](bug-mistaken_list_stores_the_visit.md).

@@ -13,3 +13,5 @@
 **Its test** is `test_motions_with_words_among_them_are_not_ignored` in [`test_each_file.py`](../tests/files/test_each_file.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester gave motions as strings in memory, as a dictionary, as decimals, with as_text, with padded zeros and after an empty first batch. The star was either moved rightly or the call was refused.

@@ -13,3 +13,5 @@
 **Its test** is `test_a_name_with_a_space_does_not_shift_numbered_columns` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester found that names with spaces are refused in a later row, with tabs and as 47 Tuc, and are read rightly in quotes. A name made of two numbers, such as +20 307, still shifted the position to an RA of 307. That has [its own entry](bug-near_names_are_still_misread.md).

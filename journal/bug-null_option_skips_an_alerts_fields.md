@@ -13,3 +13,5 @@
 **Its test** is `test_null_reaches_the_values_inside_structures_and_lists` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester found that null reaches fixed and large lists, lists of structures, dictionaries and sliced arrays. It left -999 among the values of a map, both in memory and in an Avro alert. That has [its own entry](bug-null_option_skips_maps.md).

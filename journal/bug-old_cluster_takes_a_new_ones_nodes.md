@@ -16,3 +16,5 @@ We did not let a new cluster take over a labelled disk that has no rows. The old
 **Cost.** One more greeting of each node for each empty disk. If every disk of a cluster is replaced at once, one `skyweave join` is needed, which `health` asks for.
 
 **What cannot be told.** If the old ledger, an old gateway and an old node all still run, the old cluster sees just what it would see if its other disks had been replaced. Only new secrets keep the two apart then.
+
+**Independent check.** A tester restarted the old gateway beside the new empty nodes and later emptied one of the new cluster's disks, with an old cluster that had data and one that had none. The old cluster labelled no disk, and the new one became healthy with all its rows.

@@ -13,3 +13,5 @@
 **Cost.** That of the other entry.
 
 **Independent check.** A developer who did not write the fix asked a second gateway for a table just after its unshare: by a search and by SQL at an old version, a group, its batches, a receipt and a visit. All sixty were `NotFound`.
+
+**Independent check.** A tester tried a held result, SQL at an old version, a save, a list of batches, a receipt's match and explain through another gateway just after an unshare. All twelve calls got NotFound.

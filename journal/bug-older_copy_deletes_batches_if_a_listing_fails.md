@@ -11,3 +11,5 @@
 **Test.** `test_a_witness_that_cannot_be_read_does_not_vouch_for_an_older_ledger`, in `tests/embedded/test_evidence.py`.
 
 **Cost.** The store is unavailable for as long as the error lasts.
+
+**Independent check.** A tester made the listing fail while it was read, denied it, and put a file in the folder's place, and each opening was refused with nothing deleted. With the folder removed the store opened, and set the later batches aside without deleting them.

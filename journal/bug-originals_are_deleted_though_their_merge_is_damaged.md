@@ -14,3 +14,5 @@ An embedded sweep also counts a file that gives an error as missing (`Store::can
 **Cost.** One copy of each flushed or merged segment is read once more, 8 MiB at a time. In a cluster that is about a minute after it was written.
 
 **What remains.** That read may come from the kernel's cache. Damage to the device beneath it counts only once a scrub has found it.
+
+**Independent check.** A tester damaged the head, the tail and a block of a flushed file, then reopened the store, tried back-ups and sent 360 more batches. No original was deleted, and all 400 batches were read once the file was put right.

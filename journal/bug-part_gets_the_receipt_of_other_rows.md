@@ -11,3 +11,5 @@
 **Test.** `test_a_part_does_not_get_the_receipt_of_a_later_load`, in `tests/cluster/test_lost_answers.py`.
 
 **Cost.** None.
+
+**Independent check.** A tester lost a part's answer while its key was used again for a whole batch, for a load of three parts, and in a new catalog after its own load had finished. Each receipt was that of the part's own load.

@@ -13,3 +13,5 @@
 **Its test** is `test_no_part_of_a_position_is_left_out_or_taken_for_the_whole` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester tried nine ways to name the parts of a position, and seven were refused. With ra, ra_mm and ra_ss, or with RA, m and s, the whole hours were stored as degrees. That has [its own entry](bug-near_names_are_still_misread.md).

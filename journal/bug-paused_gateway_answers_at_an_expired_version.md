@@ -13,3 +13,5 @@
 **Cost.** That of the other entry.
 
 **Independent check.** A developer who did not write the fix asked a running gateway for SQL at a version that had just expired. All ten tries were `NotFound`. No gateway was paused.
+
+**Independent check.** A tester sent SQL, a match, a group, a save and the reading of a held result at an expired version to a paused gateway, which was then resumed. All 30 calls got NotFound.

@@ -14,3 +14,5 @@ Raft's own checksums could not serve, for they go when the log is folded.
 **Cost.** Checkpoints of format 12 have one more list, of up to 65,536 starts. No verdict depends on it.
 
 **What remains.** While a place's newest back-up is an earlier release's, it has no mark, and [other checks](bug-place_with_no_mark_goes_by_names.md) apply.
+
+**Independent check.** A tester let the copy run 30 batches ahead, forget the catalog, restart and store the true history's batch again. Its back-up was refused with code 5, and the true cluster's was still accepted after it too had forgotten the catalog.

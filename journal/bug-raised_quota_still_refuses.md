@@ -13,3 +13,5 @@
 **Cost.** One call to the ledger for such a batch.
 
 **Independent check.** A developer who did not write the fix raised the quota of a full space, and at once sent a large batch with `associate` through another gateway. It was stored.
+
+**Independent check.** A tester saved a result, sent a part of a load and began a new catalog, each of 2.5 million rows, through another gateway just after a quota of 5 MiB was raised. All six were accepted.

@@ -11,3 +11,5 @@
 **Test.** `test_a_receipt_does_not_read_its_objects_from_a_store_that_has_other_rows`, in `tests/backup/test_held_results.py`.
 
 **Cost.** A receipt with objects and no matches now needs a digest too.
+
+**Independent check.** A tester served copies that had the same batch with another radius of association or other earlier rows, and the held receipt was refused. Once the copy had expired that version it gave the copy's objects, which is the limit that the fix states.

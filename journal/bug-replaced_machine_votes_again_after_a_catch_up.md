@@ -12,3 +12,5 @@ With two more empty disks, an acknowledged batch was gone, and the true machine 
 **The test.** `a_member_that_caught_up_from_a_checkpoint_knows_who_was_replaced_meanwhile`, in `crates/consensus/src/simulation/replacements.rs`.
 
 **The cost.** None.
+
+**Independent check.** A tester replaced two machines while a member was away, let it catch up after three folds, and brought both old machines into a cold start. Neither voted, and the true ones then served every acknowledged row.

@@ -11,3 +11,5 @@
 **Test.** `test_a_resent_batch_keeps_the_tables_that_its_sender_may_still_see` and `test_a_direct_visit_gets_its_own_pairs_though_one_table_is_hidden_by_then`, in `tests/cluster/test_lost_answers.py`.
 
 **Cost.** The pairs of a hidden table are found and thrown away.
+
+**Independent check.** A tester resent a visit that was matched with four tables, two of them hidden by then and one with columns and a filter. Both public tables came back with the same pairs, also when the receipt was looked up.

@@ -11,3 +11,5 @@
 **Test.** The cases of `save` in `tests/cluster/test_lost_answers.py`, and `test_saving_again_settles_a_doubt_though_the_source_is_hidden_by_then`.
 
 **Cost.** That of settling.
+
+**Independent check.** A tester lost the answer to, or held up, the save of an SQL join while its source was unshared or made anew and another table was renamed to its name. The caller got the version when the table was made, and NotFound only when it was not.

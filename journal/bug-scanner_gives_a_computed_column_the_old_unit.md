@@ -15,3 +15,5 @@ A table that was made from a scanner no longer knows its files, so nothing can b
 **Its test** is `test_a_column_that_a_scanner_computes_does_not_keep_the_old_unit` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **The cost.** Those columns of the first file are read once more, as far as needed.
+
+**Independent check.** A tester computed a column after up to 200,000 zeros or NaNs, and swapped in another column, and those scanners were refused. The old unit stayed only with a reader made from the scanner, which no longer knows its files, and when the one computed value was also in the file.

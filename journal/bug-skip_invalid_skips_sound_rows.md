@@ -13,3 +13,5 @@
 **Its test** is `test_each_half_of_a_position_is_read_as_it_was_meant` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester put eight spellings of a declination beside a bad row, and compared each with the same file without that row. Only spellings that are also refused alone were skipped, and a sexagesimal row with a typographic minus was kept.

@@ -11,3 +11,5 @@
 **Test.** `test_a_server_writes_nothing_to_a_mirror_that_has_been_replaced`, in `tests/embedded/test_copies.py`.
 
 **Cost.** None.
+
+**Independent check.** A tester sent ingests, a drop, an expire, a back-up, SQL and health to a server whose mirror had been replaced, and also refreshed a served mirror in place. Those calls were refused, and the mirror opened whole each time.

@@ -13,3 +13,5 @@
 **Its test** is `test_each_half_of_a_position_is_read_as_it_was_meant` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **The cost.** None is known.
+
+**Independent check.** A tester tried decimal hours beside a declination of -00 30 00, radians beside a sexagesimal half, and a column that mixed both forms. The first was stored rightly and the others were refused.

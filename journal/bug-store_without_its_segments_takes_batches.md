@@ -12,3 +12,5 @@ A folder with another disk's label is refused too, unless it has some of the seg
 **Test.** `test_a_store_without_its_segments_is_refused_and_left_as_it_is`, in `tests/embedded/test_evidence.py`.
 
 **Cost.** A store that has lost its whole folder of segments can no longer list its catalogs.
+
+**Independent check.** A tester left an older copy of the segments under the mount point, and the store acknowledged batches that were hidden once the disk was back, and that sending again did not restore. A mount point with only lost+found, a dangling link and a folder swapped while open took no batch. That has [its own entry](bug-store_on_its_stale_segments_takes_batches.md).

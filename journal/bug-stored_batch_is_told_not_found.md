@@ -11,3 +11,5 @@
 **Test.** `test_a_caller_is_told_just_what_its_call_did`, in `tests/cluster/test_lost_answers.py`, loses or holds each of eight kinds of write while others drop, reload, rename or unshare its table. It compares what the caller was told with the versions that were made.
 
 **Cost.** A call that meets both a fault and a refusal takes one more entry. The protocol and the ledger's format have changed.
+
+**Independent check.** A tester lost the answer to, or held up, a batch with replaces, a batch with associate and the last part of a load, while the shared table was unshared or made anew. In all twelve cases the caller was told exactly the versions that its call made.

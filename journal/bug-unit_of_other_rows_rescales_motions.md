@@ -13,3 +13,5 @@
 **Its test** is `test_motions_without_a_unit_are_not_lent_another` in [`test_each_file.py`](../tests/files/test_each_file.py).
 
 **The cost.** If a catalog has its errors in mas, each later batch must say so too, by its own unit or as `error="sigma:mas"`.
+
+**Independent check.** A tester mixed motions with no unit and in arcsec/yr across parts, replacements, FITS extensions and datasets, and all were refused. Motion columns that were added later by evolve did take the other unit, but a match refuses to move rows by such columns.

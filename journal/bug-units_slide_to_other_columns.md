@@ -13,3 +13,5 @@
 **Its test** is `test_the_units_of_a_printed_table_stay_with_their_columns` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** A short line of units between spaces that lines up with no rule is refused, even if only its last units were blank.
+
+**Independent check.** A tester found that printed tables with a rule for each column are read rightly, also with Greek letters. Without such a rule, a blank unit under id together with the unit km s-1 still gave dec the unit mas, and so did a short line between tabs.

@@ -13,3 +13,5 @@ If reading back fails, so does the write. The steward and the gateways then turn
 **Test.** `test_the_copies_of_a_disk_that_gives_nothing_back_go_to_other_nodes`, in `tests/cluster/test_faulty_disks.py`.
 
 **Cost.** On a node that has found any damage, each write includes a read until the node is restarted. That is on a visit's path. A disk that has never failed pays nothing.
+
+**Independent check.** A tester restarted a node after its disk had been named, once with failing reads and once with garbled writes. The disk was named again within two seconds, and health failed for the 75 seconds that it was watched.

@@ -13,3 +13,5 @@
 **Cost.** None for a sound visit.
 
 **Independent check.** A developer who did not write the fix sent small and large visits whose condition named a column that another gateway had just added. All ten were stored.
+
+**Independent check.** A tester used a column that had just been added through another gateway in a match's condition, in a 3,000-row visit's columns and in a plain batch. All twelve were accepted.

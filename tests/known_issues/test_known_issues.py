@@ -25,6 +25,7 @@ BUGS = sorted(
 HEAVY = {
     "calls_wait_on_a_dead_connection",
     "paused_reader_on_a_slow_line_keeps_its_place",
+    "restore_puts_a_space_over_its_quota",
     "slow_upload_is_ended_as_idle",
 }
 
