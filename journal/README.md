@@ -521,6 +521,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
 - [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
+- [Units slid to other columns when one of them had two words](bug-unit_of_two_words_slides_the_units.md)
+- [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)

@@ -11,4 +11,6 @@ We thought of looking the name up only in `join`. But the manual asks for none i
 
 **Test.** `the_sockets_of_a_link_end_once_its_host_name_leads_to_another_machine` in `crates/wire/src/socket.rs`. The tester's script needs a file of hosts of its own, and was run by hand.
 
-**Cost.** A server makes one look-up every five seconds for each node that it calls by a host name, and none for an IP address.
+**Independent check.** A tester replaced all five nodes under a live sender. Nothing was lost, but the sender went on delivering to a cloned node's old machine, whose copy was counted. Senders now follow the name too, which only the tester's script shows.
+
+**Cost.** A server or a sender makes one look-up every five seconds for each node that it calls by a host name, and none for an IP address.

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, StructArray, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, StructArray, UInt32Array,
+};
 use arrow::compute::{CastOptions, cast_with_options, nullif, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
@@ -121,6 +123,15 @@ impl Column {
 pub(crate) fn apply_mask(values: &ArrayRef, mask: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     if let Some(mask) = mask.as_boolean_opt() {
         return nullif(values, mask);
+    }
+    // pandas gives plain lists.
+    if let Some((lists, masks)) = values.as_list_opt::<i32>().zip(mask.as_list_opt::<i32>())
+        && lists.offsets() == masks.offsets()
+    {
+        let items = apply_mask(lists.values(), masks.values())?;
+        let item = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+        let nulls = lists.nulls().cloned();
+        return Ok(Arc::new(ListArray::try_new(item, lists.offsets().clone(), items, nulls)?));
     }
     let (Some(lists), Some(masks)) =
         (values.as_fixed_size_list_opt(), mask.as_fixed_size_list_opt())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use hyper_util::rt::TokioIo;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
@@ -84,18 +84,21 @@ impl Link {
         if let Some(tls) = tls {
             endpoint = endpoint.tls_config(tls.clone()).map_err(bad)?;
         }
-        let sockets = Arc::new(Sockets::default());
+        let (sockets, is_to_node) = (Arc::new(Sockets::default()), patience.is_none());
         let connect = |endpoint: &Endpoint, priority: Priority, patience| {
             // A channel's tasks stay on the runtime in which it is made.
             let (runtime, address) = (priority.runtime(), address.to_owned());
             let _entered = runtime.enter();
             let sockets = sockets.clone();
             let connector = service_fn(move |_| {
-                let sockets = sockets.clone();
-                let count = move |socket| {
-                    TokioIo::new(Counted::among(socket, sockets).with_patience(patience))
-                };
-                door::connect(address.clone(), priority).map_ok(count)
+                let (sockets, address) = (sockets.clone(), address.clone());
+                async move {
+                    let socket = door::connect(address.clone(), priority).await?;
+                    let socket = Counted::among(socket, sockets).with_patience(patience);
+                    // Any gateway will do, but rows must reach the machine that is the node now.
+                    let socket = if is_to_node { socket.following(address)? } else { socket };
+                    Ok::<_, std::io::Error>(TokioIo::new(socket))
+                }
             });
             endpoint.connect_with_connector_lazy(connector)
         };

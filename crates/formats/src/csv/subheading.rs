@@ -2,6 +2,9 @@
 
 use std::borrow::Cow;
 
+use skyweave_batch::names_an_id;
+
+use super::aligned::UNPLACED_UNITS;
 use super::records::{Flaw, Records, is_rule};
 use super::values::is_placeholder;
 
@@ -104,6 +107,12 @@ impl<'a, 'text> Subheading<'a, 'text> {
     ) -> Option<(&'a Line<'text>, Flaw)> {
         let rows = &below[self.lines..];
         if let Some(units) = self.units {
+            // An id has no unit, so its blank has been lost and the others have slid into its place.
+            let has_slid =
+                |(name, unit): (&Cow<str>, &Cow<str>)| names_an_id(name) && is_usual(unit);
+            if names.iter().zip(&units.fields).any(has_slid) {
+                return Some((units, UNPLACED_UNITS));
+            }
             let is_named = units.fields.first().is_some_and(|field| is_word(field))
                 && rows.iter().filter_map(|row| row.fields.first()).any(|field| is_word(field));
             let is_plain = match self.is_ruled && units.end == below[0].end {
