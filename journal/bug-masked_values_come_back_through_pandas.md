@@ -14,4 +14,4 @@
 
 **The cost.** None is known.
 
-**Independent check.** A tester found that masks of numbers, text, booleans and positions hold through pandas, also after saving as CSV or Parquet. Masked elements of an array column were stored as data when pandas had read the file.
+**Independent check.** A tester found that masks of numbers, text, booleans and positions hold through pandas, also after saving as CSV or Parquet. Masked elements of an array column were stored as data when pandas had read the file. That [has been mended](bug-masked_array_elements_come_back_through_pandas.md).

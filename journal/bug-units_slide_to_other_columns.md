@@ -14,4 +14,4 @@
 
 **The cost.** A short line of units between spaces that lines up with no rule is refused, even if only its last units were blank.
 
-**Independent check.** A tester found that printed tables with a rule for each column are read rightly, also with Greek letters. Without such a rule, a blank unit under id together with the unit km s-1 still gave dec the unit mas, and so did a short line between tabs.
+**Independent check.** A tester found that printed tables with a rule for each column are read rightly, also with Greek letters. Without such a rule, a blank unit under id together with the unit km s-1 still gave dec the unit mas, and so did a short line between tabs. That [has been mended](bug-unit_of_two_words_slides_the_units.md).
