@@ -2,7 +2,7 @@
 
 ## The search
 
-Three independent testers had an hour each on `63fd3307`, for the core, the clients and the operator's tools. They showed 43 bugs, of which five were regressions of earlier fixes. Each has its own entry.
+Three independent testers had an hour each on `63fd3307`, for the core, the clients and the operator's tools. They showed 43 bugs, of which five were regressions of earlier fixes.
 Five could lose data: [a node replaced under its host name](bug-join_by_host_name_greets_the_old_machine.md), and four holes in the mending of an embedded ledger.
 
 One of them recorded 16 nights, with seeds 990301 to 990316, about 1,100 faults and 170,000 acknowledged ingests, and checked that record with a checker of their own. It caught 56 of 57 planted lies, and missed a `p_match` with a measured density.
