@@ -1003,3 +1003,4 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Checking the restored fault tests](0683-checking-the-restored-fault-tests.md)
 - [A third search, and trying its fixes](0684-a-third-search-and-its-fixes.md)
 - [The last leads on files and clients](0651-the-last-leads-on-files.md)
+- [What the third fixes cost a visit](0685-what-the-third-fixes-cost.md)
