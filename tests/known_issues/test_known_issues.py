@@ -23,7 +23,6 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
-    "calls_wait_on_a_dead_connection",
     "paused_reader_on_a_slow_line_keeps_its_place",
     "restore_puts_a_space_over_its_quota",
     "slow_upload_is_ended_as_idle",

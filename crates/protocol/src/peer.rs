@@ -327,7 +327,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             tracing::warn!(
                 peer = self.address,
                 fault = condition.fault(),
-                "has a slow or faulty disk, or is cut off from the ledger"
+                "has a slow or faulty disk, or is cut off from the ledger or this caller"
             );
             Priority::High.runtime().spawn(Self::await_recovery(Arc::downgrade(self)));
         }

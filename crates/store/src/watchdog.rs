@@ -58,7 +58,7 @@ pub enum DiskCondition {
     /// It has stood still for so long that the server counts as down.
     Dead(String),
     /// The disk is sound, but the server is a gateway that has not heard from its ledger for
-    /// seconds. Callers treat it as slow.
+    /// seconds, or whose caller has not heard from it on one of their connections. Callers treat it as slow.
     CutOff,
 }
 

@@ -14,6 +14,9 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 const LOOKS_PER_PATIENCE: u32 = 10;
 
+/// So many looks outlast the time between a gateway's pings, which come on every connection.
+const LOOKS_UNTIL_DOUBT: u32 = 3;
+
 /// The kernel of a paused process can take pings and small replies for hours, and a few of those
 /// always wait for it. So only taking from a larger backlog is a sign of life.
 const LEAST_BACKLOG_BYTES: usize = 16 << 10;
@@ -58,6 +61,11 @@ impl Silence {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "it fell silent"));
         }
         Ok(is_taking)
+    }
+
+    /// Whether the connection may be dead, though it is too soon to give it up.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.quiet_looks >= LOOKS_UNTIL_DOUBT && !self.has_heard
     }
 }
 

@@ -28,6 +28,8 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 pub(crate) struct Sockets {
     /// How many stand.
     pub(crate) open: AtomicUsize,
+    /// How many of those [may be dead](Silence::is_in_doubt).
+    in_doubt: AtomicUsize,
     last_sign_of_life: Mutex<Option<Instant>>,
     /// The machine that they lead to, and the end of its name's leading there. One look-up does for all.
     far_end: Mutex<Option<(SocketAddr, Moved)>>,
@@ -39,6 +41,11 @@ impl Sockets {
     /// How long ago any of them had a [sign of life](Silence).
     pub(crate) fn quiet_for(&self) -> Duration {
         self.last_sign_of_life.lock().map_or(Duration::MAX, |then| then.elapsed())
+    }
+
+    /// Whether one of them may be dead. A router can forget a connection and still make new ones.
+    pub(crate) fn is_any_in_doubt(&self) -> bool {
+        self.in_doubt.load(Relaxed) > 0
     }
 }
 
@@ -53,6 +60,8 @@ pub(crate) struct Counted {
     /// Whether the last read got all that it asked for, so that more is likely to be waiting.
     is_busy: bool,
     silence: Option<Silence>,
+    /// Whether its link counts it as in doubt.
+    is_in_doubt: bool,
     moved: Option<Moved>,
 }
 
@@ -68,8 +77,8 @@ impl Counted {
     }
 
     fn with(socket: TcpStream, bytes: Counter, link: Option<Arc<Sockets>>) -> Self {
-        let (unread, is_busy, silence, moved) = Default::default();
-        Self { socket, bytes, link, unread, is_busy, silence, moved }
+        let (unread, is_busy, silence, is_in_doubt, moved) = Default::default();
+        Self { socket, bytes, link, unread, is_busy, silence, is_in_doubt, moved }
     }
 
     /// The same socket, which fails once the host name in its `address` leads to another machine.
@@ -102,7 +111,16 @@ impl Counted {
         {
             self.note_life();
         }
+        self.note_doubt(self.silence.as_ref().is_some_and(Silence::is_in_doubt));
         Poll::Pending
+    }
+
+    fn note_doubt(&mut self, is_in_doubt: bool) {
+        match (&self.link, std::mem::replace(&mut self.is_in_doubt, is_in_doubt), is_in_doubt) {
+            (Some(link), false, true) => _ = link.in_doubt.fetch_add(1, Relaxed),
+            (Some(link), true, false) => _ = link.in_doubt.fetch_sub(1, Relaxed),
+            _ => {}
+        }
     }
 
     fn note_life(&self) {
@@ -131,6 +149,7 @@ impl Counted {
 
 impl Drop for Counted {
     fn drop(&mut self) {
+        self.note_doubt(false);
         if let Some(link) = &self.link {
             link.open.fetch_sub(1, Relaxed);
         }
@@ -193,10 +212,13 @@ impl AsyncWrite for Counted {
 #[cfg(test)]
 #[cfg(target_os = "linux")]
 mod tests {
+    use std::io::Write;
+
     use tokio::io::AsyncReadExt;
     use tokio::time::timeout;
 
     use super::*;
+    use crate::link::{KEEP_ALIVE_EVERY, KEEP_ALIVE_TIMEOUT};
 
     #[tokio::test(start_paused = true)]
     async fn the_sockets_of_a_link_end_once_its_host_name_leads_to_another_machine() {
@@ -213,5 +235,26 @@ mod tests {
                 assert_eq!(read.is_ok_and(|read| read.is_err()), has_moved);
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_is_in_doubt_from_a_missed_ping_until_that_socket_hears_again_or_ends() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut far, link) = (listener.accept().unwrap().0, Arc::<Sockets>::default());
+        let patience = KEEP_ALIVE_EVERY + KEEP_ALIVE_TIMEOUT;
+        let mut near = Counted::among(socket, link.clone()).with_patience(Some(patience));
+        for _ in 0..2 {
+            far.write_all(&[1]).unwrap();
+            while near.read_u8().now_or_never().is_none() {
+                tokio::task::yield_now().await;
+            }
+            for (wait, is_in_doubt) in [(7, false), (4, true)] {
+                timeout(Duration::from_secs(wait), near.read_u8()).await.unwrap_err();
+                assert_eq!(link.is_any_in_doubt(), is_in_doubt);
+            }
+        }
+        drop(near);
+        assert!(!link.is_any_in_doubt());
     }
 }

@@ -76,10 +76,14 @@ async fn receive_acknowledgement(mut inbox: Inbox) -> Result<Acknowledgement> {
 #[async_trait]
 impl Ping for RemoteGateway {
     async fn ping(&self) -> Result<DiskCondition> {
-        match async { self.ask(Request::Ping, Vec::new()).await?.note().await }.await {
-            Err(Error::Denied(_)) => Ok(DiskCondition::Sound),
-            answered => answered,
-        }
+        let condition =
+            match async { self.ask(Request::Ping, Vec::new()).await?.note().await }.await {
+                Err(Error::Denied(_)) => DiskCondition::Sound,
+                answered => answered?,
+            };
+        // A ping speaks only for its own connection, and calls go by the others.
+        let is_cut_off = condition == DiskCondition::Sound && self.link.sockets.is_any_in_doubt();
+        Ok(if is_cut_off { DiskCondition::CutOff } else { condition })
     }
 
     fn quiet_for(&self) -> Duration {
