@@ -45,7 +45,7 @@ wheel: tools
 # the compiler, for their time is simulated. Each of pytest's workers has one cluster at a time.
 # The audit's nights come afterwards, and have the cores and the disk to themselves.
 # The known issues come last. They are expected to fail. Only the light ones run, a few at a time.
-WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
+WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 5 )))
 TEST_PROGRAMS := $(TARGET)/test-programs.json
 test: tools
 	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
