@@ -181,8 +181,11 @@ async fn lost_copies_are_made_again_while_a_merge_is_stuck() {
     let packs = || site.disks[0].0.state().names.keys().filter(|of| of.ends_with(".pack")).count();
     until(&site, |_| packs() == 6).await;
 
+    // The disk takes nothing until the loss has been counted, or repair might come first.
+    let room = std::mem::replace(&mut site.disks[0].0.state().total_bytes, 1);
     site.disks[0].0.state().names.retain(|name, _| !name.ends_with(".pack"));
     assert_eq!(site.gateway().health().await.unwrap().endangered_segments, 5);
+    site.disks[0].0.state().total_bytes = room;
     assert_eq!(until(&site, |health| health.endangered_segments == 0).await.segments, 5);
 }
 
