@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use futures::future::ready;
-use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use futures::future::poll_fn;
+use futures::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
@@ -18,26 +18,58 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::leases::Lease;
 
-/// The items that a client sends, which end with an error if any takes longer than `idle` to come.
+/// The items that a client sends, which end with an error if nothing at all comes for `idle`.
 pub(super) fn unless_stalled<T: Send + 'static>(
     items: BoxStream<'static, Result<T>>,
     idle: Duration,
 ) -> BoxStream<'static, Result<T>> {
-    let next = move |mut items: BoxStream<'static, Result<T>>| async move {
-        let item = timeout(idle, items.try_next()).await.map_err(|_| {
-            Error::Unavailable(format!(
-                "the call was ended after waiting {idle:?} for its client; make it again, and keep sending"
-            ))
-        })?;
-        Ok(item?.map(|item| (item, items)))
-    };
-    stream::try_unfold(items, next).boxed()
+    unless_stalled_or_empty(items, idle, |_| false)
 }
 
 /// The same for a table. A sender of empty batches makes no progress, and so has stalled too.
 pub(super) fn rows_unless_stalled(Rows { heading, batches }: Rows, idle: Duration) -> Rows {
-    let batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
-    Rows { heading, batches: unless_stalled(batches.boxed(), idle) }
+    Rows { heading, batches: unless_stalled_or_empty(batches, idle, |batch| batch.num_rows() == 0) }
+}
+
+fn unless_stalled_or_empty<T: Send + 'static>(
+    items: BoxStream<'static, Result<T>>,
+    idle: Duration,
+    is_empty: fn(&T) -> bool,
+) -> BoxStream<'static, Result<T>> {
+    let next = move |mut items: BoxStream<'static, Result<T>>| async move {
+        let (began, mut patience) = (Instant::now(), idle);
+        while !patience.is_zero()
+            && let Some(item) = next_unless_silent(&mut items, patience).await
+        {
+            match item? {
+                Some(item) if is_empty(&item) => patience = idle.saturating_sub(began.elapsed()),
+                item => return Ok(item.map(|item| (item, items))),
+            }
+        }
+        Err(Error::Unavailable(format!(
+            "the call was ended after waiting {idle:?} for its client; make it again, and keep sending"
+        )))
+    };
+    stream::try_unfold(items, next).boxed()
+}
+
+/// The next item, however long its bytes take, unless none of them comes for `idle`.
+async fn next_unless_silent<T>(
+    items: &mut BoxStream<'static, Result<T>>,
+    idle: Duration,
+) -> Option<Result<Option<T>>> {
+    let news = Notify::new();
+    // This set polls the stream only when the stream asks for it, which it does when bytes have come.
+    let mut next = FuturesUnordered::from_iter([poll_fn(|context| {
+        let polled = items.poll_next_unpin(context);
+        news.notify_one();
+        polled.map(Option::transpose)
+    })]);
+    tokio::select! {
+        biased;
+        item = next.next() => item,
+        () = async { while timeout(idle, news.notified()).await.is_ok() {} } => None,
+    }
 }
 
 /// Measures for how long a stream has been waiting for its reader.

@@ -58,6 +58,19 @@ async fn assert_ended_for_stalling<T>(call: JoinHandle<Result<T>>) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_batch_is_not_ended_while_the_bytes_of_its_next_message_still_come() {
+    let (site, Rows { heading, batches }) = (Site::with_stars().await, stars());
+    let slow = batches.then(async |batch| {
+        for _bytes in 0..8 {
+            sleep(IDLE / 2).await;
+        }
+        batch
+    });
+    let sent = site.ingest("slow", Rows { heading, batches: slow.boxed() }).await;
+    assert!(sent.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_that_stalls_holds_up_nothing_and_is_ended_whether_or_not_its_key_is_used() {
     let site = with_a_steward(Site::with_stars().await);
     for key in ["first", "second"] {
