@@ -58,6 +58,23 @@ def test_it_cannot_store_a_grown_folder_twice(operator, camera, name, tmp_path, 
     assert operator.search(name).count() == 5
 
 
+@pytest.mark.parametrize(
+    ("old", "new"), [("30", "7.5"), ("30", "30.0"), ("NA", "30"), ("7.5", "long"), ("30", "long")]
+)
+@pytest.mark.parametrize("is_one_file", [False, True])
+def test_nor_a_grown_csv_whose_new_rows_change_a_type(
+    operator, camera, name, tmp_path, old, new, is_one_file
+):
+    heading, rows = "id,ra,dec,exposure,airmass\n", f"1,10,20.5,{old},1.0\n"
+    (tmp_path / "0.csv").write_text(heading + rows)
+    key = camera.ingest(name, tmp_path).key
+    added = f"2,10.5,20.5,{new},1.5\n"
+    (tmp_path / f"{1 - is_one_file}.csv").write_text(heading + rows * is_one_file + added)
+    with pytest.raises(skyweave.Conflict, match=key):
+        camera.ingest(name, tmp_path)
+    assert operator.search(name).count() == 1
+
+
 def test_it_cannot_ask_whether_a_row_is_there(camera, name, tmp_path):
     camera.ingest(name, write_stars(tmp_path / "secret.csv", range(10)))
     assert camera.ingest(name, write_stars(tmp_path / "guess.csv", range(3))).rows == 3

@@ -58,6 +58,11 @@ pub fn hash_in_any_order(columns: &[ArrayRef]) -> u64 {
     hash_from(columns, vec![0; columns.first().map_or(0, |column| column.len())], 0)
 }
 
+/// The hashes of which that is the sum.
+pub fn hash_each_row(columns: &[ArrayRef]) -> Vec<u64> {
+    each_from(columns, vec![0; columns.first().map_or(0, |column| column.len())], 0)
+}
+
 pub(crate) fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
     hash_from(columns, (first_place..).take(rows).collect(), 0)
@@ -65,10 +70,14 @@ pub(crate) fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
 
 /// The sum of the rows' hashes, each of which begins as one of `hashes`. The items of a list are
 /// numbered from `first_item`, which is 0 in a fingerprint.
-pub(crate) fn hash_from(columns: &[ArrayRef], mut hashes: Vec<u64>, first_item: u64) -> u64 {
+pub(crate) fn hash_from(columns: &[ArrayRef], hashes: Vec<u64>, first_item: u64) -> u64 {
+    each_from(columns, hashes, first_item).into_iter().fold(0, u64::wrapping_add)
+}
+
+fn each_from(columns: &[ArrayRef], mut hashes: Vec<u64>, first_item: u64) -> Vec<u64> {
     let mut structures = 0;
     columns.iter().for_each(|column| mix(column, &mut hashes, &mut structures, first_item));
-    hashes.into_iter().fold(0, u64::wrapping_add)
+    hashes
 }
 
 /// Mixes each row's value into its hash. Whatever bytes lie under a null count for nothing.

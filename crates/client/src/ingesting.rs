@@ -32,12 +32,19 @@ impl Sky {
     /// `spare_key` is used if the batch has none, and must never have been used before.
     pub fn ingest_with_spare_key(
         &self,
-        batch: Batch,
+        mut batch: Batch,
         spare_key: String,
-        call: Call,
+        mut call: Call,
     ) -> Result<Receipt> {
-        let (ingest, may_be_resent, input) = batch.into_request(spare_key)?;
-        self.send_and_conclude(ingest, may_be_resent, input, call)
+        loop {
+            let looked_for = batch.key_of_rows.is_some().then(|| batch.clone());
+            let (ingest, may_be_resent, input) = batch.into_request(spare_key.clone())?;
+            let sent = self.send_and_conclude(ingest, may_be_resent, input, &mut call);
+            let Some(again) = looked_for.filter(|it| it.needs_another_look(&sent)) else {
+                return sent;
+            };
+            (batch, call) = self.keyed_by_rows(again, call)?;
+        }
     }
 
     /// Has a gateway refuse `batch` if all its rows are those of one earlier batch, which only a gateway
@@ -54,15 +61,15 @@ impl Sky {
         }
     }
 
-    pub(crate) fn send_and_conclude(
+    fn send_and_conclude(
         &self,
         ingest: Ingest,
         may_be_resent: bool,
         input: Input,
-        mut call: Call,
+        call: &mut Call,
     ) -> Result<Receipt> {
-        let ingesting = Ingesting::new(&self.0.session, ingest, may_be_resent, &input, &call);
-        let sent = self.0.runtime.wait(&mut call, ingesting.send_or_repeat(input));
+        let ingesting = Ingesting::new(&self.0.session, ingest, may_be_resent, &input, call);
+        let sent = self.0.runtime.wait(call, ingesting.send_or_repeat(input));
         self.0.runtime.wait(&mut Call::default(), ingesting.conclude(sent))
     }
 }
@@ -85,7 +92,8 @@ impl Batch {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
         let (may_be_resent, must_be_new) = (key.is_some(), key_of_rows.is_some());
-        let key = key.or(key_of_rows.map(|(key, _)| key)).unwrap_or(spare_key);
+        let (key_of_rows, look) = key_of_rows.unzip();
+        let key = key.or(key_of_rows).unwrap_or(spare_key);
         let ingest = Ingest {
             matches,
             part,
@@ -93,6 +101,7 @@ impl Batch {
             replaces,
             associate,
             must_be_new,
+            look,
             ..Ingest::new(catalog, key)
         };
         Ok((ingest, may_be_resent, input))

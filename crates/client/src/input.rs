@@ -8,7 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{ColumnNames, SETTLED_TYPE, Stated, for_sending, small_parts};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
-use skyweave_ledger::{MatchList, Part};
+use skyweave_ledger::{Look, MatchList, Part};
 use skyweave_protocol::{Heading, Rows};
 use tokio::task::spawn_blocking;
 
@@ -175,9 +175,9 @@ pub struct Batch {
     pub input: Input,
     /// Sending the same rows with the same key again adds nothing. If none is given, one is made.
     pub key: Option<String>,
-    /// The key that [`Sky::keyed_by_rows`](crate::Sky::keyed_by_rows) has made for it, and a version
-    /// from before it was sent.
-    pub key_of_rows: Option<(String, crate::Version)>,
+    /// The key that [`Sky::keyed_by_rows`](crate::Sky::keyed_by_rows) has made for it, and its look
+    /// for the rows.
+    pub key_of_rows: Option<(String, Arc<Look>)>,
     /// The tables that the receipt is to have.
     pub matches: MatchList,
     /// Set if these rows are one part of a bulk load, all of whose parts have the same key.

@@ -43,6 +43,7 @@ mod partitions;
 mod patch;
 mod pulse;
 mod receipt;
+mod retyping;
 mod running;
 mod runtime;
 mod save;
@@ -52,6 +53,7 @@ mod session;
 mod skipping;
 mod sky;
 mod stripes;
+mod sums;
 mod unused_keys;
 mod window;
 

@@ -1,23 +1,21 @@
 //! Storing rows only if their catalog does not have them yet, by making their key from their values.
 //!
-//! Such a key is a sum over the rows. So it also shows whether a table that has grown includes an
-//! earlier batch, and that takes no right to read.
+//! The sender looks for the rows by the [keys](crate::sums) of earlier batches and, if it may read, by
+//! [a sample](crate::overlap). The ledger sees to it that this [`Look`] still holds at the commit.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZero;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{Float64Array, RecordBatch, StringArray};
-use arrow::compute::cast;
-use futures::{TryStreamExt, stream};
-use skyweave_batch::{convertible, hash_in_any_order, stored_type};
+use arrow::array::StringArray;
+use skyweave_batch::hash_in_any_order;
 use skyweave_error::{Error, Result};
+use skyweave_ledger::{Look, rows_came_meanwhile};
 use skyweave_protocol::{KeyOfRows, Receipt};
-use tokio::task::spawn_blocking;
 
 use crate::export::Shared;
-use crate::input::locate;
-use crate::{Batch, Call, Input, Sky};
+use crate::retyping::as_typed_without;
+use crate::sums::Sums;
+use crate::{Batch, Call, Input, Sky, on_own_thread};
 
 /// A table is compared with the keys of so many of its catalog's latest batches.
 const MOST_KEYS: u16 = 1000;
@@ -59,18 +57,27 @@ impl Sky {
         };
         // If the whole batch is there, the gateway says so.
         let known = known.filter(|known| !known.latest_keys.contains(&key));
-        batch.key_of_rows = Some((key, version));
+        batch.key_of_rows = Some((key, Arc::new(Look::new(version, sums.samples.clone()))));
         let Some(known) = known else { return Ok((batch, call)) };
         let call = Shared::new(call);
-        let is_included =
-            |key: &&String| KeyOfRows::parse(key).is_some_and(|key| sums.include(key));
-        let included = known.latest_keys.iter().find(is_included);
-        let included = included.map(|key| format!("some of these rows, with the key '{key}'"));
-        let stored = self.stored_rows_of(&batch, &known, &call)?;
-        if stored.is_some() && included.is_none() {
-            self.check_is_no_rerun(&batch, call.part()?)?;
+        let mut included = earlier.iter().copied().find(|&key| sums.include(key));
+        let stored = match self.stored_rows_of(&batch, &known, &call) {
+            // A token may have the right to ingest and not to read.
+            Err(Error::Denied(_) | Error::NotFound(_)) if included.is_none() => {
+                included = self.key_in_earlier_types(&batch.input, &sums, &earlier, &call)?;
+                None
+            }
+            Err(Error::Denied(_) | Error::NotFound(_)) => None,
+            stored => stored?,
+        };
+        match (&stored, included) {
+            (None, None) => included = self.key_as_misread(&batch.input, &sums, &earlier, &call)?,
+            (Some(_), None) => self.check_is_no_rerun(&batch, call.part()?)?,
+            _ => {}
         }
-        match stored.or(included) {
+        let is_included = |key: &&String| included.is_some() && KeyOfRows::parse(key) == included;
+        let included = known.latest_keys.iter().find(is_included);
+        match stored.or(included.map(|key| format!("some of these rows, with the key '{key}'"))) {
             None => Ok((batch, call.rest())),
             Some(rows) => Err(Error::Conflict(format!(
                 "nothing was added, for catalog '{}' already has {rows}; send only the new files or \
@@ -81,88 +88,68 @@ impl Sky {
         }
     }
 
-    /// Hashes the rows. It notes the sums wherever one of the `earlier` batches would end if the table
-    /// began with it, or begin if the table ended with it. For that, a file may first have to be counted.
-    fn sums_of(&self, input: &Input, earlier: &[KeyOfRows], call: &mut Call) -> Result<Sums> {
-        let rows = match input.table.rows() {
-            None if !earlier.is_empty() && !input.table.is_in_several_files() => {
-                Some(self.sums_of(input, &[], call)?.rows)
-            }
-            rows => rows,
-        };
-        let inputs = std::slice::from_ref(input);
-        call.progress.restart(inputs);
-        let from_end = earlier.iter().filter_map(|key| rows?.checked_sub(key.rows));
-        let cuts = BTreeSet::from_iter(earlier.iter().map(|key| key.rows).chain(from_end));
-        let mut next_row = 0;
-        let cut = |batch: RecordBatch| {
-            let first = next_row;
-            next_row += batch.num_rows() as u64;
-            let inner = cuts.range(first..next_row).map(|row| (row - first) as usize);
-            let edges = Vec::from_iter([0].into_iter().chain(inner).chain([batch.num_rows()]));
-            let pieces = edges.array_windows().map(|&[from, to]| Ok(batch.slice(from, to - from)));
-            stream::iter(Vec::from_iter(pieces))
-        };
-        let hash = async |batch: RecordBatch| {
-            let hash = move || Ok((batch.num_rows() as u64, hash_values(&batch)?));
-            spawn_blocking(hash).await.map_err(Error::internal)?
-        };
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let pieces = input.rows(&call.progress).batches.map_ok(cut).try_flatten();
-        let hashes = pieces.map_ok(hash).try_buffered(cores).try_collect::<Vec<(u64, u64)>>();
-        let (mut before, mut rows, mut sum) = (BTreeMap::from([(0, 0)]), 0, 0_u64);
-        for (more, hash) in locate(self.0.runtime.wait(call, hashes), inputs)? {
-            (rows, sum) = (rows + more, sum.wrapping_add(hash));
-            before.insert(rows, sum);
+    /// One of the `earlier` keys that a text table had before its new rows changed its types.
+    fn key_in_earlier_types(
+        &self,
+        input: &Input,
+        sums: &Sums,
+        earlier: &[KeyOfRows],
+        call: &Shared,
+    ) -> Result<Option<KeyOfRows>> {
+        let mut seen = HashSet::new();
+        let counts = earlier.iter().map(|key| key.rows).filter(|&rows| seen.insert(rows));
+        let new = Vec::from_iter(counts.flat_map(|rows| sums.runs_beyond(rows)));
+        if !input.table.has_guessed_types() || new.is_empty() {
+            return Ok(None);
         }
-        let declared = input.names.motion.numbers(&input.table.schema()).into_iter().map(
-            |(column, number)| {
-                hash_in_any_order(&[
-                    Arc::new(StringArray::from(vec![column])),
-                    Arc::new(Float64Array::from(vec![number])),
-                ])
-            },
-        );
-        Ok(Sums { before, rows, sum, declared: declared.fold(0, u64::wrapping_add) })
+        let table = input.table.clone();
+        let retyped = on_own_thread("types", call.part()?, move || as_typed_without(&table, &new));
+        for table in unless_unreadable(retyped)?.into_iter().flatten() {
+            let sums = self.sums_of(&Input { table, ..input.clone() }, earlier, &mut call.part()?);
+            let sums = unless_unreadable(sums)?;
+            if let Some(&key) = sums.and_then(|sums| earlier.iter().find(|&&key| sums.include(key))) {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// One of the `earlier` keys that the whole table got when it was read in another way, as by an
+    /// earlier release, or without its unit.
+    fn key_as_misread(
+        &self,
+        input: &Input,
+        sums: &Sums,
+        earlier: &[KeyOfRows],
+        call: &Shared,
+    ) -> Result<Option<KeyOfRows>> {
+        if earlier.iter().all(|key| key.rows != sums.rows) {
+            return Ok(None);
+        }
+        for table in input.table.converting_instead(&[]).into_iter().chain(input.as_read_earlier()) {
+            let sums = self.sums_of(&Input { table, ..input.clone() }, &[], &mut call.part()?);
+            let Some(sums) = unless_unreadable(sums)? else { continue };
+            let keys = [sums.key_of_all(), sums.key_of_values()];
+            if let Some(key) = keys.into_iter().find(|key| earlier.contains(key)) {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
     }
 }
 
-/// The sums of a table's hashes. They depend only on the values: not on the files that hold them, nor
-/// on the order of the columns.
-struct Sums {
-    /// The sum of all the rows before some rows, among which is the first of each file.
-    before: BTreeMap<u64, u64>,
-    rows: u64,
-    sum: u64,
-    /// That of the numbers, such as an epoch, that are declared and so are stored with each row.
-    declared: u64,
-}
-
-impl Sums {
-    fn key_of_all(&self) -> KeyOfRows {
-        KeyOfRows { rows: self.rows, hash: self.sum.wrapping_add(self.declared) }
-    }
-
-    /// Whether `key` was made from one run of these rows, or from all but one run.
-    fn include(&self, key: KeyOfRows) -> bool {
-        let sum_before = |row: u64| match row.checked_sub(self.rows) {
-            Some(again) => Some(self.before.get(&again)?.wrapping_add(self.sum)),
-            None => self.before.get(&row).copied(),
-        };
-        let wanted = key.hash.wrapping_sub(self.declared);
-        let begins_it =
-            |(row, sum): (&u64, &u64)| sum_before(row + key.rows) == Some(sum.wrapping_add(wanted));
-        key.rows <= self.rows && self.before.iter().any(begins_it)
+impl Batch {
+    /// Whether it was `sent` in vain because its look no longer held. It must then be
+    /// [looked for](Sky::keyed_by_rows) again.
+    pub(crate) fn needs_another_look(&self, sent: &Result<Receipt>) -> bool {
+        sent.as_ref().is_err_and(|refusal| *refusal == rows_came_meanwhile(&self.catalog))
     }
 }
 
-/// Keys that were made from this are in stores, so it must never change.
-pub(crate) fn hash_values(batch: &RecordBatch) -> Result<u64> {
-    let mut named = Vec::from_iter(batch.schema_ref().fields().iter().zip(batch.columns()));
-    named.sort_by_key(|(field, _)| field.name());
-    // The gateway refuses a column that cannot be stored, and names it.
-    let storable = named.into_iter().filter_map(|(_, of)| Some((of, stored_type(of.data_type())?)));
-    let columns =
-        storable.map(|(column, kind)| cast(&convertible(column)?, &kind).map_err(Error::internal));
-    Ok(hash_in_any_order(&columns.collect::<Result<Vec<_>>>()?))
+/// A table that cannot be read in some way was never stored in that way.
+fn unless_unreadable<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.may_pass() => Err(error),
+        read => Ok(read.ok()),
+    }
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Receipt;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::spawn_blocking;
 
 use crate::doubt::in_doubt;
 use crate::ingesting::Ingesting;
@@ -20,12 +21,15 @@ const MOST_UNDER_WAY: usize = 512;
 pub struct Outbox {
     sky: Sky,
     turns: Arc<Semaphore>,
+    /// Files that may share rows are looked for and sent again one at a time. Together, each round
+    /// would store only one of them.
+    second_turn: Arc<Mutex<()>>,
 }
 
 impl Outbox {
     /// An outbox for `sky`.
     pub fn new(sky: Sky) -> Self {
-        Self { sky, turns: Arc::new(Semaphore::new(MOST_UNDER_WAY)) }
+        Self { sky, turns: Arc::new(Semaphore::new(MOST_UNDER_WAY)), second_turn: Arc::default() }
     }
 
     /// Begins [`Sky::ingest_with_spare_key`], and gives its outcome to `ended`, which must be quick.
@@ -48,7 +52,7 @@ impl Outbox {
         batch.input.table = locate(copy, std::slice::from_ref(&batch.input))?;
 
         let (sky, call) = (self.sky.clone(), Call::default().within(call.time_left()));
-        let turn = self.turns.clone().acquire_owned();
+        let (turn, second_turn) = (self.turns.clone().acquire_owned(), self.second_turn.clone());
         self.sky.0.runtime.start(async move {
             let _turn = turn.await;
             let key = batch
@@ -57,7 +61,7 @@ impl Outbox {
                 .or(batch.key_of_rows.as_ref().map(|(key, _)| key))
                 .unwrap_or(&spare_key)
                 .clone();
-            let outcome = AssertUnwindSafe(ingest(&sky.0.session, batch, spare_key, call));
+            let outcome = AssertUnwindSafe(ingest(&sky, &second_turn, batch, spare_key, call));
             let outcome = outcome.catch_unwind().await;
             // Whoever hears of the last outcome may close the store, and expect it to be free.
             drop(sky);
@@ -68,13 +72,32 @@ impl Outbox {
 }
 
 async fn ingest(
-    session: &Session,
+    sky: &Sky,
+    second_turn: &Mutex<()>,
     batch: Batch,
     spare_key: String,
     mut call: Call,
 ) -> Result<Receipt> {
+    let looked_for = batch.key_of_rows.is_some().then(|| batch.clone());
+    let sent = send(&sky.0.session, batch, spare_key, &mut call).await;
+    let Some(batch) = looked_for.filter(|it| it.needs_another_look(&sent)) else { return sent };
+    let _turn = tokio::select! {
+        timed_out = call.timed_out() => return Err(timed_out),
+        turn = second_turn.lock() => turn,
+    };
+    let sky = sky.clone();
+    let again = spawn_blocking(move || sky.ingest_once(batch, call)).await;
+    again.unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic)))
+}
+
+async fn send(
+    session: &Session,
+    batch: Batch,
+    spare_key: String,
+    call: &mut Call,
+) -> Result<Receipt> {
     let (ingest, may_be_resent, input) = batch.into_request(spare_key)?;
-    let ingesting = Ingesting::new(session, ingest, may_be_resent, &input, &call);
+    let ingesting = Ingesting::new(session, ingest, may_be_resent, &input, call);
     let sent = tokio::select! {
         biased;
         timed_out = call.timed_out() => Err(timed_out),

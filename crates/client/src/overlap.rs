@@ -10,7 +10,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{cast, take_record_batch};
 use arrow::datatypes::{Field, Float64Type};
-use skyweave_batch::{Intake, Purpose, as_type, convertible, hash_in_any_order};
+use skyweave_batch::{Intake, Purpose, as_type, convertible, hash_each_row, hash_in_any_order};
 use skyweave_error::{Error, Result};
 use skyweave_formats::fk5_in_icrs;
 use skyweave_ledger::Layout;
@@ -65,7 +65,7 @@ impl Sample {
 }
 
 impl Sky {
-    /// Names some rows that `batch` would store for a second time, if the caller may see that.
+    /// Names some rows that `batch` would store for a second time. That takes the right to read.
     pub(crate) fn stored_rows_of(
         &self,
         batch: &Batch,
@@ -78,8 +78,6 @@ impl Sky {
                 Err(Error::Unavailable(_)) if call.part()?.time_left() > Some(PAUSE) => {
                     std::thread::sleep(PAUSE)
                 }
-                // A token may have the right to ingest and not to read.
-                Err(Error::Denied(_) | Error::NotFound(_)) => return Ok(None),
                 found => return found,
             }
         }
@@ -262,9 +260,4 @@ fn turned_from_fk5(stored: &RecordBatch, layout: &Layout) -> Result<Vec<ArrayRef
         }
     }
     Ok(columns)
-}
-
-fn hash_each_row(columns: &[ArrayRef]) -> Vec<u64> {
-    let row = |row| Vec::from_iter(columns.iter().map(|column| column.slice(row, 1)));
-    (0..columns[0].len()).map(|at| hash_in_any_order(&row(at))).collect()
 }

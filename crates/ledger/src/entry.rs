@@ -15,7 +15,7 @@ use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
     Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
-    Leaps, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term, Turn,
+    Leaps, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term, Turn,
     Version,
 };
 
@@ -82,6 +82,8 @@ pub enum Entry {
     /// An [`Entry::Join`] of what greetings found. Each node comes after what the ledger had of it before
     /// it was greeted, and is left out if that has changed since, for the greeting may be the older news.
     Greeted(Vec<(Option<Member>, Member)>),
+    /// An entry that brings batches, with the [look](Commit::look) of each.
+    Looks(Vec<Option<Arc<Look>>>, Box<Entry>),
 }
 
 impl Entry {
@@ -96,6 +98,7 @@ impl Entry {
         match self {
             Self::Since(_, entry)
             | Self::LookedUp(_, entry)
+            | Self::Looks(_, entry)
             | Self::OfFormat11(entry)
             | Self::Asked(.., entry) => entry.bare(),
             bare => bare,
@@ -132,6 +135,9 @@ pub struct Commit {
     pub author: Option<Author>,
     /// The random number of its sender's call, which all the attempts of that call share.
     pub call: Option<u64>,
+    /// Set if its sender has looked for its rows in the catalog. Only [`Entry::with_looks`] writes this.
+    #[serde(skip)]
+    pub look: Option<Arc<Look>>,
 }
 
 /// A gateway's word that a batch fits the columns of its catalog, once these have been amended.

@@ -60,7 +60,7 @@ impl Upgrade for Checkpointed {
         if format == 11 {
             read(body)
         } else {
-            read::<State>(body).map(|state| (state.into(), Vec::new(), Default::default()))
+            read::<State>(body).map(|state| (state.into(), Vec::new(), Default::default(), Default::default()))
         }
     }
 }
@@ -152,6 +152,7 @@ impl From<Commit> for today::Commit {
             author: None,
             call: None,
             replaces: Vec::new(),
+            look: None,
         }
     }
 }
@@ -215,6 +216,7 @@ impl From<State> for today::State {
             closed_calls: Default::default(),
             starts: Default::default(),
             last_orders: Default::default(),
+            looks: Default::default(),
             foundings: Default::default(),
             turns: Default::default(),
             position: old.position,

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::quota::share;
+use crate::looks::LatestLooks;
 use crate::{Leaps, Numbers, OwnerId, PackedMap, State, Version};
 
 /// The charges of the batches that are not retracted.
@@ -59,18 +60,18 @@ impl Sizes {
     }
 }
 
-/// A state as a checkpoint has it. The sizes and the leaps come last, so that the catalogs are
+/// A state as a checkpoint has it. The sizes, the leaps and the looks come last, so that the catalogs are
 /// written as in format 11.
-pub(crate) type Checkpointed = (State, Vec<(OwnerId, Sizes)>, Leaps);
+pub(crate) type Checkpointed = (State, Vec<(OwnerId, Sizes)>, Leaps, LatestLooks);
 
 impl State {
     pub(crate) fn checkpointed(&self) -> Checkpointed {
         let sizes = self.catalogs.kept().filter_map(|of| Some((of.id(), of.sizes.clone()?)));
-        (self.clone(), sizes.collect(), self.catalogs.leaps.clone())
+        (self.clone(), sizes.collect(), self.catalogs.leaps.clone(), self.looks.clone())
     }
 
-    pub(crate) fn from_checkpointed((mut state, sizes, leaps): Checkpointed) -> Self {
-        state.catalogs.leaps = leaps;
+    pub(crate) fn from_checkpointed((mut state, sizes, leaps, looks): Checkpointed) -> Self {
+        (state.catalogs.leaps, state.looks) = (leaps, looks);
         for (id, mut sizes) in sizes {
             sizes.listed_bytes = sizes.listed.iter().map(|(_, size)| size.bytes).sum();
             if let Some(catalog) = state.catalogs.by_creation.get_mut(&id) {

@@ -10,6 +10,7 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::calls::{ClosedCalls, LatestCalls, subject_of};
 use crate::groups::{InLog, LatestVerdicts};
+use crate::looks::LatestLooks;
 use crate::objects::{Foundings, check_not_companion};
 use crate::old_rules::Rules;
 use crate::proofs::Proofs;
@@ -65,6 +66,10 @@ pub struct State {
     pub(crate) starts: Starts,
     /// When each node was last drained or put in service.
     pub(crate) last_orders: LastOrders,
+    /// A few rows of each of the latest batches that had no key. A checkpoint has them
+    /// [at its end](crate::sizes::Checkpointed).
+    #[serde(skip)]
+    pub(crate) looks: LatestLooks,
 }
 
 /// One process's time as steward.
@@ -177,6 +182,11 @@ impl State {
         let position = self.position;
         match entry {
             Entry::Since(since, entry) => return self.take(*entry, Some(since)),
+            Entry::Looks(looks, mut entry) => {
+                let commits = entry.commits_mut().into_iter();
+                commits.zip(looks).for_each(|(commit, look)| commit.look = look);
+                return self.take(*entry, since);
+            }
             Entry::OfFormat11(entry) => {
                 self.catalogs.rules = Rules::OfFormat11;
                 let verdict = self.take(*entry, since);
@@ -312,6 +322,7 @@ impl State {
             None => self.calendar.admit(commit.epoch)?,
         }
         self.closed_calls.check_open(commit.call, *as_of)?;
+        self.check_look(&commit)?;
         if !has_objects && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
             self.catalogs.check_association(catalog, false)?;
         }
@@ -324,9 +335,15 @@ impl State {
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at, call) = (commit.fingerprint.rows, self.calendar.now, commit.call);
         let subject = subject_of(catalog, key, *part);
+        let look = commit.look.clone();
         let version = self.catalogs.commit(commit, in_log, since.is_some())?;
         self.calls.note(call, Some(subject), version, rows);
         if let Some((catalog, key)) = name {
+            if let Some(look) = look
+                && let Some(stored) = self.catalogs.get(&catalog)
+            {
+                self.looks.note(stored.id(), version, look);
+            }
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }
         cells.into_iter().for_each(|cell| self.tiling.refine_to(cell));

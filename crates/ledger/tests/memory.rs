@@ -49,6 +49,7 @@ fn a_retraction_takes_a_few_bytes_while_a_gateway_runs_and_after_it_has_started_
             matches,
             fit,
             replaces,
+            look: None,
             author,
             call,
         };

@@ -64,6 +64,7 @@ impl Cluster {
             target: Target::Like(Arc::new(layout)),
             fit: None,
             replaces: Vec::new(),
+            look: None,
             author: None,
             call: None,
             fingerprint: Fingerprint { rows: 1, hash: 7, ..Fingerprint::default() },

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
-    Author, CallOutcome, Change, Digest, Layout, Mark, MatchList, Origin, Ownership, Part,
+    Author, CallOutcome, Change, Digest, Layout, Look, Mark, MatchList, Origin, Ownership, Part,
     Position, Principal, Space, Version, schema_bytes,
 };
 use skyweave_query::Question;
@@ -216,6 +216,8 @@ pub struct Ingest {
     /// The key was made from the rows. It is a `Conflict` if the catalog had those rows by `as_of`,
     /// under this key or any other, and has not retracted them.
     pub must_be_new: bool,
+    /// It is a `Conflict` too if a batch that came after this look may have some of the rows.
+    pub look: Option<Arc<Look>>,
     /// Whether the batch may add columns to the catalog, leave some out, or widen their types.
     pub may_evolve: bool,
     /// Whether the types of its columns were only guessed from their values, as those of CSV are.
@@ -247,6 +249,7 @@ impl Ingest {
             waited,
             must_repeat,
             must_be_new,
+            look: None,
             may_evolve,
             associate: None,
             has_guessed_types,

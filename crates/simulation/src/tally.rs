@@ -90,6 +90,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::LookedUp(..)
         | Entry::OfFormat11(_)
         | Entry::Asked(..)
+        | Entry::Looks(..)
         | Entry::Since(..) => {}
     }
 }

@@ -106,7 +106,7 @@ impl Sky {
     ) -> PyResult<(Outgoing, Option<(String, u64)>)> {
         let Outgoing { batch, spare_key } = outgoing.clone();
         let batch = waiter.wait(python, || Ok(self.0.keyed_by_rows(batch, waiter.call())?.0))?;
-        let key = batch.key_of_rows.clone().map(|(key, version)| (key, version.0));
+        let key = batch.key_of_rows.clone().map(|(key, look)| (key, look.version.0));
         Ok((Outgoing { batch, spare_key }, key))
     }
 

@@ -197,6 +197,7 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
             segments,
             matches,
             replaces,
+            look: None,
         };
         state.apply(Position(state.position.0 + 1), Entry::Commit(commit))
     };

@@ -298,6 +298,7 @@ impl Site {
             as_of: state.version(),
             fit: None,
             replaces: Vec::new(),
+            look: None,
             author: None,
             call: None,
             target: Target::Like(like.layout.clone()),

@@ -193,6 +193,7 @@ impl Gateway {
             author,
             call: save.call,
             replaces: Vec::new(),
+            look: None,
         });
         saving.ticket.shield()?;
         match self.publish(staging, commit).await {

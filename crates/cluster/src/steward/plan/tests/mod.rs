@@ -101,6 +101,7 @@ impl Scene {
             as_of: Version(0),
             fit: None,
             replaces: Vec::new(),
+            look: None,
             author: None,
             call: None,
             target: Target::Like(Arc::new(layout)),

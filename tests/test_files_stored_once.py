@@ -1,0 +1,156 @@
+"""However files without a key are sent, grown and replaced, each row is stored once, and no new one is refused."""
+
+import random
+from contextlib import contextmanager, suppress
+
+import pytest
+
+import skyweave
+from skyweave._batch import SpareKey
+from tests.test_grown_files import write
+
+
+@contextmanager
+def after_the_look(meanwhile):
+    """Has the next ingest of files call `meanwhile` once it has looked for its rows."""
+    look = SpareKey.for_table
+
+    def held_up(*arguments):
+        patch.undo()
+        batch = look(*arguments)
+        meanwhile()
+        return batch
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(SpareKey, "for_table", held_up)
+        yield
+
+
+@pytest.mark.parametrize("options", [{}, {"associate": 1.0}])
+@pytest.mark.parametrize("is_submitted", [False, True])
+@pytest.mark.parametrize(
+    ("slow", "quick"),
+    [(range(9), range(20)), (range(20), range(9)), (range(20), range(9, 20))],
+)
+def test_of_two_runs_that_overlap_one_is_refused(
+    sky, name, tmp_path, slow, quick, is_submitted, options
+):
+    first, second = write(tmp_path / "a.csv", slow), write(tmp_path / "b.csv", quick)
+    send = (lambda *given, **rest: sky.submit(*given, **rest).result()) if is_submitted else sky.ingest
+    with (
+        after_the_look(lambda: sky.ingest(name, second, **options)),
+        pytest.raises(skyweave.Conflict, match="already has"),
+    ):
+        send(name, first, **options)
+    assert sky.search(name).count() == len(quick)
+
+
+def test_files_that_share_only_a_row_are_all_stored_though_they_come_at_once(sky, name, tmp_path):
+    paths = [write(tmp_path / f"{n}.csv", [0, *range(20 * n, 20 * n + 19)]) for n in range(1, 9)]
+    with after_the_look(lambda: sky.ingest(name, paths[1])):
+        sky.ingest(name, paths[0])
+    receipts = [sky.submit(name, path) for path in paths[2:]]
+    assert all(receipt.result().rows == 20 for receipt in receipts)
+    assert sky.search(name).count() == 160
+
+
+def test_a_rerun_is_refused_though_an_earlier_release_passed_over_its_unit(sky, name, tmp_path):
+    (path := tmp_path / "stars.csv").write_text(text := "id,ra,dec\n1,1.5,0.5\n2,1.6,0.6\n")
+    misread = sky.ingest(name, path)
+    path.write_text("#,rad,rad\n" + text)
+    with pytest.raises(skyweave.Conflict, match=f"key '{misread.key}'.* replaces"):
+        sky.ingest(name, path)
+    sky.ingest(name, path, replaces=misread.key)
+    assert sorted(round(ra) for ra in sky.search(name).to_arrow()["ra"].to_pylist()) == [86, 92]
+
+
+class Model:
+    """The folders of some jobs, and the batches that their catalog should have."""
+
+    def __init__(self, sky, name, folder, seed):
+        self.sky, self.name, self.folder, self.random = sky, name, folder, random.Random(seed)
+        self.jobs, self.batches, self.retracted = [], {}, set()
+        self.exposures, self.has_flags, self.written = [], False, 0
+
+    def new_rows(self):
+        first, exposure = len(self.exposures), self.random.choice(["30", "30", "7.5", "NA"])
+        self.exposures += ["15", *[exposure] * self.random.randint(3, 30)]
+        return list(range(first, len(self.exposures)))
+
+    def choose_files(self):
+        """The ids in each file of a new job, or of one that has run before and may have grown."""
+        if not self.jobs or self.random.random() < 0.3:
+            self.jobs.append([self.new_rows()])
+            return self.jobs[-1]
+        files = self.random.choice(self.jobs)
+        match self.random.randrange(5):
+            case 0:
+                files.insert(self.random.randint(0, len(files)), self.new_rows())
+            case 1:
+                files[-1] = files[-1] + self.new_rows()
+            case 2:
+                return [self.random.choice(files)]
+        return files
+
+    def write(self, files):
+        self.written += 1
+        (folder := self.folder / str(self.written)).mkdir()
+        heading, flag = (",flag", ",") if self.has_flags else ("", "")
+        for number, ids in enumerate(files):
+            lines = (f"{id},{10 + id / 64:.6f},5.5,{self.exposures[id]}{flag}\n" for id in ids)
+            (folder / f"{number:03}.csv").write_text(
+                f"id,ra,dec,exposure{heading}\n" + "".join(lines)
+            )
+        return folder
+
+    def add_a_column(self):
+        self.has_flags, id = True, len(self.exposures)
+        self.exposures.append("1")
+        row = {"id": [id], "ra": [1.0], "dec": [2.0], "exposure": [1], "flag": [3]}
+        self.batches[self.sky.ingest(self.name, row, evolve=True).key] = {id}
+
+    def send(self, files, meanwhile=lambda: None):
+        ids, receipt = {id for file in files for id in file}, None
+        having = [key for key, rows in self.batches.items() if rows & ids]
+        replaces = self.random.choice([[], having, having[:1], list(self.batches)[:1]])
+        with after_the_look(meanwhile), suppress(skyweave.Conflict):
+            receipt = self.sky.ingest(self.name, self.write(files), replaces=replaces, evolve=True)
+        if receipt and self.batches.get(receipt.key) == ids:
+            return
+        others = [rows for key, rows in self.batches.items() if key not in replaces]
+        is_new = not any(rows & ids for rows in others)
+        if receipt:
+            assert is_new
+            self.take_out(replaces)
+            self.batches[receipt.key] = ids
+        elif is_new and all(key in self.batches for key in replaces):
+            assert frozenset(ids) in self.retracted
+
+    def take_out(self, keys):
+        self.retracted.update(frozenset(self.batches.pop(key)) for key in keys)
+
+    def step(self):
+        files = list(self.choose_files())
+        match self.random.randrange(10):
+            case 0 if self.batches:
+                self.sky.retract(self.name, key := self.random.choice(list(self.batches)))
+                self.take_out([key])
+            case 1 if self.batches:
+                self.add_a_column()
+            case 2 | 3:
+                self.send(files, lambda: self.send(files))
+            case 4 | 5:
+                self.send(files, lambda: self.send([*files, self.new_rows()]))
+            case 6:
+                self.send(files, lambda: self.send(self.choose_files()))
+            case _:
+                self.send(files)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_runs_store_each_row_once_and_refuse_no_new_ones(sky, name, tmp_path, seed):
+    model = Model(sky, name, tmp_path, seed)
+    for _ in range(20):
+        model.step()
+    stored = sky.search(name, columns=["id"]).to_arrow()["id"].to_pylist()
+    assert sorted(stored) == sorted(id for rows in model.batches.values() for id in rows)
