@@ -1,11 +1,13 @@
 # Two runs that overlap store a growing folder twice
 
-**Found by** an independent tester of the clients. It is **open**.
+**Found by** an independent tester of the clients.
 
-**How it shows.** A job sends a folder without a key. Its next run begins before the first has ended, when the folder has one more file. Both succeed, and the first run's rows are there twice.
+**How it showed.** A job sends a folder without a key. Its next run begins before the first has ended, when the folder has one more file. Both succeed, and the first run's rows are there twice.
 
 **Cause.** The sender looks for its rows once, before it sends them, and the commit does not depend on that look. The two runs have different rows, and so different keys.
 
-**Why it is not fixed.** The ledger would have to void such a batch if its catalog had gained another since the look. Parallel senders of different files would then send their rows again and again. A commit that is staged once and looked at again is left to try.
+**Fix.** The ledger voids a commit that shares a row with a batch that came after its look, and the sender looks again ([0690](0690-a-look-holds-until-the-commit.md)).
 
-**Test.** `tests/known_issues/overlapping_runs_store_a_folder_twice.py`.
+**Test.** `test_of_two_runs_that_overlap_one_is_refused` and the random runs, in [`test_files_stored_once.py`](../tests/test_files_stored_once.py), fail without the fix.
+
+**Cost.** Each file without a key adds three hashes to its entry. Files that share such a row and come at once are sent twice.

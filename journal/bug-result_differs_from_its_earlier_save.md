@@ -1,18 +1,13 @@
 # A result can differ from a save that came before its first reading
 
-**This is open.** **Found by** the developer who [made readings agree](0650-a-large-result-reads-the-same-twice.md).
+**Found by** the developer who [made readings agree](0650-a-large-result-reads-the-same-twice.md).
 
-**How it shows.** A statement has a `LIMIT` with no full order, ties in a window or sums of floats. Its result is saved and then read, and the two have different rows, both right. A count or a `head` before the first reading can differ too.
+**How it showed.** A statement has a `LIMIT` with no full order, ties in a window or sums of floats. Its result is saved and then read, and the two have different rows, both right. A count or a `head` before the first reading can differ too.
 
 **Cause.** The rows of such a save never reach the client, so it has nothing to keep.
 
-**What was considered.**
+**Fix.** Later readings, counts, partitions and saves [come from the saved table](0691-a-saved-result-is-read-from-its-table.md). `head` says that its rows may differ each time. [A count that comes first](bug-count_differs_from_a_later_reading.md) is still a run of its own.
 
-| option | why not |
-|---|---|
-| Read first, and upload | A large aggregate runs twice, or all its rows cross the link twice |
-| Have the gateway send the rows along | A save over a slow link takes minutes, for rows that are seldom read |
-| Refuse a reading that differs from the saved table | It refuses most readings of a saved `avg`, for its last bits |
-| Answer later readings from the saved table | This is the one to build. A saved table has no order, so the planner must first tell the client how to sort it again |
+**Test.** `test_a_statement_that_is_saved_before_it_is_read_keeps_to_the_saved_rows`, in [`test_results_again.py`](../tests/test_results_again.py), fails without the fix.
 
-**Test.** [`result_differs_from_its_earlier_save.py`](../tests/known_issues/result_differs_from_its_earlier_save.py), which is expected to fail.
+**Cost.** None for a result that is only saved.

@@ -1,4 +1,4 @@
-"""However files without a key are sent, grown and replaced, each row is stored once, and no new one is refused."""
+"""However files without a key are sent, each row is stored once, and no new one is refused."""
 
 import random
 from contextlib import contextmanager, suppress
@@ -36,7 +36,9 @@ def test_of_two_runs_that_overlap_one_is_refused(
     sky, name, tmp_path, slow, quick, is_submitted, options
 ):
     first, second = write(tmp_path / "a.csv", slow), write(tmp_path / "b.csv", quick)
-    send = (lambda *given, **rest: sky.submit(*given, **rest).result()) if is_submitted else sky.ingest
+    send = (
+        (lambda *given, **rest: sky.submit(*given, **rest).result()) if is_submitted else sky.ingest
+    )
     with (
         after_the_look(lambda: sky.ingest(name, second, **options)),
         pytest.raises(skyweave.Conflict, match="already has"),
@@ -54,14 +56,24 @@ def test_files_that_share_only_a_row_are_all_stored_though_they_come_at_once(sky
     assert sky.search(name).count() == 160
 
 
-def test_a_rerun_is_refused_though_an_earlier_release_passed_over_its_unit(sky, name, tmp_path):
-    (path := tmp_path / "stars.csv").write_text(text := "id,ra,dec\n1,1.5,0.5\n2,1.6,0.6\n")
+@pytest.mark.parametrize(
+    ("as_misread", "text", "dec"),
+    [
+        ("id,ra,dec\n1,1.5,-0.5\n", "#,rad,rad\nid,ra,dec\n1,1.5,-0.5\n", -29),
+        ("id,ra,dec\n1,10 20 30,30 15 10\n", "id,ra,dec\n1,10 20 30,30 15 10 S\n", -30),
+    ],
+    ids=["unit", "sign"],
+)
+def test_a_rerun_is_refused_though_an_earlier_release_misread_it(
+    sky, name, tmp_path, as_misread, text, dec
+):
+    (path := tmp_path / "stars.csv").write_text(as_misread)
     misread = sky.ingest(name, path)
-    path.write_text("#,rad,rad\n" + text)
+    path.write_text(text)
     with pytest.raises(skyweave.Conflict, match=f"key '{misread.key}'.* replaces"):
         sky.ingest(name, path)
     sky.ingest(name, path, replaces=misread.key)
-    assert sorted(round(ra) for ra in sky.search(name).to_arrow()["ra"].to_pylist()) == [86, 92]
+    assert [round(each) for each in sky.search(name).to_arrow()["dec"].to_pylist()] == [dec]
 
 
 class Model:

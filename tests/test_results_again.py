@@ -104,6 +104,29 @@ def test_a_statement_with_several_right_answers_keeps_to_one(sky, wide, name, te
     assert rows(saved) == rows(first) and saved.schema.equals(first.schema, check_metadata=True)
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT id, NULL AS nothing FROM {} LIMIT 7000",
+        "SELECT id % 500 AS k, sum(exp(dec / 9)) AS total FROM {} GROUP BY k ORDER BY -k",
+        f"SELECT id, row_number() OVER (ORDER BY id % 2) AS place, '{'x' * 200}' AS filling "
+        "FROM {} ORDER BY -id",
+    ],
+    ids=["limit", "sums", "several segments"],
+)
+def test_a_statement_that_is_saved_before_it_is_read_keeps_to_the_saved_rows(sky, wide, name, text):
+    result, other = (sky.sql(text.format(wide)) for _ in range(2))
+    result.save(name)
+    result.save(f"{name}_too")
+    saved, again = (sky.search(each).to_arrow() for each in (name, f"{name}_too"))
+    sky.drop(name)
+    [part] = pickle.loads(pickle.dumps(result.partitions(4)))
+    assert result.count() == len(saved) and rows(again) == rows(saved)
+    for read in part.to_arrow(), result.to_arrow():
+        assert rows(read) == rows(saved) and read.schema.equals(other.schema, check_metadata=True)
+        assert "ORDER BY -" not in text or read[0] == other.to_arrow()[0]
+
+
 def test_a_reading_that_is_broken_off_is_not_taken_for_the_whole(sky, wide):
     result = sky.sql(f"SELECT id FROM {wide} LIMIT 50000")
     assert len(result.head()) == 5 and len(result.to_arrow()) == 50_000

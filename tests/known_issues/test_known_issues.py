@@ -25,7 +25,6 @@ BUGS = sorted(
 HEAVY = {
     "paused_reader_on_a_slow_line_keeps_its_place",
     "restore_puts_a_space_over_its_quota",
-    "slow_upload_is_ended_as_idle",
 }
 
 

@@ -59,6 +59,8 @@ pub struct Answer {
     /// Tells a gateway that a table is this very answer, saved already.
     key: String,
     saved_as: Names,
+    /// For a partition, the key under which its whole answer may have been saved.
+    key_of_whole: Option<String>,
     held: Held,
 }
 
@@ -148,6 +150,7 @@ impl Answer {
             id: None,
             key,
             saved_as: Names::default(),
+            key_of_whole: None,
             held: Held::new(prepared.may_vary),
         })
     }
@@ -378,12 +381,17 @@ impl Answer {
         left_out(&self.cuts, gateways, &self.missing).into_iter().map(stripe).collect()
     }
 
+    fn saved_key(&self) -> Option<String> {
+        self.key_of_whole.clone().or_else(|| self.saved_as.may_have_any().then(|| self.key.clone()))
+    }
+
     /// An attempt that begins now.
     fn to_run(&self, want: Want, deadline: Option<Instant>) -> Run {
         let time_left = time_left(deadline);
         Run {
             missing: self.missing.clone(),
             id: self.id,
+            saved_key: self.saved_key(),
             origin: self.origin,
             digest: self.digest,
             time_left,

@@ -43,7 +43,7 @@ mod partitions;
 mod patch;
 mod pulse;
 mod receipt;
-mod retyping;
+mod rereading;
 mod running;
 mod runtime;
 mod save;

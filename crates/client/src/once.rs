@@ -13,7 +13,7 @@ use skyweave_ledger::{Look, rows_came_meanwhile};
 use skyweave_protocol::{KeyOfRows, Receipt};
 
 use crate::export::Shared;
-use crate::retyping::as_typed_without;
+use crate::rereading::{as_typed_without, without_signs};
 use crate::sums::Sums;
 use crate::{Batch, Call, Input, Sky, on_own_thread};
 
@@ -107,7 +107,8 @@ impl Sky {
         for table in unless_unreadable(retyped)?.into_iter().flatten() {
             let sums = self.sums_of(&Input { table, ..input.clone() }, earlier, &mut call.part()?);
             let sums = unless_unreadable(sums)?;
-            if let Some(&key) = sums.and_then(|sums| earlier.iter().find(|&&key| sums.include(key))) {
+            if let Some(&key) = sums.and_then(|sums| earlier.iter().find(|&&key| sums.include(key)))
+            {
                 return Ok(Some(key));
             }
         }
@@ -126,7 +127,8 @@ impl Sky {
         if earlier.iter().all(|key| key.rows != sums.rows) {
             return Ok(None);
         }
-        for table in input.table.converting_instead(&[]).into_iter().chain(input.as_read_earlier()) {
+        let misread = [input.table.converting_instead(&[]), without_signs(input)];
+        for table in misread.into_iter().flatten().chain(input.as_read_earlier()) {
             let sums = self.sums_of(&Input { table, ..input.clone() }, &[], &mut call.part()?);
             let Some(sums) = unless_unreadable(sums)? else { continue };
             let keys = [sums.key_of_all(), sums.key_of_values()];
@@ -149,7 +151,7 @@ impl Batch {
 /// A table that cannot be read in some way was never stored in that way.
 fn unless_unreadable<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
-        Err(error) if error.may_pass() => Err(error),
+        Err(error) if error.may_pass() && !error.is_internal() => Err(error),
         read => Ok(read.ok()),
     }
 }

@@ -63,6 +63,10 @@ impl Names {
         })
     }
 
+    pub(crate) fn may_have_any(&self) -> bool {
+        self.0.lock().values().any(|saves| saves.count > 0)
+    }
+
     fn with<T>(&self, name: &str, work: impl FnOnce(&mut Saves) -> T) -> T {
         work(self.0.lock().entry(name.to_owned()).or_default())
     }

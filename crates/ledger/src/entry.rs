@@ -15,8 +15,8 @@ use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
     Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
-    Leaps, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term, Turn,
-    Version,
+    Leaps, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term,
+    Turn, Version,
 };
 
 /// Something that is proposed.

@@ -60,7 +60,8 @@ impl Upgrade for Checkpointed {
         if format == 11 {
             read(body)
         } else {
-            read::<State>(body).map(|state| (state.into(), Vec::new(), Default::default(), Default::default()))
+            read::<State>(body)
+                .map(|state| (state.into(), Vec::new(), Default::default(), Default::default()))
         }
     }
 }

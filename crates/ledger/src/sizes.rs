@@ -4,8 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::quota::share;
 use crate::looks::LatestLooks;
+use crate::quota::share;
 use crate::{Leaps, Numbers, OwnerId, PackedMap, State, Version};
 
 /// The charges of the batches that are not retracted.

@@ -320,6 +320,9 @@ pub struct Run {
     pub time_left: Option<Duration>,
     /// If set, the rows are stored as a table instead of being sent.
     pub save: Option<Save>,
+    /// The [key](Save::key) of this answer, if it may have been saved. A statement that has several right
+    /// answers then gives the saved one.
+    pub saved_key: Option<String>,
     /// The snapshot that it was prepared at. A gateway refuses it if its own version of that number
     /// is another.
     pub origin: Option<Origin>,
@@ -360,6 +363,7 @@ impl Run {
         Self {
             may_cut_saved: false,
             partitions: None,
+            saved_key: None,
             question: question.into(),
             want,
             missing,

@@ -27,6 +27,8 @@ struct Partition {
     missing: Vec<Range<Key>>,
     /// What a statement that has several right answers has given already.
     first: Option<Packed>,
+    /// Or else it may have been saved, under this key.
+    saved_key: Option<String>,
 }
 
 impl Answer {
@@ -49,8 +51,9 @@ impl Answer {
         };
         let encode = |missing| {
             let Self { question, version, origin, digest, schema, .. } = self.clone();
-            let first = first.clone();
-            let partition = Partition { question, version, origin, digest, schema, missing, first };
+            let (first, saved_key) = (first.clone(), self.saved_key());
+            let partition =
+                Partition { question, version, origin, digest, schema, missing, first, saved_key };
             postcard::to_stdvec(&partition).map_err(Error::internal)
         };
         left_out_of_each(&cuts, cuts.len() + 1, &self.missing).into_iter().map(encode).collect()
@@ -63,7 +66,7 @@ impl Answer {
 
     /// One of the [`Answer::partitions`] of an answer of the same store or cluster.
     pub fn of_partition(sky: Sky, partition: &[u8]) -> Result<Self> {
-        let Partition { question, version, origin, digest, schema, missing, first } =
+        let Partition { question, version, origin, digest, schema, missing, first, saved_key } =
             postcard::from_bytes(partition).map_err(|_| {
                 invalid!("this partition is from another release; install the same one everywhere")
             })?;
@@ -83,6 +86,7 @@ impl Answer {
             id,
             key,
             saved_as,
+            key_of_whole: saved_key,
             held,
         })
     }

@@ -4,6 +4,7 @@
 //! [`grouping`]. Each makes a plan, whose cells [`dispatch`] shares among the nodes and [`routing`]
 //! sends to them. The answer is streamed to the client, or kept on the nodes by [`save`].
 
+mod as_saved;
 mod carrying;
 pub(super) mod dispatch;
 mod grouping;

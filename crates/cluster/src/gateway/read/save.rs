@@ -23,10 +23,11 @@ use skyweave_ledger::{
 };
 use skyweave_protocol::{Destination, Errand, Patience, Reply, Save, Work};
 use skyweave_query::{Efforts, Piece, Unit};
-use skyweave_sky::{Cell, EVERY_KEY};
-use skyweave_store::{SegmentId, batch_bytes, fresh_id};
+use skyweave_sky::Cell;
+use skyweave_store::{SegmentId, batch_bytes};
 use tokio_util::sync::CancellationToken;
 
+use super::as_saved::point_of_segment;
 use super::piece_copies::{Copying, Detours};
 use crate::gateway::Gateway;
 use crate::gateway::sharing::Ticket;
@@ -168,8 +169,9 @@ impl Gateway {
         let segment_bytes = GATHERED_PER_LEAST_STORED * self.settings.limits.least_stored_bytes;
         let groups =
             gather(batches.try_flatten().boxed(), segment_bytes).map_ok(|(bytes, batches)| {
-                let (id, layout) = (saving.fresh_segment(), layout.clone());
-                (bytes, move || Ok(vec![segment_of(id, &layout, &batches)?]))
+                let (number, layout) = (saving.numbers.fetch_add(1, Relaxed), layout.clone());
+                let (id, point) = (staging.id.segment(number), point_of_segment(number));
+                (bytes, move || Ok(vec![segment_of(id, point, &layout, &batches)?]))
             });
         let mut segments = self.stager.stage_groups(staging, groups.boxed(), state, false).await?;
         segments.append(&mut saving.stored.lock());
@@ -304,12 +306,12 @@ fn gather(
 /// A segment of rows that came to the gateway, at a point drawn at random.
 fn segment_of(
     id: SegmentId,
+    point: Cell,
     layout: &Layout,
     batches: &[RecordBatch],
 ) -> Result<(Segment, RecordBatch)> {
     let batches = batches.iter().map(|batch| conform(batch, layout)).collect::<Result<Vec<_>>>()?;
     let rows = concat_batches(&layout.schema, &batches).map_err(Error::internal)?;
-    let point = Cell::point((fresh_id().as_u128() % u128::from(EVERY_KEY.end)) as u64);
     Ok((Segment::saved(id, point, &rows), rows))
 }
 

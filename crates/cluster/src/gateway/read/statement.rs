@@ -147,7 +147,15 @@ impl Gateway {
         let schema = planned.schema().clone();
         let pool = leaves.pool.clone();
         let blame = move |error| pool.blame(error);
-        let replies = || relay(&aside, planned.replies()).map_err(blame).boxed();
+        let saved = match run.saved_key.filter(|_| planned.may_vary() && !is_partial) {
+            Some(key) => {
+                self.as_saved((&key, &schema), want, leaves.ticket.principal.as_ref()).await?
+            }
+            None => None,
+        };
+        let only_task = only_task.filter(|_| saved.is_none());
+        let replies =
+            || saved.unwrap_or_else(|| relay(&aside, planned.replies()).map_err(blame).boxed());
         let replies = match (run.save, only_task) {
             (None, _) => replies(),
             // The nodes can store the pieces where they make them.

@@ -196,7 +196,8 @@ impl Gateway {
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
         loop {
             staging.meet(Fate::InDoubt);
-            let refusal = match self.roster.propose(&entry.clone().with_looks().since(since)).await {
+            let refusal = match self.roster.propose(&entry.clone().with_looks().since(since)).await
+            {
                 Ok((version, state)) => {
                     staging.meet(Fate::Committed(state.position));
                     return Ok((version, state));

@@ -1,4 +1,4 @@
-//! The types that a text table had before it grew.
+//! Other readings of a text table, in which its rows may have been stored.
 //!
 //! Its types are guessed from all its rows, and a key that is made from rows depends on their types.
 //! So once a column of whole numbers has gained a fraction, the old rows no longer add up to their key.
@@ -8,10 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Float64Type, Schema};
+use arrow::compute::{cast, unary};
+use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
+use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
-use skyweave_formats::Table;
+use skyweave_formats::{NullValue, Table};
+
+use crate::Input;
 
 /// Each takes one more reading of the files.
 const MOST_TYPINGS: usize = 8;
@@ -33,7 +36,8 @@ impl Extents {
         let numbers = cast(text, &DataType::Float64).map_err(Error::internal)?;
         for (at, number) in numbers.as_primitive::<Float64Type>().iter().enumerate() {
             let row = first_row + at as u64;
-            let widen = |extent: &mut Option<Range<u64>>| extent.get_or_insert(row..row).end = row + 1;
+            let widen =
+                |extent: &mut Option<Range<u64>>| extent.get_or_insert(row..row).end = row + 1;
             if number.is_some_and(|number| !number.is_nan()) {
                 widen(&mut self.numbers);
                 if integers.is_null(at) {
@@ -103,12 +107,39 @@ fn retyped(table: &Table, typing: &Typing) -> Result<Table> {
         Field::clone(field).with_data_type(kind.clone()).with_nullable(true)
     };
     let schema = Arc::new(Schema::new(Vec::from_iter(table.schema().fields().iter().map(retype))));
-    Ok(Table::generated(schema.clone(), table.rows(), move || {
-        let schema = schema.clone();
+    Ok(converted(table, schema, |values, field| cast(values, field.data_type())))
+}
+
+/// The table as earlier releases misread it if its declinations are sexagesimal text, whose sign they lost
+/// where it was an `S` or was taken for a null.
+pub(crate) fn without_signs(Input { table, names }: &Input) -> Option<Table> {
+    let schema = table.schema();
+    let dec = schema.field(*names.positions(&schema).get(1)?).name().clone();
+    let spelt = table.with_text_in(&[&dec]).ok().filter(|_| table.has_guessed_types())?;
+    let is_parsed = spelt.schema().field_with_name(&dec).ok()?.data_type().is_floating();
+    let unsigned = move |values: &ArrayRef, field: &Field| match values.as_primitive_opt() {
+        Some(degrees) if *field.name() == dec => {
+            Ok(Arc::new(unary::<Float64Type, _, Float64Type>(degrees, f64::abs)) as ArrayRef)
+        }
+        _ => Ok(values.clone()),
+    };
+    let sign = NullValue { column: Some("DE-".into()), text: "-".into() };
+    let table = table.with_nulls(&[sign]).unwrap_or_else(|_| table.clone());
+    is_parsed.then(|| converted(table, schema, unsigned))
+}
+
+/// The rows of `table`, of whose columns `convert` makes those of `schema`.
+fn converted(
+    table: Table,
+    schema: SchemaRef,
+    convert: impl Fn(&ArrayRef, &Field) -> Result<ArrayRef, ArrowError> + Clone + Send + Sync + 'static,
+) -> Table {
+    Table::generated(schema.clone(), table.rows(), move || {
+        let (schema, convert) = (schema.clone(), convert.clone());
         let convert = move |rows: Result<RecordBatch>| {
             let rows = rows?;
             let columns = rows.columns().iter().zip(schema.fields());
-            let columns = columns.map(|(values, field)| cast(values, field.data_type()));
+            let columns = columns.map(|(values, field)| convert(values, field));
             let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
             RecordBatch::try_new(schema.clone(), columns).map_err(Error::internal)
         };
@@ -116,5 +147,5 @@ fn retyped(table: &Table, typing: &Typing) -> Result<Table> {
             Ok(batches) => Box::new(batches.map(convert)),
             Err(error) => Box::new(std::iter::once(Err(error))),
         }
-    }))
+    })
 }
