@@ -494,6 +494,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 - [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
 - [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
+- [A child that was forked during the first `skyweave.match` hung](bug-child_forked_in_the_first_match_hangs.md)
+- [A CSV without a key was refused for a word, though its catalog had text there](bug-keyless_csv_with_a_word_no_longer_joins_its_text.md)
+- [A file without a key waited for its user's queries](bug-keyless_visit_waits_for_queries.md)
 - [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
 - [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
 - [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)

@@ -76,6 +76,18 @@ def test_a_rerun_is_refused_though_an_earlier_release_misread_it(
     assert [round(each) for each in sky.search(name).to_arrow()["dec"].to_pylist()] == [dec]
 
 
+def test_a_word_among_numbers_joins_a_column_of_text_and_only_once(sky, name, tmp_path):
+    for night in 1, 2:
+        rows = f"{night}1,150,20,95\n{night}2,30,-10,<20\n{night}3,300,5,100\n"
+        (tmp_path / f"{night}.csv").write_text("id,ra,dec,flux\n" + rows)
+    sky.ingest(name, tmp_path / "1.csv", as_text="flux")
+    sky.ingest(name, tmp_path / "2.csv")
+    for again in "1.csv", "2.csv", "":
+        with pytest.raises(skyweave.Conflict):
+            sky.ingest(name, tmp_path / again)
+    assert sky.search(name).count() == 6
+
+
 class Model:
     """The folders of some jobs, and the batches that their catalog should have."""
 

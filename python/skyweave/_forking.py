@@ -5,6 +5,7 @@
 import concurrent.futures.thread  # noqa: F401
 import logging  # noqa: F401
 import os
+import tempfile
 import threading
 from functools import cache
 
@@ -31,3 +32,9 @@ def prepare_pyarrow() -> None:
     """Has pyarrow make its first conversion of Python's or NumPy's values. A fork waits for it."""
     with _no_fork:
         pa.array([0])
+
+
+def make_temporary_folder() -> str:
+    """A new one. `tempfile` finds its place, and begins its names, under a lock on first use."""
+    with _no_fork:
+        return tempfile.mkdtemp(prefix="skyweave-")

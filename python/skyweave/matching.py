@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import os
 import shutil
-import tempfile
 import weakref
 from typing import Any
 
-from skyweave import opening
+from skyweave import _forking, opening
 from skyweave.result import Result
 
 
@@ -36,7 +35,7 @@ class _Scratch:
     """An empty store, which a process's results share, and which goes with the last of them."""
 
     def __init__(self, timeout: float | None) -> None:
-        folder = tempfile.mkdtemp(prefix="skyweave-")
+        folder = _forking.make_temporary_folder()
         weakref.finalize(self, _remove, folder, os.getpid())
         self.sky = opening.open(folder, timeout=timeout)
         self.sky._timeout = None

@@ -94,6 +94,33 @@ def test_a_child_that_is_forked_during_its_parents_first_ingest_can_ingest(tmp_p
     assert child.run(program, tmp_path).split() == ["0", "2"]
 
 
+def test_a_child_that_is_forked_during_its_parents_first_match_can_match():
+    program = """
+        import os, signal, tempfile, threading
+
+        star = {"id": [1], "ra": [10.0], "dec": [20.0]}
+        is_finding, is_forking = threading.Event(), threading.Event()
+        find_folder = tempfile._get_default_tempdir
+
+        def held_up():
+            is_finding.set()
+            is_forking.wait()
+            return find_folder()
+
+        tempfile.tempdir, tempfile._get_default_tempdir = None, held_up
+        os.register_at_fork(before=is_forking.set)
+        matcher = threading.Thread(target=skyweave.match, args=(star, star, 1))
+        matcher.start()
+        is_finding.wait()
+        if (forked := os.fork()) == 0:
+            signal.alarm(50)
+            os._exit(len(skyweave.match(star, star, 1)) - 1)
+        matcher.join()
+        print(os.waitpid(forked, 0)[1])
+    """
+    assert child.run(program).split() == ["0"]
+
+
 def test_a_forked_child_neither_keeps_its_parents_store_in_use_nor_lets_go_of_it(tmp_path):
     program = """
         import multiprocessing, os, pathlib

@@ -68,3 +68,14 @@ ENTRANCES = {
 def test_nothing_is_planned_for_a_user_who_has_their_share(cluster, entrance):
     assert "overloaded: user ada has 1 of" in ENTRANCES[entrance](cluster, "ada")
     assert "missing" in ENTRANCES[entrance](cluster, "bob")
+
+
+def test_a_file_without_a_key_waits_for_no_place(cluster, tmp_path):
+    path = tmp_path / "visit.csv"
+    with skyweave.connect(cluster.description["url"], cluster.token("ada", "read,ingest")) as ada:
+        for number in 1, 2:
+            path.write_text(f"id,ra,dec\n{number},10.5,20.5\n")
+            ada.ingest("ada~visits", path, timeout=60)
+        path.write_text("id,ra,dec\n2,10.5,20.5\n3,10.5,20.5\n")
+        with pytest.raises(skyweave.Conflict, match="already has"):
+            ada.ingest("ada~visits", path, timeout=60)

@@ -210,17 +210,12 @@ impl<'a> Ingesting<'a> {
 
     /// `input` with text where CSV has padded numbers, such as `009`, and the catalog has text.
     async fn with_zeros_kept(&self, input: &Input) -> Result<Option<Input>> {
-        let padded = input.table.padded_columns();
-        if padded.is_empty() {
+        if input.table.padded_columns().is_empty() {
             return Ok(None);
         }
         let known =
             self.session.recipient(&self.ingest.catalog, 0, time_left(self.deadline)).await?;
-        let stored = |name| known.as_ref()?.layout.schema.field_with_name(name).ok();
-        let texts = padded.into_iter().filter_map(stored);
-        let texts = Vec::from_iter(texts.filter(|field| field.data_type().is_string()));
-        let as_text = || Ok(Input { table: input.table.joining_text_in(&texts)?, ..input.clone() });
-        (!texts.is_empty()).then(as_text).transpose()
+        known.map_or(Ok(None), |known| input.with_text_of(&known.layout))
     }
 
     async fn send(&self, ingest: &Ingest, doubt: &Doubt, input: &Input) -> Result<Receipt> {

@@ -8,7 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{ColumnNames, SETTLED_TYPE, Stated, for_sending, small_parts};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
-use skyweave_ledger::{Look, MatchList, Part};
+use skyweave_ledger::{Layout, Look, MatchList, Part};
 use skyweave_protocol::{Heading, Rows};
 use tokio::task::spawn_blocking;
 
@@ -60,6 +60,15 @@ impl Input {
         // This release stores that of the same table if it has come without its notes.
         let masked = earlier.as_ref().and_then(|table| table.with_bare_masks().ok()?);
         [earlier, masked, by_name, both].into_iter().flatten().collect()
+    }
+
+    /// The same with text where CSV only looks like numbers, if a catalog with this `layout` has text there.
+    pub(crate) fn with_text_of(&self, layout: &Layout) -> Result<Option<Self>> {
+        let stored = |name| layout.schema.field_with_name(name).ok();
+        let texts = self.table.padded_columns().into_iter().filter_map(stored);
+        let texts = Vec::from_iter(texts.filter(|field| field.data_type().is_string()));
+        let as_text = || Ok(Self { table: self.table.joining_text_in(&texts)?, ..self.clone() });
+        (!texts.is_empty()).then(as_text).transpose()
     }
 
     fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {

@@ -44,7 +44,15 @@ impl Sky {
         known.iter_mut().for_each(|it| it.latest_keys.retain(|key| !batch.replaces.contains(key)));
         let keys = known.iter().flat_map(|known| &known.latest_keys);
         let earlier = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
-        let sums = self.sums_of(&batch.input, &earlier, &mut call)?;
+        let mut sums = self.sums_of(&batch.input, &earlier, &mut call);
+        // A word among numbers can be read only as text. Any other table keeps the key that it always had.
+        if let (Err(Error::InvalidInput(_)), Some(known)) = (&sums, &known)
+            && let Some(as_text) = batch.input.with_text_of(&known.layout)?
+        {
+            sums = self.sums_of(&as_text, &earlier, &mut call);
+            batch.input = as_text;
+        }
+        let sums = sums?;
         // A table with no rows gets no such key, for it cannot be stored twice.
         let whole = sums.key_of_all();
         if whole.rows == 0 {

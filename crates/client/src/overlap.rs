@@ -10,16 +10,19 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{cast, take_record_batch};
 use arrow::datatypes::{Field, Float64Type};
+use futures::future::ready;
+use futures::{TryStreamExt, stream};
 use skyweave_batch::{Intake, Purpose, as_type, convertible, hash_each_row, hash_in_any_order};
 use skyweave_error::{Error, Result};
 use skyweave_formats::fk5_in_icrs;
 use skyweave_ledger::Layout;
-use skyweave_protocol::Recipient;
+use skyweave_protocol::{Recipient, Reply, Run, Want};
 use skyweave_query::{Query, Source};
 use skyweave_sky::{Angle, Cell, Key, Position, Region};
 
+use crate::call::time_left;
 use crate::export::Shared;
-use crate::{Batch, Input, Sky, on_own_thread};
+use crate::{Batch, Call, Input, Sky, on_own_thread};
 
 /// Rows that begin with so many of the catalog's are taken to have been stored.
 const LEADING_ROWS: usize = 3;
@@ -143,13 +146,9 @@ impl Sky {
             let mut copies = HashMap::from_iter(hashes.map(|&hash| (hash, 0)));
             for (search, sign) in searches {
                 let search = Query { region: region.clone(), ..search.clone() };
-                for stored in self.query(search, Vec::new(), call.part()?)?.rows(call.part()?) {
-                    let stored = in_todays_columns(&stored?, layout, columns)?;
-                    for columns in [stored.columns(), &turned_from_fk5(&stored, layout)?] {
-                        for hash in hash_each_row(columns) {
-                            copies.entry(hash).and_modify(|count| *count += sign);
-                        }
-                    }
+                let found = self.count_copies(search, &copies, (layout, columns), call.part()?)?;
+                for (hash, count) in found {
+                    copies.entry(hash).and_modify(|all| *all += sign * count);
                 }
             }
             if let Some(sample) = samples.iter().find(|sample| sample.is_among(&copies, enough)) {
@@ -157,6 +156,33 @@ impl Sky {
             }
         }
         Ok(None)
+    }
+
+    /// How many of the rows that a `search` finds have each of the `wanted` hashes.
+    fn count_copies(
+        &self,
+        search: Query,
+        wanted: &HashMap<u64, i64>,
+        (layout, columns): (&Layout, &[String]),
+        mut call: Call,
+    ) -> Result<HashMap<u64, i64>> {
+        let add = |mut copies: HashMap<u64, i64>, reply: Reply| {
+            for stored in &reply.batches {
+                let stored = in_todays_columns(stored, layout, columns)?;
+                for columns in [stored.columns(), &turned_from_fk5(&stored, layout)?] {
+                    let found =
+                        hash_each_row(columns).into_iter().filter(|it| wanted.contains_key(it));
+                    found.for_each(|hash| *copies.entry(hash).or_default() += 1);
+                }
+            }
+            Ok(copies)
+        };
+        let (run, deadline) = (Run::new(search, Want::Rows), call.deadline);
+        self.ask(&mut call, |gateway| {
+            let run = Run { is_for_a_batch: true, time_left: time_left(deadline), ..run.clone() };
+            let replies = stream::once(gateway.far.clone().run(run, Vec::new())).try_flatten();
+            replies.try_fold(HashMap::new(), move |copies, reply| ready(add(copies, reply)))
+        })
     }
 }
 

@@ -331,6 +331,9 @@ pub struct Run {
     /// Whether a match may read a side that is a saved result into the gateway, and cut it as an upload.
     /// That costs as much as the whole result, however small the region.
     pub may_cut_saved: bool,
+    /// Whether it is a plain search by which a sender looks for its own rows. That is part of a write, so
+    /// it takes the right to write and a batch's place, and waits for nothing that queries hold.
+    pub is_for_a_batch: bool,
     /// If set, preparing it gives the cuts for about so many parts, however small its answer.
     pub partitions: Option<u16>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
@@ -364,6 +367,7 @@ impl Run {
             may_cut_saved: false,
             partitions: None,
             saved_key: None,
+            is_for_a_batch: false,
             question: question.into(),
             want,
             missing,
@@ -389,6 +393,11 @@ impl Run {
             return Err(invalid!(
                 "the missing ranges are out of order or off the sky; send those of a survey"
             ));
+        }
+        let is_search = matches!(&self.question, Question::Query(query)
+            if query.join.is_none() && query.conditions.is_empty() && query.region.is_some());
+        if self.is_for_a_batch && !(is_search && self.save.is_none()) {
+            return Err(invalid!("only a search of a region can be part of a batch; ask a query"));
         }
         if self.save.is_some() && (self.want != Want::Rows || !self.missing.is_empty()) {
             return Err(invalid!(

@@ -176,6 +176,9 @@ impl Guarded {
                 for source in query.sources() {
                     if let Source::Catalog(name) = source {
                         self.check(name, Use::Read(query.at)).await?;
+                        if run.is_for_a_batch {
+                            self.check(name, Use::Write).await?;
+                        }
                     }
                 }
             }

@@ -419,7 +419,10 @@ impl Service for Gateway {
             let (state, version) = ticket.guard(self.pin(Some(origin.version))).await?;
             state.check_digest(version, digest)?;
         }
-        let place = ticket.guard(self.desk.admit(&ticket, uploads.is_empty())).await?;
+        let place = match run.is_for_a_batch {
+            true => sharing::Place::OF_A_BATCH,
+            false => ticket.guard(self.desk.admit(&ticket, uploads.is_empty())).await?,
+        };
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();
         let (replies, place) = match run.question.clone() {
             Question::Groups(grouping) => {

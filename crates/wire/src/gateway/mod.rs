@@ -78,6 +78,7 @@ impl Request {
     fn priority(&self) -> Priority {
         match self {
             Self::Ingest(ingest, ..) if ingest.part.is_none() => Priority::High,
+            Self::Run(run, _) if run.is_for_a_batch => Priority::High,
             Self::Recipient(..) | Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => {
                 Priority::High
             }

@@ -115,8 +115,10 @@ async fn wait_for(place: &mut Holding<User>, mut seat: Holding<User>) -> bool {
 impl Port {
     async fn place_for(&self, user: &User, request: &Request) -> Result<Holding<User>> {
         let mut place = self.batches.open(user.clone());
-        let is_batch =
-            matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_));
+        let is_batch = match request {
+            Request::Run(run, _) => run.is_for_a_batch,
+            _ => matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_)),
+        };
         if is_batch && !wait_for(&mut place, self.waiting.open(user.clone())).await {
             metrics::counter!("skyweave_overloads_total").increment(1);
             return Err(Error::overloaded(format!(

@@ -169,7 +169,12 @@ struct Share {
 pub(crate) struct Place {
     /// A run that has such a place must give it up if its plan turns out to be large.
     pub(crate) is_for_small: bool,
-    _held: Holding,
+    _held: Option<Holding>,
+}
+
+impl Place {
+    /// That of a run which is part of a batch. Its port has given it one of a batch's places.
+    pub(crate) const OF_A_BATCH: Self = Self { is_for_small: false, _held: None };
 }
 
 struct Queue {
@@ -205,12 +210,20 @@ impl Desk {
     /// of a group have no one `sender`, and wait for no reader.
     pub(super) fn issue_for_receipt(&self, sender: Option<&Author>) -> Arc<Ticket> {
         let user = sender.map(|sender| User::from(&*sender.user)).unwrap_or_default();
-        let (answer_memory, debtor) = self.share(&user).receipts.clone();
-        let accounts = Accounts { answer_memory, ..self.receipts.clone() };
-        let idle = self.limits.idle.min(LONGEST_STALL_OF_A_RECEIPT);
-        let mut ticket = Ticket::blank(accounts, debtor, Limits { idle, ..self.limits });
+        let (accounts, debtor, limits) = self.for_batches_of(&user);
+        let mut ticket = Ticket::blank(accounts, debtor, limits);
         ticket.id = Ticket::listed_id(fresh_id().as_u64_pair().1);
         Arc::new(ticket)
+    }
+
+    fn for_batches_of(&self, user: &User) -> (Accounts, Arc<Debtor>, Limits) {
+        let (answer_memory, debtor) = self.share(user).receipts.clone();
+        let idle = self.limits.idle.min(LONGEST_STALL_OF_A_RECEIPT);
+        (
+            Accounts { answer_memory, ..self.receipts.clone() },
+            debtor,
+            Limits { idle, ..self.limits },
+        )
     }
 
     /// Lists some `work` for a batch of `author` if this is awaited for long, and ends if that is cancelled.
@@ -234,7 +247,11 @@ impl Desk {
 
     /// A ticket for `run`, by which it can be listed and cancelled from now on.
     pub(super) fn issue(&self, run: &Run) -> Arc<Ticket> {
-        self.list(self.unlisted_ticket(run))
+        if !run.is_for_a_batch {
+            return self.list(self.unlisted_ticket(run));
+        }
+        let (accounts, debtor, limits) = self.for_batches_of(&run.user);
+        self.list(Ticket::new(run, accounts, debtor, Rota::default(), limits))
     }
 
     fn list(&self, ticket: Arc<Ticket>) -> Arc<Ticket> {
@@ -256,18 +273,19 @@ impl Desk {
     /// A place to plan and run in. If it `may_be_small`, one that is kept for small runs will do.
     pub(super) async fn admit(&self, ticket: &Ticket, may_be_small: bool) -> Result<Place> {
         let share = self.share(&ticket.user);
-        if let Some(_held) = share.any.places.try_take(1) {
+        if let _held @ Some(_) = share.any.places.try_take(1) {
             return Ok(Place { is_for_small: false, _held });
         }
         let is_for_small = may_be_small;
         let Queue { places, waiting } = if is_for_small { &share.small } else { &share.any };
-        if let Some(_held) = places.try_take(1) {
+        if let _held @ Some(_) = places.try_take(1) {
             return Ok(Place { is_for_small, _held });
         }
         // A refusal that comes after the caller's timeout explains nothing.
         let patience = WAIT_FOR_A_TURN.min(ticket.time_left() / 4);
         if let Ok(_waiting) = waiting.try_acquire()
-            && let Ok(_held) = timeout(patience, places.wait_for(|| places.try_take(1))).await
+            && let _held @ Some(_) =
+                timeout(patience, places.wait_for(|| places.try_take(1))).await.ok()
         {
             return Ok(Place { is_for_small, _held });
         }
