@@ -114,7 +114,7 @@ def test_a_child_that_is_forked_during_its_parents_first_match_can_match():
         is_finding.wait()
         if (forked := os.fork()) == 0:
             signal.alarm(50)
-            os._exit(len(skyweave.match(star, star, 1)) - 1)
+            os._exit(len(skyweave.match(star, dict(star), 1)) - 1)
         matcher.join()
         print(os.waitpid(forked, 0)[1])
     """

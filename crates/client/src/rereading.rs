@@ -12,7 +12,7 @@ use arrow::compute::{cast, unary};
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
-use skyweave_formats::{NullValue, Table};
+use skyweave_formats::Table;
 
 use crate::Input;
 
@@ -123,9 +123,7 @@ pub(crate) fn without_signs(Input { table, names }: &Input) -> Option<Table> {
         }
         _ => Ok(values.clone()),
     };
-    let sign = NullValue { column: Some("DE-".into()), text: "-".into() };
-    let table = table.with_nulls(&[sign]).unwrap_or_else(|_| table.clone());
-    is_parsed.then(|| converted(table, schema, unsigned))
+    is_parsed.then(|| converted(table.clone(), schema, unsigned))
 }
 
 /// The rows of `table`, of whose columns `convert` makes those of `schema`.
