@@ -281,10 +281,21 @@ def test_a_condition_does_not_fail_on_a_row_that_is_near_no_left_row(sky, stored
 def test_a_visit_is_refused_for_a_condition_that_no_row_could_be_tested_by(sky, name):
     row = {"id": [1], "ra": [10.0], "dec": [20.0], "mjd": [61000.0]}
     sky.ingest(name, row)
-    for where in ["mjd > '2026-01-01'", "id < 0 OR mjd IN ('a')", "left.mjd - right.mjd < '1 day'"]:
+    for where in [
+        "mjd > '2026-01-01'",
+        "id < 0 OR mjd IN ('a')",
+        "left.mjd - right.mjd < '1 day'",
+        "mjd IN (60000, '2026-01-01')",
+        "right.mjd NOT IN (right.id, '2026-01-01')",
+        "id % 0 = 1",
+        "left.id < 0 OR left.id % (1 - 1) = right.id",
+        "pow(0, -1) > mjd",
+    ]:
         with pytest.raises(skyweave.InvalidInput, match="cannot use the condition"):
             sky.ingest(name, row, key="visit", match={name: skyweave.Match(1, where=where)})
     assert sky.receipt(name, "visit") is None
+    for where in ["id % 2 = 1", "id % -1 = 0", "id < 0 OR 0 = 0 OR id % 0 = 1", "mjd % 0 <> 1"]:
+        assert sky.search(name, where=where).count() == 1
 
 
 def test_a_later_term_guards_a_row_that_has_no_position():

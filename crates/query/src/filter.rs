@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::coercion::settle;
 use crate::fractions::as_in_conditions;
 use crate::guarding::Tested;
+use crate::mistakes::check_for_mistakes;
 use crate::pace::Cost;
 use crate::sieve::Sieve;
 use crate::terms::{Place, Scope};
@@ -140,8 +141,7 @@ impl Filter {
                 "the condition '{sql}' is not true or false; write a comparison, like 'mag < 20'"
             ));
         }
-        // What fails with no rows at all, such as a constant of the wrong type, is a mistake in the text.
-        test.evaluate(&RecordBatch::new_empty(schema.inner().clone())).map_err(unusable)?;
+        check_for_mistakes(&test, schema.inner()).map_err(unusable)?;
         Ok(Some(Self {
             sieve: OnceLock::new(),
             columns: columns_among(&inputs),

@@ -92,7 +92,7 @@ impl Tested<'_> {
     }
 }
 
-fn joined_by(operator: Operator, test: &Term) -> Vec<&Term> {
+pub(crate) fn joined_by(operator: Operator, test: &Term) -> Vec<&Term> {
     let (mut pending, mut terms) = (vec![test], Vec::new());
     while let Some(term) = pending.pop() {
         match term.downcast_ref::<BinaryExpr>().filter(|it| *it.op() == operator) {

@@ -26,6 +26,7 @@ mod guarding;
 mod ids;
 mod intervals;
 mod meeting;
+mod mistakes;
 mod mixed;
 mod moments;
 mod motion;
