@@ -76,6 +76,8 @@ def test_it_can_be_read_and_each_remedy_works(store, path):
         [("98", "99"), ("100", "101"), ("007", "008")],
         [("100", "101"), ("98", "99"), ("100", ""), ("007", "008")],
         [("-12",), ("-3",), ("007",)],
+        [("2" * 15,), ("0" + "1" * 15,)],
+        [("1" * 16,), ("2" * 15,), ("0" + "1" * 15,)],
     ],
 )
 def test_numbers_of_several_widths_are_not_put_in_order_as_text(sky, name, tmp_path, files):
@@ -116,12 +118,14 @@ def test_a_cast_to_text_lifts_the_refusal_wherever_it_stands(sky, name, tmp_path
         sky.sql(form.format(f"SELECT n AS f FROM {name}")).to_arrow()
 
 
-def test_a_catalog_remembers_the_one_width_of_its_integers(tmp_path):
-    for fields in [("1001", "2359"), ("",), ("1130",), ("0930",)]:
+# With 12 more digits, only the second file's number is too large for a double.
+@pytest.mark.parametrize("more", ["", "1" * 12, "1" * 15])
+def test_a_catalog_remembers_the_one_width_of_its_integers(tmp_path, more):
+    for fields in [("1001", "2359"), ("",), ("9130",), ("0930",)]:
         with skyweave.open(tmp_path / "sky") as sky:
-            send_as_csv(sky, "t", tmp_path / "a.csv", *fields)
+            send_as_csv(sky, "t", tmp_path / "a.csv", *(it and it + more for it in fields))
             least = sky.sql("SELECT min(n) FROM t").to_arrow()[0][0].as_py()
-    assert least == "0930"
+    assert least == "0930" + more
 
 
 def test_a_key_that_is_written_twice_lends_its_cast_to_no_other(store, tmp_path):
@@ -147,7 +151,26 @@ def test_numbers_that_join_a_column_of_text_are_not_put_in_order(sky, name, tmp_
         sky.sql(f"SELECT max(n) FROM {name}").to_arrow()
 
 
-def test_codes_are_still_put_in_order_if_a_later_one_is_missing(sky, name, tmp_path):
-    for fields in ["0930"], ["1001", "--"]:
+@pytest.mark.parametrize(
+    "files",
+    [
+        [("0930",), ("1001", "--")],
+        [("0930", "--"), ("1001",)],
+        [("1001",), ("0930", "--")],
+        [("--",), ("0930",), ("1001",)],
+    ],
+)
+def test_codes_are_still_put_in_order_if_one_is_missing(sky, name, tmp_path, files):
+    for fields in files:
         send_as_csv(sky, name, tmp_path / "a.csv", *fields)
     assert sky.search(name, where="n > '0945'").count() == 1
+    send_as_csv(sky, name, tmp_path / "a.csv", "099")
+    with pytest.raises(skyweave.InvalidInput, match="kept as they were written"):
+        sky.search(name, where="n > '0945'").count()
+
+
+def test_a_fraction_is_no_code_though_it_is_as_long(sky, name, tmp_path):
+    for fields in ["007", "108"], ["9.5", "NA"]:
+        send_as_csv(sky, name, tmp_path / "a.csv", *fields)
+    with pytest.raises(skyweave.InvalidInput, match="kept as they were written"):
+        sky.sql(f"SELECT max(n) FROM {name}").to_arrow()

@@ -95,16 +95,14 @@ pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
         return Seen::NOTHING;
     }
     let texts = values.as_string_opt::<i32>();
+    let is_no_number = |text: &str| text.parse::<f64>().is_err() && !is_placeholder(text);
     let kinds = [
         (Seen::LARGE_INTEGER, has_large_integer(values, None)),
         (
             Seen::WORD,
             texts.is_some_and(|texts| texts.iter().flatten().any(|it| !is_placeholder(it))),
         ),
-        (
-            Seen::NO_NUMBER,
-            texts.is_some_and(|texts| texts.iter().flatten().any(|it| it.parse::<f64>().is_err())),
-        ),
+        (Seen::NO_NUMBER, texts.is_some_and(|texts| texts.iter().flatten().any(is_no_number))),
         (Seen::INNER_NOTED, is_newly_noted(values.data_type())),
     ];
     let found = kinds.into_iter().filter_map(|(kind, is_there)| is_there.then_some(kind));
@@ -177,15 +175,17 @@ pub(crate) fn joined_field(
         ));
     }
     let mixture = new_mixture(ours, theirs, &kind).filter(|_| may_mix);
-    if unrecorded_unit(theirs, ours.field).or(mixture).is_none() && kind == *ours.field.data_type()
+    let may_be_first_codes = !ours.field.data_type().is_string() || ours.may_be_missing_numbers();
+    let padding = theirs.metadata().get(PADDED_TO).filter(|_| may_be_first_codes);
+    if unrecorded_unit(theirs, ours.field).or(mixture).is_none()
+        && padding.is_none()
+        && kind == *ours.field.data_type()
     {
         return Ok(ours.field.clone());
     }
     let mut metadata = ours.field.metadata().clone();
     metadata.extend(mixture.map(|word| (NUMBERS_AND_WORDS.into(), word.into())));
-    if !ours.field.data_type().is_string() {
-        metadata.extend(theirs.metadata().get(PADDED_TO).map(|it| (PADDED_TO.into(), it.clone())));
-    }
+    metadata.extend(padding.map(|width| (PADDED_TO.into(), width.clone())));
     if ours.is_empty() {
         metadata.retain(|key, _| !key.starts_with("ARROW:extension:"));
         metadata.extend(stored_metadata(theirs));
@@ -309,7 +309,8 @@ fn join(
                         ours,
                         theirs.field,
                         kind.ok_or_else(|| other_type(ours, theirs, is_asked))?,
-                        column != layout.id && seen[column].has(Seen::NO_NUMBER),
+                        column != layout.id
+                            && (seen[column].has(Seen::NO_NUMBER) || ours.may_be_missing_numbers()),
                     )?
                 }
             },

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, ArrowNumericType, AsArray};
 use arrow::compute::{max, min};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type, UInt64Type};
 use skyweave_ledger::Seen;
 
 use crate::evolve::Column;
@@ -69,10 +69,10 @@ pub(crate) fn unmarked(field: &Field) -> FieldRef {
 /// What was `seen` in these `values`, with how their numbers are written. They were `given` by a text
 /// file, and are to be `stored` so.
 pub(crate) fn with_form(seen: Seen, values: &ArrayRef, [given, stored]: [&Field; 2]) -> Seen {
-    if let Some(numbers) = values.as_primitive_opt::<Int64Type>() {
-        let digits = |number: Option<i64>| Some(u64::try_from(number?).ok()?.max(1).ilog10() + 1);
-        let width = digits(min(numbers)).filter(|&least| Some(least) == digits(max(numbers)));
-        return width.map_or(seen, |width| seen.of_width(width as u8));
+    if let Some(width) =
+        only_width::<Int64Type>(values).or_else(|| only_width::<UInt64Type>(values))
+    {
+        return seen.of_width(width);
     }
     if let Some(numbers) = values.as_primitive_opt::<Float64Type>() {
         // As text, a smaller one would get an exponent.
@@ -80,13 +80,26 @@ pub(crate) fn with_form(seen: Seen, values: &ArrayRef, [given, stored]: [&Field;
         let are_names = names_an_id(stored.name()) && numbers.iter().flatten().all(has_fraction);
         return if are_names { seen.of_fractions() } else { seen };
     }
-    let has_other_width =
-        padding(stored).zip(values.as_string_opt::<i32>()).is_some_and(|(width, texts)| {
-            let mut numbers = texts.iter().flatten().filter(|text| text.len() != width);
-            numbers.any(|text| text.parse().is_ok_and(f64::is_finite))
-        });
-    let is_marked = given.metadata().get(NUMBERS_AND_WORDS).is_some_and(|it| it == UNEVEN_NUMBERS);
-    if has_other_width || is_marked { seen.with(Seen::UNEVEN) } else { seen }
+    let mark = given.metadata().get(NUMBERS_AND_WORDS).map(String::as_str);
+    let texts = values.as_string_opt::<i32>().into_iter().flatten().flatten();
+    let is_number = |text: &&str| text.parse().is_ok_and(f64::is_finite);
+    // Numbers that join text of no known width must at least agree with each other.
+    let first = || texts.clone().find(is_number).map(str::len);
+    let width = padding(stored).or_else(|| (mark == Some("")).then(first)?);
+    let has_other_width = width.is_some_and(|width| {
+        let is_code =
+            |text: &str| text.len() == width && text.bytes().all(|it| it.is_ascii_digit());
+        texts.clone().any(|text| !is_code(text) && is_number(&text))
+    });
+    if has_other_width || mark == Some(UNEVEN_NUMBERS) { seen.with(Seen::UNEVEN) } else { seen }
+}
+
+/// How many digits each of `values` has, if they are integers of one width, and none is negative.
+fn only_width<T: ArrowNumericType<Native: TryInto<u64>>>(values: &ArrayRef) -> Option<u8> {
+    let numbers = values.as_primitive_opt::<T>()?;
+    let digits =
+        |number: Option<T::Native>| Some(number?.try_into().ok()?.max(1).ilog10() as u8 + 1);
+    digits(min(numbers)).filter(|&least| Some(least) == digits(max(numbers)))
 }
 
 /// Whether a `column` has integers that become text in `joined`, and are not known to be of its width.

@@ -68,24 +68,23 @@ impl Places {
 #[serde(from = "u8", into = "u8")]
 pub struct Seen {
     kinds: u8,
-    /// How all the values were written, if that is known and the only kind is [`Seen::VALUE`]: as
-    /// integers of so many digits, or as [`Seen::FRACTIONS`]. Otherwise 0.
+    /// How all the values were written, if that is known: as integers of so many digits, or as
+    /// [`Seen::FRACTIONS`]. Otherwise 0.
     form: u8,
 }
 
 /// Every other kind comes with [`Seen::VALUE`], so the small even bytes are free to stand for forms.
 impl From<u8> for Seen {
     fn from(byte: u8) -> Self {
-        match (byte / 2, byte % 2) {
-            (form @ 1..=Self::FRACTIONS, 0) => Self { form, ..Self::VALUE },
-            _ => Self::of(byte),
-        }
+        let formed = Self::with_forms().nth(usize::from(byte / 2).wrapping_sub(1));
+        formed.filter(|_| byte.is_multiple_of(2)).unwrap_or(Self::of(byte))
     }
 }
 
 impl From<Seen> for u8 {
     fn from(seen: Seen) -> Self {
-        if seen.form == 0 { seen.kinds } else { 2 * seen.form }
+        let place = (seen.form != 0).then(|| Seen::with_forms().position(|it| it == seen));
+        place.flatten().map_or(seen.kinds, |place| 2 * (place as u8 + 1))
     }
 }
 
@@ -102,7 +101,7 @@ impl Seen {
     pub const WORD: Self = Self::of(8);
     /// The integers inside a struct, a list or a time were looked at too, which earlier builds did not do.
     pub const INNER_NOTED: Self = Self::of(16);
-    /// Text that is no number, as `0930` is one.
+    /// Text that is neither a number, as `0930` is, nor the likes of `NA`.
     pub const NO_NUMBER: Self = Self::of(32);
     /// Nulls that were floats, before its first values made it a column of integers.
     pub const NULL_FLOAT: Self = Self::of(64);
@@ -111,22 +110,22 @@ impl Seen {
     /// What is assumed where nothing was noted.
     pub const ANYTHING: Self = Self::of(u8::MAX);
 
-    /// Longer integers may be [large](Self::LARGE_INTEGER).
-    const MOST_DIGITS: u8 = 15;
-    const FRACTIONS: u8 = 16;
+    const FRACTIONS: u8 = u8::MAX;
 
     const fn of(kinds: u8) -> Self {
         Self { kinds, form: 0 }
     }
 
+    /// All that have a form, in the order of their bytes. Integers of 16 digits may or may not be large.
+    fn with_forms() -> impl Iterator<Item = Self> {
+        let small = (1..=15).chain([Self::FRACTIONS, 16]).map(|form| Self { form, ..Self::VALUE });
+        small.chain((16..=20).map(|form| Self { form, ..Self::VALUE.with(Self::LARGE_INTEGER) }))
+    }
+
     /// The same, where each value is an integer of so many `digits` from a text file.
     #[must_use]
     pub fn of_width(self, digits: u8) -> Self {
-        if self == Self::VALUE && digits <= Self::MOST_DIGITS {
-            Self { form: digits, ..self }
-        } else {
-            self
-        }
+        Self::with_forms().find(|it| *it == Self { form: digits, ..self }).unwrap_or(self)
     }
 
     /// The same, where each value is a number from a text file that has a fraction.
@@ -142,7 +141,7 @@ impl Seen {
 
     /// The one width of all its integers, if that is known.
     pub fn width(self) -> Option<usize> {
-        (1..=Self::MOST_DIGITS).contains(&self.form).then_some(self.form.into())
+        (1..Self::FRACTIONS).contains(&self.form).then_some(self.form.into())
     }
 
     /// All that either has seen.
@@ -150,7 +149,7 @@ impl Seen {
     pub fn with(self, other: Self) -> Self {
         match (self, other) {
             (Self::NOTHING, only) | (only, Self::NOTHING) => only,
-            _ if self == other => self,
+            _ if self.form == other.form => Self { kinds: self.kinds | other.kinds, ..self },
             _ => Self::of(self.kinds | other.kinds),
         }
     }
