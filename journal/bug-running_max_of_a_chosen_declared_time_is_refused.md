@@ -1,10 +1,14 @@
-# A running maximum of a chosen declared time is refused
+# A running maximum of a chosen declared time was refused
 
-**This is open.** No answer is wrong. **Found by** an independent tester of the clients.
+**Found by** an independent tester of the clients. It was a regression from [sorting declared times as times](0660-declared-times-stay-text.md).
 
-**How it shows.** `max(x) OVER (ORDER BY x)` fails with a dump of the plan, if `x` is a `CASE` over a VOTable's text of times. Of 1,440 random statements over such times, the six that failed had this form.
+**How it showed.** `max(x) OVER (ORDER BY x)` failed with a dump of the plan, if `x` was a `CASE` over a VOTable's text of times.
+Tracing it showed a wrong answer too: `max(t) OVER (PARTITION BY f)` put 0.0 and -0.0 in different partitions.
 
-**Cause.** It is a regression from [sorting declared times as times](0660-declared-times-stay-text.md), and has not been traced. DataFusion does not see that its sort gives the order that the window needs.
-That fix stays, for without it such a window silently sorts by the letters.
+**Cause.** The greatest of such times has an alias, which carries its label. DataFusion's way to take aliases off leaves those that have labels, so `exact/keys.rs` did not see the window inside, and left its keys unprepared.
 
-**Test.** [`running_max_of_a_chosen_declared_time_is_refused.py`](../tests/known_issues/running_max_of_a_chosen_declared_time_is_refused.py), which is expected to fail.
+**Fix.** It now looks through that alias.
+
+**Test.** The statements with `max(t) OVER` in `test_declared_times_keep_any_year_and_every_digit`, in `tests/web/test_uploaded_times.py`. Those with a `CASE` and with zeros failed first.
+
+**Cost.** None.

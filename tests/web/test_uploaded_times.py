@@ -123,6 +123,14 @@ TIMES = [
         ("SELECT DISTINCT ON (t) id FROM x WHERE id IN (0, 4) ORDER BY t", [0, 4]),
         ("SELECT rank() OVER (ORDER BY t) FROM x ORDER BY id", [1, 2, 3, 4, 5]),
         ("SELECT first_value(id ORDER BY t) FROM x WHERE id > 0", [1]),
+        (
+            "SELECT id FROM x QUALIFY t = max(t) OVER "
+            "(ORDER BY CASE WHEN t > '2000-01-01' THEN t END) ORDER BY id",
+            [1, 2, 3, 4],
+        ),
+        # Zero has two signs, and NaN has too.
+        ("SELECT id FROM x QUALIFY t = max(t) OVER (PARTITION BY (id - 2.5) * 0)", [4]),
+        ("SELECT id FROM x QUALIFY t = max(t) OVER (PARTITION BY (id - 2.5) * 0 / 0)", [4]),
     ],
 )
 def test_declared_times_keep_any_year_and_every_digit(sky, statement, ids):

@@ -97,7 +97,12 @@ fn with_columns(input: Arc<LogicalPlan>, more: Vec<(Expr, String)>) -> Result<Ar
 fn edit(value: &mut Expr, change: impl FnOnce(&mut Expr) -> Result<()>) -> Result<()> {
     let name = NamePreserver::new_for_projection().save(value);
     let mut bare = take(value).unalias_nested().data;
-    change(&mut bare)?;
+    // An alias that has a label, as the greatest of some declared times has, is still there.
+    let mut inner = &mut bare;
+    while let Expr::Alias(labelled) = inner {
+        inner = &mut labelled.expr;
+    }
+    change(inner)?;
     *value = name.restore(bare);
     Ok(())
 }
