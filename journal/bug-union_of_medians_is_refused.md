@@ -1,9 +1,13 @@
-# A union of many medians is refused for want of memory
+# A union of many medians was refused for want of memory
 
-**This is open.** **Found by** an independent tester of the fixes to SQL.
+**Found by** an independent tester of the fixes to SQL.
 
-**How it shows.** A `UNION ALL` of many sides that each have a median, or two `count(DISTINCT)`, and no `GROUP BY` can be refused for want of memory, though each side is answered alone.
+**How it showed.** A `UNION ALL` of many sides that each have a median, or two `count(DISTINCT)`, and no `GROUP BY` was refused for want of memory, though each side was answered alone.
 
-**Cause.** `holds_rows` in `crates/sql/src/exact/screen.rs` counts an aggregate only if it has groups, so these sides run at once and not in turn.
+**Cause.** `holds_rows` in `crates/sql/src/exact/screen.rs` counted an aggregate only if it had groups, so these sides ran at once and not in turn.
 
-**Test.** [`union_of_medians_is_refused.py`](../tests/known_issues/union_of_medians_is_refused.py), which is expected to fail.
+**Fix.** An aggregate also counts if its state is a list. That covers medians, percentiles, `array_agg` and every `DISTINCT`, without naming any.
+
+**Test.** Two more cases of `test_the_sides_of_a_union_need_not_fit_in_memory_together` in `tests/sharing/test_spilling.py`, which failed first.
+
+**Cost.** Such sides run one after another, even if they would have fitted together.

@@ -76,6 +76,11 @@ def test_what_does_not_fit_in_memory_is_answered(cluster, statement):
     [
         ("SELECT id, mag FROM a WHERE id % 16 = {}", "ORDER BY mag, id LIMIT 25000"),
         ("SELECT id, max(mag) OVER () FROM a WHERE id % 5 = 0 AND id <> {}", "ORDER BY id LIMIT 9"),
+        ("SELECT median(id) AS m FROM a WHERE id < 150000 + {}", "ORDER BY m"),
+        (
+            "SELECT count(DISTINCT id) AS n, count(DISTINCT k) FROM a WHERE id < 50000 + {}",
+            "ORDER BY n",
+        ),
     ],
 )
 def test_the_sides_of_a_union_need_not_fit_in_memory_together(cluster, side, end):

@@ -10,6 +10,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
@@ -66,15 +67,18 @@ fn screen(operator: Plan, is_read: bool) -> Result<Plan> {
     })
 }
 
-/// Whether `plan` has a sort, groups or a window. A join makes do with whatever memory is left.
+/// Whether `plan` has a sort, groups, a window, or an aggregate that keeps a list of its values, as a
+/// median does. A join makes do with whatever memory is left.
 fn holds_rows(plan: &Plan) -> bool {
     let holds = |operator: &Plan| {
+        if let Some(groups) = operator.downcast_ref::<AggregateExec>() {
+            let states = groups.aggr_expr().iter().flat_map(|call| call.state_fields());
+            let has_list = states.flatten().any(|it| matches!(it.data_type(), DataType::List(_)));
+            return Ok(has_list || !groups.group_expr().is_empty());
+        }
         Ok(operator.is::<SortExec>()
             || operator.is::<WindowAggExec>()
-            || operator.is::<BoundedWindowAggExec>()
-            || operator
-                .downcast_ref::<AggregateExec>()
-                .is_some_and(|it| !it.group_expr().is_empty()))
+            || operator.is::<BoundedWindowAggExec>())
     };
     plan.exists(holds).unwrap_or(true)
 }
