@@ -18,7 +18,7 @@ A `RANGE` of structs becomes a frame of `GROUPS`, which has the same rows, since
 **Test.** The statements under "A subquery that uses the row is a key" and "A quoted day stays a date" in `tests/test_forms.sql`, and `test_a_window_in_the_order_of_structs_has_equal_ones_for_peers` in `tests/test_nested_columns.py`.
 All were seen to fail first, but for the one that shows that a time of day is still kept. By hand, 18 windows over 40,000 structs with nulls and NaNs had DuckDB's answers.
 
-**Cost.** A statement that has such a `GROUP BY ALL`, and elsewhere lists only constants as the keys of another `GROUP BY`, is still refused.
+**Cost.** A statement that has such a `GROUP BY ALL`, and elsewhere lists only constants as the keys of another `GROUP BY`, was still refused, until [a later fix](bug-group_by_all_beside_constant_keys_is_refused.md).
 
 **Independent check.** Twelve subqueries as keys of a `GROUP BY ALL`, also over no rows, 20 unions of dates with texts, and 36 windows in the order of structs with nulls were compared with DuckDB.
 Each had DuckDB's answer or was refused. The refusals were not looked into.

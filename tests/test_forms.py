@@ -180,6 +180,7 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
     "SELECT 2, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
     "SELECT 1 + 1, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
     "SELECT (SELECT max(n) FROM b) m, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
+    "SELECT n FROM a UNION (SELECT 1 + 1 FROM a WHERE f OR id > 1 GROUP BY ALL)": "list the keys",
     "SELECT (SELECT max(a.n) FROM b a), count(*) FROM a GROUP BY ALL": "list the keys",
     "SELECT n FROM b WHERE EXISTS (SELECT (SELECT b.n), count(*) FROM a GROUP BY ALL)": "the keys",
     "(SELECT DISTINCT ON (n) n, id FROM a ORDER BY n, id DESC) ORDER BY n": "SELECT * FROM (",

@@ -742,6 +742,8 @@ SELECT EXISTS (SELECT 1 FROM b WHERE b.id = a.id + 1) AS m, count(*) FROM a GROU
 SELECT (SELECT max(n) FROM b WHERE b.id = a.id) AS m, count(*) FROM a GROUP BY ALL
 SELECT 3 IN (SELECT n FROM b WHERE b.id = k) AS m, 1 + 1, count(*) FROM (SELECT id AS k FROM a) GROUP BY ALL
 SELECT EXISTS (SELECT 1 FROM b WHERE b.id = a.id) AS m, count(*) FROM a WHERE id < 0 GROUP BY ALL
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id) AS m, count(*) FROM a GROUP BY ALL UNION ALL SELECT 7, count(*) FROM b GROUP BY 1
+SELECT (SELECT max(n) FROM b WHERE b.id = x.c) AS m, count(*) FROM (SELECT (SELECT min(id) FROM b) AS c FROM a WHERE id > 1 OR f GROUP BY 1) x GROUP BY ALL
 
 -- A quoted day stays a date in a UNION, wherever its side has it from.
 SELECT d + 1 FROM (SELECT CAST(t AS DATE) AS d FROM a UNION ALL VALUES ('2021-01-01'), (NULL), ('2021-1-5'))

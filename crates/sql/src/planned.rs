@@ -189,15 +189,13 @@ impl Planned {
     }
 }
 
-/// The statement's plan with its types settled, and its answer's columns.
-fn analyse(
+/// The statement's first plan, which nothing has checked.
+fn as_written(
     mut statement: Syntax,
     language: Language,
     tables: &Tables<'_>,
-    session: &SessionState,
     checkpoint: &Checkpoint,
-) -> SqlResult<(LogicalPlan, SchemaRef)> {
-    let may_group_by_constants = guard::may_group_all_by_constants(&statement);
+) -> SqlResult<LogicalPlan> {
     exact::move_order_into_brackets(&mut statement);
     exact::name_subqueries(&mut statement);
     exact::spell_names(&mut statement, &tables.all()).map_err(carry)?;
@@ -213,14 +211,26 @@ fn analyse(
     }
     exact::mark_grouped_sorts(&mut statement);
     checkpoint().map_err(carry)?;
-    let plan = SqlToRel::new(tables).sql_statement_to_plan(statement)?;
+    SqlToRel::new(tables).sql_statement_to_plan(statement)
+}
+
+/// The statement's plan with its types settled, and its answer's columns.
+fn analyse(
+    statement: Syntax,
+    language: Language,
+    tables: &Tables<'_>,
+    session: &SessionState,
+    checkpoint: &Checkpoint,
+) -> SqlResult<(LogicalPlan, SchemaRef)> {
+    let marked = guard::with_doubtful_groups_marked(&statement);
+    let plan = as_written(statement, language, tables, checkpoint)?;
     guard::check_weight(&plan)?;
     exact::check_unions_line_up(&plan)?;
     guard::check_types(&plan)?;
     guard::check_mixtures(&plan)?;
     guard::check_frames(&plan)?;
-    if may_group_by_constants {
-        guard::check_keys_use_the_row(&plan)?;
+    if let Some(marked) = marked {
+        guard::check_keys_use_the_row(&as_written(marked, language, tables, checkpoint)?)?;
     }
     checkpoint().map_err(carry)?;
     let plan = exact::count_copies(plan)?;

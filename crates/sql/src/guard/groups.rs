@@ -3,28 +3,39 @@
 //! DataFusion would group by a constant, and then a count of no rows would have no row. Only the
 //! syntax shows the `ALL`, and only the plan shows whether a subquery uses the row.
 
+use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr as Term, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{GroupByExpr, Select, SelectItem, Statement, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, GroupByExpr, Select, SelectItem, Statement, Value, Visitor, VisitorMut,
+};
 use skyweave_error::invalid;
 use skyweave_query::carry;
-use skyweave_query::walk::Visit;
+use skyweave_query::walk::{Visit, VisitMut};
 
 use crate::exact::OwnParts;
 
-/// Whether the statement's plan must pass [`check_keys_use_the_row`].
-pub(crate) fn may_group_all_by_constants(statement: &Statement) -> bool {
-    statement.visit(&mut Selects).is_break()
+const MARK: &str = "(the rows of a GROUP BY ALL)";
+
+/// If the statement may group all by constants, a copy whose plan must pass [`check_keys_use_the_row`].
+/// It has a mark in the `WHERE` of each such `SELECT`, and so is not one to run.
+pub(crate) fn with_doubtful_groups_marked(statement: &Statement) -> Option<Statement> {
+    statement.visit(&mut Selects).is_break().then(|| {
+        let mut marked = statement.clone();
+        let Continue(()) = VisitMut::visit(&mut marked, &mut Marking);
+        marked
+    })
 }
 
-/// Refuses a plan in which something is grouped by constants alone.
+/// Refuses a plan in which marked rows are grouped by constants alone.
 pub(crate) fn check_keys_use_the_row(plan: &LogicalPlan) -> Result<()> {
     let check = |operator: &LogicalPlan| {
         if let LogicalPlan::Aggregate(groups) = operator
+            && is_marked(&groups.input)
             && !groups.group_expr.is_empty()
             && !groups.group_expr.iter().any(|key| uses_row(key, groups.input.schema()))
         {
@@ -35,6 +46,11 @@ pub(crate) fn check_keys_use_the_row(plan: &LogicalPlan) -> Result<()> {
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply_with_subqueries(check).map(drop)
+}
+
+fn is_marked(rows: &LogicalPlan) -> bool {
+    let is_mark = |part: &Term| Ok(part.as_literal().and_then(|it| it.try_as_str()?) == Some(MARK));
+    matches!(rows, LogicalPlan::Filter(filter) if filter.predicate.exists(is_mark).unwrap_or(true))
 }
 
 /// A column of a query further out is a constant here.
@@ -53,21 +69,44 @@ fn uses_row(key: &Term, row: &DFSchema) -> bool {
     key.exists(uses).unwrap_or(false)
 }
 
-/// Breaks off at a `GROUP BY ALL` that has keys, but no plain column in them.
+/// Breaks off at a `SELECT` that [is doubtful](is_doubtful).
 struct Selects;
 
 impl Visitor for Selects {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-        let is_all = matches!(select.group_by, GroupByExpr::All(_));
-        if is_all && has_keys_but_no_column(&select.projection) { Break(()) } else { Continue(()) }
+        if is_doubtful(select) { Break(()) } else { Continue(()) }
     }
 }
 
-/// Whether all that is selected beside the aggregates is such as `1 + 1`, or a subquery.
-fn has_keys_but_no_column(selected: &[SelectItem]) -> bool {
-    let mut keys = selected.iter().filter_map(|item| {
+struct Marking;
+
+impl VisitorMut for Marking {
+    type Break = Infallible;
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        if is_doubtful(select) {
+            let mark = Expr::IsNull(Box::new(Expr::value(Value::SingleQuotedString(MARK.into()))));
+            select.selection = Some(match select.selection.take() {
+                Some(own) => Expr::BinaryOp {
+                    left: Box::new(Expr::Nested(Box::new(own))),
+                    op: BinaryOperator::And,
+                    right: Box::new(mark),
+                },
+                None => mark,
+            });
+        }
+        Continue(())
+    }
+}
+
+/// Whether it has a `GROUP BY ALL` whose keys are all such as `1 + 1`, or subqueries.
+fn is_doubtful(select: &Select) -> bool {
+    if !matches!(select.group_by, GroupByExpr::All(_)) {
+        return false;
+    }
+    let mut keys = select.projection.iter().filter_map(|item| {
         let is_star = matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
         let parts = OwnParts::of(item);
         (!parts.takes_many_rows()).then_some(is_star || parts.has_column)

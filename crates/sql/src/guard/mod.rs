@@ -25,7 +25,7 @@ mod width;
 
 pub(crate) use copies::count_terms;
 pub(crate) use frames::check_frames;
-pub(crate) use groups::{check_keys_use_the_row, may_group_all_by_constants};
+pub(crate) use groups::{check_keys_use_the_row, with_doubtful_groups_marked};
 pub use passes::Checkpoint;
 pub(crate) use passes::optimise_within_bounds;
 pub(crate) use quotients::check_quotients;
