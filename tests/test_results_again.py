@@ -176,3 +176,15 @@ def test_the_partitions_of_a_result_that_has_been_read_have_its_rows(sky, wide):
     for _ in range(3):
         [part] = pickle.loads(pickle.dumps(result.partitions(4)))
         assert part.to_arrow() == first == pa.Table.from_batches(part.batches())
+
+
+@pytest.mark.parametrize(
+    ("table", "limit"),
+    [({"text": ["x" * (9 << 20)]}, "8 MiB"), ({f"c{n}": [1] for n in range(1001)}, "1000 columns")],
+    ids=["large row", "many columns"],
+)
+def test_the_statement_that_saves_them_has_an_uploads_limits_if_a_user_writes_it(
+    sky, name, table, limit
+):
+    with pytest.raises(skyweave.InvalidInput, match=limit):
+        sky.sql("SELECT * FROM rows_as_read", tables={"rows_as_read": table}).save(name)

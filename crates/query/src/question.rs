@@ -29,6 +29,8 @@ pub struct Statement {
     pub at: Option<Version>,
     /// How its text is read.
     pub language: Language,
+    /// Whether a client has made it as an [echo](Statement::echo), and no user has written it.
+    pub echoes: bool,
 }
 
 /// What a statement may be written in.
@@ -45,17 +47,28 @@ pub enum Language {
 impl Statement {
     /// A statement about the latest version of what is stored.
     pub fn new(text: impl Into<String>) -> Self {
-        Self { text: text.into(), uploads: Vec::new(), at: None, language: Language::Sql }
+        Self {
+            text: text.into(),
+            uploads: Vec::new(),
+            at: None,
+            language: Language::Sql,
+            echoes: false,
+        }
     }
 
     /// The statement by which a client sends back the rows of an answer, to save them.
     pub fn echo() -> Self {
-        Self { uploads: vec!["rows_as_read".into()], ..Self::new("SELECT * FROM rows_as_read") }
+        Self {
+            uploads: vec!["rows_as_read".into()],
+            echoes: true,
+            ..Self::new("SELECT * FROM rows_as_read")
+        }
     }
 
     /// Whether it is that one. It computes nothing, so its table may have larger rows than others may.
     pub fn is_echo(&self) -> bool {
-        self.text == Self::echo().text
+        let echo = Self::echo();
+        self.echoes && self.text == echo.text && self.uploads == echo.uploads
     }
 }
 

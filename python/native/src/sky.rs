@@ -297,7 +297,7 @@ impl Sky {
             Asked::Query(query) => query.into_query()?.into(),
             Asked::Statement { text, uploads, at, is_filter } => {
                 let language = if is_filter { Language::Filter } else { Language::Sql };
-                Statement { text, uploads, at: at.map(Version), language }.into()
+                Statement { uploads, at: at.map(Version), language, ..Statement::new(text) }.into()
             }
         };
         let uploads = uploads.iter().map(|table| table.get().0.clone()).collect();

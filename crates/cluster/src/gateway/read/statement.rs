@@ -111,6 +111,9 @@ impl Gateway {
         ticket: Arc<Ticket>,
         mut place: Place,
     ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
+        if statement.echoes && run.save.is_none() {
+            return Err(invalid!("an answer's rows can be sent back only to be saved"));
+        }
         let mut uploads = empty_uploads(&statement, rows.iter().map(|rows| &rows.heading))?;
         let (want, is_partial) = (run.want, run.want == Want::Survey || !run.missing.is_empty());
         let (scratch, is_saved) = (self.scratch.charged_to(ticket.clone()), run.save.is_some());
