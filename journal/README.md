@@ -28,6 +28,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
 - [A mistaken list in a filter stores the visit](bug-mistaken_list_stores_the_visit.md)
+- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
@@ -35,6 +36,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A union of many medians is refused for want of memory](bug-union_of_medians_is_refused.md)
 - [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
 - [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
+- [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
 
 ### Fixed, and checked independently
 
@@ -503,6 +505,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
 - [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
 - [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
+- [A statement's text lifted the limits on an upload](bug-a_statements_text_lifts_the_limit_on_a_row.md)
+- [A GROUP BY ALL was refused for the constant keys of another GROUP BY](bug-group_by_all_beside_constant_keys_is_refused.md)
+- [A union of many medians was refused for want of memory](bug-union_of_medians_is_refused.md)
+- [A running maximum of a chosen declared time was refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
+- [Padded numbers of one width could not always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
+- [A mistaken list in a filter stored the visit](bug-mistaken_list_stores_the_visit.md)
 - [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
 - [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
