@@ -165,3 +165,16 @@ def test_nanoseconds_are_compared_with_times_of_any_year(sky, condition, ids):
 def test_a_function_of_what_stands_for_a_double_keeps_the_fraction_of_its_quotient(sky):
     text = "SELECT abs(nanvl(n, 0)) / 2, round(floor(n)) / 2, abs(n) / 2, round(n) / 2 FROM t"
     assert first_row(sky, text, t={"n": [-7]}) == [3.5, -3.5, 3, -3]
+
+
+def test_what_stands_for_a_double_does_so_after_it_has_been_in_a_list(sky):
+    lists = "SELECT floor(min(n)) AS least, array_agg(n) AS p, array_agg(floor(n)) AS l FROM t"
+    items = f"SELECT unnest(p) AS plain, least, unnest(l) AS x FROM ({lists})"
+    text = f"SELECT plain / 2, least / 2, x / 2 FROM ({items})"
+    assert first_row(sky, text, t={"n": [3]}) == [1, 1.5, 1.5]
+
+
+def test_what_stands_for_a_double_can_be_negative_though_it_was_unsigned(sky):
+    table = {"u": pa.array([3], pa.uint64()), "most": pa.array([2**64 - 1], pa.uint64())}
+    text = "SELECT -floor(u), -floor(u) / 2, -ceil(most), floor(u) - most, u - floor(most) FROM t"
+    assert first_row(sky, text, t=table) == [-3, -1.5, 1 - 2**64, 4 - 2**64, 4 - 2**64]

@@ -11,13 +11,16 @@ use std::mem::take;
 use arrow::datatypes::DataType::{self, Float64};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, lit,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit,
 };
 use skyweave_error::invalid;
 use skyweave_query::{Language, NumberFunction, carry, coerce, is_long, round_exactly};
 
 use crate::exact::NAMED;
 use crate::lineage::columns_of;
+
+/// It holds every `uint64`, and can be negative as a double can.
+const SIGNED: DataType = DataType::Decimal128(20, 0);
 
 /// The arithmetic of one operator's expressions.
 pub(crate) struct Arithmetic<'a> {
@@ -71,7 +74,17 @@ impl<'a> Arithmetic<'a> {
                 };
                 if *op == Operator::Divide || has_fraction(&other.get_type(schema)?) {
                     make_double(standing)?;
+                } else if *op == Operator::Minus
+                    && is_uint64(other, schema)?
+                    && is_uint64(standing, schema)?
+                {
+                    **standing = cast(take(standing), SIGNED);
                 }
+            }
+            Expr::Negative(number)
+                if self.stands_for_double(number) && is_uint64(number, schema)? =>
+            {
+                **number = cast(take(number), SIGNED);
             }
             _ => {}
         }
@@ -148,6 +161,10 @@ impl<'a> Arithmetic<'a> {
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
                 return own.inputs.iter().flat_map(|input| self.places_in(input)).collect();
             }
+            LogicalPlan::Unnest(of) => {
+                let (lists, sources) = (self.places_in(&of.input), &of.dependency_indices);
+                return (0..width).filter(|&place| lists.contains(&sources[place])).collect();
+            }
             LogicalPlan::Projection(of) => of.expr.iter().collect(),
             LogicalPlan::Aggregate(of) => columns_of(of).map(|(_, value)| value).collect(),
             LogicalPlan::Window(of) => of.window_expr.iter().collect(),
@@ -156,12 +173,21 @@ impl<'a> Arithmetic<'a> {
         };
         let passed = width.saturating_sub(computed.len());
         let stands = |&place: &usize| match place.checked_sub(passed) {
-            _ if !is_long(schema.field(place).data_type()) => false,
+            _ if !has_longs(schema.field(place).data_type()) => false,
             Some(number) => own.stands_for_double(computed[number]),
             None => own.is_standing(&Column::from(schema.qualified_field(place))),
         };
         (0..width).filter(stands).collect()
     }
+}
+
+/// Whether these are long integers, or lists of them.
+fn has_longs(of: &DataType) -> bool {
+    if let DataType::List(item) = of { has_longs(item.data_type()) } else { is_long(of) }
+}
+
+fn is_uint64(number: &Expr, schema: &DFSchema) -> Result<bool> {
+    Ok(number.get_type(schema)? == DataType::UInt64)
 }
 
 fn has_fraction(of: &DataType) -> bool {
