@@ -16,4 +16,8 @@ The other steps that it showed took 0.5 s at most.
 **What was tried.** Sums as long as a statement may have were timed out at several moments, and went on for 0.5 s at most. So [the fix for conditions](bug-compiling_outlives_its_call.md), which stops between terms, would gain little here.
 What is left is to plan in a process that can be killed, or to change DataFusion. Neither was tried, for neither is a small change.
 
+**What was narrowed.** DataFusion's first plan of a whole statement was one step, which could hold four of the widest `SELECT`s. It is now stopped as each table of a `FROM` is begun and ended (`WatchedTables` in `guard/passes.rs`),
+so the work on one `SELECT` is what remains. `a_later_select_is_not_planned_once_the_caller_has_gone`, in `crates/sql/src/planned.rs`, shows that.
+A lower limit on columns would end the rest, but 5727d02d plans `SELECT *` of 3,900 columns in 3 s, and that must go on working.
+
 **Its test** is [`planning_outlives_its_call.py`](../tests/known_issues/planning_outlives_its_call.py), which is expected to fail.

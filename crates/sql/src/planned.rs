@@ -75,7 +75,7 @@ impl Planned {
         let hold = |bytes| context.cluster.hold_for_planning(bytes).map_err(carry);
         guard::check_length(text).map_err(carry)?;
         let _for_text = hold(PLANNING_BYTES_PER_BYTE * text.len())?;
-        let tables = Tables { context: &context, options: session.config_options() };
+        let tables = Tables::new(&context, session.config_options(), checkpoint.clone());
         let (syntax, is_explain) = guard::parse(text, *language, &tables.all()).map_err(carry)?;
         let _for_terms =
             hold(PLANNING_BYTES_PER_TERM * guard::count_terms(&syntax).map_err(carry)?)?;
@@ -321,4 +321,65 @@ fn describe(plan: &dyn ExecutionPlan) -> Vec<String> {
             .map(|line| format!("  {line}")),
     );
     lines
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use datafusion::execution::memory_pool::UnboundedMemoryPool;
+    use skyweave_error::Error;
+    use skyweave_ledger::{Layout, State, Version};
+    use skyweave_protocol::{Heading, Rows};
+    use skyweave_query::Query;
+    use skyweave_store::{Charge, Scratch};
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::{Cluster, Memory};
+
+    struct NoCatalogs;
+
+    impl Cluster for NoCatalogs {
+        fn layouts(&self, _: &Query, _: &[Heading]) -> Result<Vec<Arc<Layout>>> {
+            Ok(Vec::new())
+        }
+
+        fn hold_for_planning(&self, _: usize) -> Result<Charge> {
+            Ok(Box::new(()))
+        }
+
+        fn answer(
+            self: Arc<Self>,
+            _: Arc<Task>,
+            _: Vec<Rows>,
+        ) -> BoxStream<'static, Result<Reply>> {
+            stream::empty().boxed()
+        }
+    }
+
+    /// Why planning `text` ends, if its caller goes after so many `checks`.
+    fn ending(text: &str, checks: usize) -> Option<Error> {
+        let (pool, scratch) = (Arc::new(UnboundedMemoryPool::default()), Scratch::in_memory());
+        let memory = Memory { pool, most_bytes: 1 << 30, scratch: Arc::new(scratch) };
+        let (pinned, stop) = ((State::default(), Version(0)), CancellationToken::new());
+        let context = Context::new(Arc::new(NoCatalogs), pinned, Vec::new(), memory, stop);
+        let asked = AtomicUsize::new(0);
+        let checkpoint = Arc::new(move || match asked.fetch_add(1, Relaxed) < checks {
+            true => Ok(()),
+            false => Err(Error::Cancelled("gone".into())),
+        });
+        let statement = Statement::new(text);
+        Planned::new(&statement, context, Want::Rows, checkpoint).now_or_never().unwrap().err()
+    }
+
+    #[test]
+    fn a_later_select_is_not_planned_once_the_caller_has_gone() {
+        // Only the planning of that `SELECT` finds its mistake.
+        let mistaken = "SELECT x, count(*) FROM (SELECT 1 AS x)";
+        for text in [mistaken, &format!("SELECT 1, 2 UNION {mistaken}")] {
+            assert!(matches!(ending(text, usize::MAX), Some(Error::InvalidInput(_))));
+            assert_eq!(ending(text, 1), Some(Error::Cancelled("gone".into())));
+        }
+    }
 }

@@ -18,6 +18,7 @@ use skyweave_store::Lazy;
 use crate::Context;
 use crate::cells::Scan;
 use crate::exact::{GroupedSorts, NAMED, Named, RANGE_KEY};
+use crate::guard::{Checkpoint, WatchedTables};
 use crate::listing::listing;
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
@@ -41,7 +42,6 @@ struct Functions {
     aggregates: Vec<Arc<AggregateUDF>>,
     windows: Vec<Arc<WindowUDF>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
-    relations: [Arc<dyn RelationPlanner>; 1],
 }
 
 static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
@@ -54,15 +54,28 @@ static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
     let (windows, mut planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());
     planners.push(Arc::new(GroupedSorts));
-    Functions { scalars, aggregates, windows, planners, relations: [Arc::new(ForgetUniqueness)] }
+    Functions { scalars, aggregates, windows, planners }
 });
 
 pub(crate) struct Tables<'a> {
     pub(crate) context: &'a Arc<Context>,
     pub(crate) options: &'a ConfigOptions,
+    relations: [Arc<dyn RelationPlanner>; 1],
 }
 
-impl Tables<'_> {
+impl<'a> Tables<'a> {
+    pub(crate) fn new(
+        context: &'a Arc<Context>,
+        options: &'a ConfigOptions,
+        checkpoint: Checkpoint,
+    ) -> Self {
+        Self {
+            context,
+            options,
+            relations: [Arc::new(WatchedTables(ForgetUniqueness, checkpoint))],
+        }
+    }
+
     /// Every table's name and columns. An upload hides a catalog of the same name.
     pub(crate) fn all(&self) -> Vec<(&str, &SchemaRef)> {
         let uploads = self.context.uploads.iter().map(|upload| (&*upload.name, &upload.schema));
@@ -160,7 +173,7 @@ impl ContextProvider for Tables<'_> {
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        &FUNCTIONS.relations
+        &self.relations
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

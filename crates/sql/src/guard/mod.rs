@@ -27,7 +27,7 @@ pub(crate) use copies::count_terms;
 pub(crate) use frames::check_frames;
 pub(crate) use groups::{check_keys_use_the_row, with_doubtful_groups_marked};
 pub use passes::Checkpoint;
-pub(crate) use passes::optimise_within_bounds;
+pub(crate) use passes::{WatchedTables, optimise_within_bounds};
 pub(crate) use quotients::check_quotients;
 pub(crate) use text::parse;
 pub use text::{check_length, tokens};

@@ -9,8 +9,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion::Continue};
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::planner::{
+    RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::sql::sqlparser::ast::TableFactor;
 use skyweave_error::invalid;
 use skyweave_query::carry;
 
@@ -21,6 +25,29 @@ const MOST_PLAN_BYTES: usize = 192 << 20;
 
 /// Gives an error once planning must stop. It is asked between the steps of planning.
 pub type Checkpoint = Arc<dyn Fn() -> skyweave_error::Result<()> + Send + Sync>;
+
+/// Plans the tables of a `FROM` with another planner, and asks a checkpoint as each is begun and ended.
+/// So the first plan of a statement can be stopped between its `SELECT`s.
+pub(crate) struct WatchedTables<Planner>(pub(crate) Planner, pub(crate) Checkpoint);
+
+impl<Planner: RelationPlanner> RelationPlanner for WatchedTables<Planner> {
+    fn plan_relation(
+        &self,
+        table: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        (self.1)().map_err(carry)?;
+        let planned = self.0.plan_relation(table, context)?;
+        (self.1)().map_err(carry)?;
+        Ok(planned)
+    }
+}
+
+impl<Planner: fmt::Debug> fmt::Debug for WatchedTables<Planner> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
 
 /// The result of the session's rules for `plan`, if they stay within bounds.
 pub(crate) fn optimise_within_bounds(
