@@ -505,6 +505,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
 - [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
 - [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
+- [A catalog of an earlier release takes no INT96 times with nanoseconds](bug-upgraded_catalog_takes_no_more_int96_times.md)
+- [The floor of an integer was divided as an integer once it had been in a list](bug-unnested_floor_drops_the_fraction.md)
 - [A statement's text lifted the limits on an upload](bug-a_statements_text_lifts_the_limit_on_a_row.md)
 - [A GROUP BY ALL was refused for the constant keys of another GROUP BY](bug-group_by_all_beside_constant_keys_is_refused.md)
 - [A union of many medians was refused for want of memory](bug-union_of_medians_is_refused.md)
