@@ -27,16 +27,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
 - [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
-- [A mistaken list in a filter stores the visit](bug-mistaken_list_stores_the_visit.md)
-- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A restore can put a space over its quota](bug-restore_puts_a_space_over_its_quota.md)
-- [A union of many medians is refused for want of memory](bug-union_of_medians_is_refused.md)
-- [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
-- [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
-- [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
 
 ### Fixed, and checked independently
 
