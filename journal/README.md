@@ -601,6 +601,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
+- [The Back button undid a sign-out from the console](bug-back_button_undoes_a_sign_out.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
 - [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)

@@ -14,10 +14,23 @@ export function inPlainWords(problem) {
   return ["TypeError", "TimeoutError"].includes(problem.name) ? NO_ANSWER : problem.message;
 }
 
+/**
+ * A page in the tab's history may keep its own copy of the tab's storage, and so does a duplicated tab.
+ * So each sign-in has a random name, and its end is noted where all of them see it.
+ */
+const markOfItsEnd = () => `ended ${sessionStorage.getItem("sign-in")}`;
+
 export const token = {
-  get: () => sessionStorage.getItem("token"),
-  set: (text) => sessionStorage.setItem("token", text),
-  forget: () => sessionStorage.removeItem("token"),
+  hasEnded: () => localStorage.getItem(markOfItsEnd()) !== null,
+  get: () => (token.hasEnded() ? null : sessionStorage.getItem("token")),
+  set(text) {
+    sessionStorage.setItem("sign-in", Math.random());
+    sessionStorage.setItem("token", text);
+  },
+  forget() {
+    if (sessionStorage.getItem("sign-in")) localStorage.setItem(markOfItsEnd(), "");
+    for (const key of ["token", "sign-in"]) sessionStorage.removeItem(key);
+  },
 };
 
 export async function ask(page, parameters = {}, signal = undefined) {

@@ -46,6 +46,7 @@ function showStale(reason) {
 /** Loads the page anew, with nothing left of its last user. The form then gives the `reason`. */
 function signOut(reason) {
   panels.hidden = true;
+  token.forget();
   sessionStorage.clear();
   sessionStorage.setItem(SIGNED_OUT, reason);
   // After a reload, some browsers would fill the forms in again.
@@ -73,6 +74,7 @@ function signIn(refusal) {
 }
 
 byId("sign-out").onclick = () => signOut("");
+addEventListener("pageshow", () => token.hasEnded() && signOut(""));
 
 for (;;) {
   try {

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.local_cluster import eventually
+from tests.web.console.browser import Console, chromium
 from tests.web.sites import Site
 
 ROW = {"id": [1], "ra": [10.0], "dec": [20.0]}
@@ -28,6 +29,27 @@ def test_nothing_of_a_user_is_left_for_the_next(console, guarded, private, endin
     left = console.run("return document.body.innerHTML + JSON.stringify(sessionStorage)")
     assert private not in left
     assert "10.0123" not in left + "".join(console.texts("input", "value"))
+
+
+def test_going_back_does_not_undo_a_sign_out(guarded, private, tmp_path):
+    def shows_the_form():
+        return console.texts("#sign-in", "hidden") == [False]
+
+    with chromium() as browser:
+        console = Console(browser, tmp_path)
+        console.open(guarded)
+        eventually(lambda: private in console.texts("[name=left] option"), 60)
+        # The same gateway under another name is another site to the browser.
+        browser.get(guarded.http.replace("127.0.0.1", "localhost") + "/no-such-page")
+        browser.get(guarded.http)
+        eventually(lambda: console.text("#totals"))
+        console.find("#sign-out").click()
+        eventually(shows_the_form)
+        browser.back()
+        browser.back()
+        eventually(shows_the_form)
+        assert private not in console.run("return document.body.innerHTML")
+        assert console.run("return sessionStorage.getItem('token')") is None
 
 
 def test_tonight_follows_what_is_shared(console, cluster, guarded, private):
