@@ -33,7 +33,12 @@ LOWEST_PORT, LOWEST_OUTGOING_PORT = 10_240, 32_768
 
 @pytest.fixture
 def folder(request, tmp_path):
-    commit = getattr(request, "param", "9d90355")
+    with unpacked(getattr(request, "param", "9d90355"), tmp_path):
+        yield tmp_path
+
+
+@contextmanager
+def unpacked(commit, tmp_path):
     with tarfile.open(Path(__file__).with_name(f"cluster-of-{commit}.tar.xz")) as archive:
         archive.extractall(tmp_path)
     subprocess.run([BINARY, "secrets", tmp_path / "secrets"], check=True, capture_output=True)
@@ -42,7 +47,7 @@ def folder(request, tmp_path):
         record = tmp_path / "cluster.json"
         text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), record.read_text())
         record.write_text(text)
-        yield tmp_path
+        yield
 
 
 @contextmanager

@@ -23,7 +23,9 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
+    "old_pack_with_anothers_bytes_is_signed",
     "paused_reader_on_a_slow_line_keeps_its_place",
+    "queries_time_out_under_a_flood",
     "restore_puts_a_space_over_its_quota",
 }
 
