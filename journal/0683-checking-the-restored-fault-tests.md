@@ -34,3 +34,16 @@ A reader who wrote none of them read the changes, and ran nothing. **Four are we
 ## What became of the four
 
 The last three were restored as the reader advised. [The bug's own entry](bug-shared_store_frees_nothing.md) tells of the first.
+
+## A second reading
+
+An independent tester compared those three with their form in 5727d02d, and also the simulation's link to a gateway. That tester ran none of them. **None is weaker as CI runs it.**
+
+| test | what differs from 5727d02d | verdict |
+|---|---|---|
+| `mishaps/tail.rs`, the flush and the counts of fetched rows | Each runs within a district, as before, and across an edge too. The flush demands ten cells, and one segment in each for each district. | Stricter. Within a district, that is just the old assertion. |
+| `mishaps/tail.rs`, the excerpt | Its line of stars has moved to the edge. The piles that it tests are where they were. | As strict, with the same expected pairs. |
+| `story.rs`, `check_failover` | Only seeds 600 to 899 strike with no rest, and may take longer. All others rest for 2.6 s and have the flat half second. | Stricter in CI, which keeps the old 300 seeds and adds 600. In the run of 20,000, 300 seeds have the new blow in place of the old. |
+| `mod.rs`, `no_seed_breaks_a_promise` | It demands five more kinds of event. The list is checked for runs of 600 seeds or more, and no longer from 300. | Stricter in CI. A run of 300 to 599 seeds that someone chooses no longer checks that the faults were reached. |
+| `test_every_entrance.py`, `test_no_process_passes_4_gib_and_no_visit_fails` | Small latecomers bring the gateway to the mark. One large reader always follows, and then another visit. | As strict or stricter. The mark and the limit are the same, and the old test sent no large latecomer if the mark had been passed already. Neither form asserts that the budget was reached. |
+| `simulation/src/links/gateway.rs` | [One handover in six is late](0626-late-handovers-in-the-simulation.md). New calls pass through the same faulty link, and a lost answer to a change or a drain is still an unknown outcome. | Stricter for the real code, which meets that race more often. No assertion changed, and runs that measure waits have no delay. The planted bug's floor of 120 is met more easily, so it would no longer notice the drift that it had just shown. |

@@ -55,7 +55,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A pyarrow table lost the ids, units and masks that its Parquet file kept](bug-arrow_table_ignores_its_metadata.md)
 - [Arrow's own Flight client could not run a query](bug-arrows_own_flight_client_cannot_run_a_query.md)
 - [Associating in a crowd never ended](bug-associate_in_a_crowd_never_ends.md)
+- [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
+- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
+- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
 - [astropy took a TAP answer that had failed for the whole table](bug-astropy_reads_a_failed_tap_answer_as_whole.md)
 - [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
@@ -70,9 +73,13 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
 - [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
 - [A batch that an exit handler submitted was dropped](bug-batch_submitted_at_exit_is_dropped.md)
+- [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [A gateway whose log nobody read hung every query, while `health` passed](bug-blocked_log_hangs_queries.md)
 - [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
+- [The budget of memory overlooked a container's limit, and back-ups that began together](bug-budget_overlooks_containers_and_back_ups.md)
 - [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
+- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
+- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
 - [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
@@ -81,12 +88,17 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [128 INTERSECTs of VALUES spun a core until the timeout](bug-chain_of_values_never_ends.md)
 - [After the `margin` setting was changed, each row of a catalog was copied into dozens of cells](bug-changed_margin_multiplies_rows.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
 - [`cluster up` on a copy of a folder handed out the original](bug-cluster_up_on_a_copy_gives_the_original.md)
 - [A member that was cloned from its neighbour stopped the ledger's cold start for ever](bug-cold_start_believes_another_members_disk.md)
+- [A cold start never ended while the first name server was down](bug-cold_start_never_ends_with_a_dead_name_server.md)
 - [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
 - [A column of nulls refused long ids](bug-column_of_nulls_refuses_long_ids.md)
 - [`skyweave ingest --key` said that a batch was not stored, without having looked for its key](bug-command_calls_a_used_key_unavailable.md)
+- [`skyweave ingest` wrote no table after one that failed](bug-command_drops_tables_after_a_failed_one.md)
+- [`skyweave ingest --objects` needed the right to read](bug-command_needs_read_right_for_objects.md)
 - [A command that waited for a pipe ignored its timeout](bug-command_waits_for_a_pipe_past_its_timeout.md)
 - [A CSV whose header started with `#` lost its first row](bug-commented_header_loses_a_row.md)
 - [Radians in a comment were ignored](bug-commented_radians_are_ignored.md)
@@ -95,7 +107,11 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The compiling of a very long condition went on for some seconds after its call had ended](bug-compiling_outlives_its_call.md)
 - [A cone search beside a change of columns cut new values to the old type](bug-cone_search_beside_evolve_cuts_values.md)
 - [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
+- [The console showed no saved table, and had three small flaws](bug-console_lacks_saved_tables.md)
+- [The console's list of visits did not follow shares](bug-console_lists_unshared_visits.md)
+- [The console read a southern declination as a northern one](bug-console_reads_south_as_north.md)
 - [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
+- [The console showed one user's private table to the next](bug-console_shows_the_last_users_tables.md)
 - [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
 - [Two copies of a store that had parted under commit 5aa71dc were not told apart](bug-copies_of_an_old_store_look_alike.md)
 - [Several gateways together could bury a slow ledger in copies of their requests](bug-copies_of_requests_bury_a_slow_ledger.md)
@@ -109,9 +125,11 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Ctrl-C in an ingest without a key threw away the key that had been made](bug-ctrl_c_hides_the_key.md)
 - [A gateway that was cut off from the nodes gave a partial answer, though the others could give it all](bug-cut_off_gateway_marks_sky_missing.md)
 - [Cutting a large table read as much of it back from the disk as there were cores](bug-cutting_reads_back_every_run_at_once.md)
+- [A damaged Avro file was read for ever](bug-damaged_avro_spins_for_ever.md)
 - [A pyarrow dataset lost its files' units, masks and scales of time](bug-dataset_loses_its_notes.md)
 - [Beside a date, text lost its time of day, and a number counted days since 1970](bug-date_against_text_or_a_number.md)
 - [In a CASE or a UNION with a date, text lost its time of day, and a number became a day of 1970](bug-date_and_text_in_one_column.md)
+- [A day could not be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [A constant that was cast to DECIMAL gained or lost digits](bug-decimal_constant_passes_through_a_double.md)
 - [Where a decimal met a float, the float was forced into a decimal of 15 places](bug-decimals_against_doubles.md)
 - [Times that are declared in text lost their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
@@ -134,6 +152,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
 - [A column of empty lists was refused if its items were an empty slice of text](bug-empty_lists_over_a_slice_refused.md)
 - [A query that listed millions of empty names took three times the memory that it was charged](bug-empty_names_fill_a_gateway.md)
+- [The empty rows of a spreadsheet were refused](bug-empty_rows_of_a_spreadsheet_are_refused.md)
 - [A stream with an empty slice of text in it was refused](bug-empty_slice_of_text_refused.md)
 - [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
 - [A program could crash as it ended, just after its ingest of a dataset had been refused](bug-exit_after_a_refused_dataset_crashes.md)
@@ -142,6 +161,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A field of a null struct was read as 0](bug-field_of_a_null_struct.md)
 - [A file that was overwritten while it was read gave a mix of old and new rows](bug-file_overwritten_while_read_is_mixed.md)
 - [A pyarrow dataset with a filter was refused](bug-filtered_dataset_refused.md)
+- [A filtered match with no radius froze a gateway](bug-filtered_nearest_with_no_radius_freezes_a_gateway.md)
 - [A first row of words became the header](bug-first_row_of_words_becomes_the_header.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [Only the first table of a FITS file was read](bug-fits_further_tables_dropped.md)
@@ -172,6 +192,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)
 - [The Gaia archive's ECSV was refused if its query had two lines](bug-gaia_archive_ecsv_refused.md)
 - [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
+- [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
 - [A gateway that outlived its ledger acknowledged rows that no cluster had](bug-gateway_outlives_its_ledger.md)
 - [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
 - [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
@@ -193,12 +214,15 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`health` passed while two members of the ledger were dead](bug-healthy_with_two_members_dead.md)
 - [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
 - [The name `ra_hmsdms` turned hours into degrees](bug-hmsdms_name_turns_hours_into_degrees.md)
+- [Idle forked workers kept a store from freeing anything](bug-idle_pool_keeps_expired_space.md)
 - [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
 - [Machines that were made from one image had one disk id](bug-image_gives_nodes_one_disk_id.md)
 - [On loopback, whoever took a dead member's port could crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
 - [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
+- [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [A sender who may not read could not send an astropy table with units](bug-ingest_token_denied_astropy_table.md)
 - [IPAC without types changed ids](bug-ipac_without_types_changes_ids.md)
+- [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A join with many null keys was refused for memory](bug-join_with_many_null_keys_is_refused.md)
 - [A join on distance was refused as too much for a single row when one row had many partners](bug-join_with_many_partners_refused.md)
@@ -219,11 +243,14 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A later file made the larger of 9 and 100 be 9](bug-later_csv_turns_numbers_into_text.md)
 - [A later sexagesimal batch became hours](bug-later_sexagesimal_batch_becomes_hours.md)
 - [The frame of a FITS_LDAC catalog was ignored](bug-ldac_frame_is_ignored.md)
+- [A leader behind a late link never gave way](bug-leader_behind_a_late_link_never_gives_way.md)
 - [A member that had been given a replaced machine's new address still voted with the old one](bug-leader_keeps_the_old_machine.md)
+- [A leader that could not commit never gave way](bug-leader_that_cannot_commit_never_gives_way.md)
 - [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
 - [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
 - [A mutual match with an uploaded field on the left killed the gateway too](bug-left_upload_for_a_mutual_match.md)
 - [The manual's light curves were refused for memory](bug-light_curves_of_a_deep_field_are_refused.md)
+- [A limited token could neither see nor cancel its own batch's match](bug-limited_token_cannot_see_its_own_batch.md)
 - [A line of totals was read as a row](bug-line_of_totals_is_a_row.md)
 - [A file that links led to was read once for each of its names](bug-links_repeat_rows.md)
 - [Lists of catalogs that nobody read could fill a gateway](bug-listing_catalogs_kills_gateway.md)
@@ -245,7 +272,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The mean of an upload's radians was taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
 - [Sums and means of durations wrapped round](bug-mean_of_time_differences_wraps_round.md)
 - [A member of the ledger was now and then killed as it started](bug-member_dies_as_it_starts.md)
+- [A member whose disk was full of its own old log stayed stopped](bug-member_full_of_its_own_old_log_never_resumes.md)
 - [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
+- [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
+- [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
 - [A mirror that had only been read was refused after its next copying](bug-merged_mirror_is_refused.md)
 - [The originals of a load's merged parts were deleted though nobody had looked for the merged segment](bug-merged_parts_of_a_load_are_swept_unseen.md)
 - [Merging a few megabytes of a catalog with very many columns took gigabytes](bug-merging_a_wide_catalog_takes_gigabytes.md)
@@ -255,6 +285,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A reader's list of missing ranges took a gateway past 4 GiB](bug-missing_ranges_fill_memory.md)
 - [A visit was stored with a condition that could never work](bug-mistaken_filter_stores_the_visit.md)
 - [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
+- [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
 - [A bare name in a subquery meant the outer table's column if the subquery's table had it in another case](bug-name_in_another_case_takes_outer_column.md)
 - [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
 - [Names with spaces shifted the position](bug-names_with_spaces_shift_the_position.md)
@@ -270,6 +301,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
 - [A node that only the steward could not reach freed nothing](bug-node_cut_from_the_steward_frees_nothing.md)
 - [A query that met a busy node was given up after 3 s, as if its data were unreachable](bug-nodes_overload_passes_for_a_fault.md)
+- [A NUL in a column's name broke everyone's listing](bug-nul_in_a_csv_header_spoils_a_catalog_for_good.md)
 - [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
 - [A message of 304 bytes aborted the gateway or node that read it](bug-null_column_aborts_servers.md)
 - [`null` did not reach an alert's fields](bug-null_option_skips_an_alerts_fields.md)
@@ -277,6 +309,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A number as the default of lag or lead became a day of 1970](bug-number_as_a_default_date.md)
 - [Text in a NumPy column was cut short at its first NUL](bug-numpy_text_is_cut_at_a_nul.md)
 - [ORDER BY with an OFFSET and no LIMIT skipped arbitrary rows](bug-offset_without_limit_loses_order.md)
+- [An old batch stayed `Unavailable` once a saved result had the name](bug-old_batch_unreadable_after_a_rename.md)
 - [A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them](bug-old_chart_corrupts_a_new_cluster.md)
 - [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
 - [A gateway that was left running claimed the empty nodes of the next cluster](bug-old_gateway_claims_new_nodes.md)
@@ -287,11 +320,13 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A restored cluster committed its predecessor's vouchers, for rows that none of its disks had](bug-old_vouchers_break_a_restored_cluster.md)
 - [An older build took a store with signed packs for one that had lost its files](bug-older_build_misreads_signed_packs.md)
 - [An older ledger deleted later batches if one listing failed](bug-older_copy_deletes_batches_if_a_listing_fails.md)
+- [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
 - [One segment that could not be merged held up its whole cell, and in the end its catalog](bug-one_bad_segment_holds_up_its_cell.md)
 - [One flipped bit in an embedded ledger undid a retraction](bug-one_bit_in_the_embedded_ledger.md)
 - [One catalog that could not be merged stopped all merging on its nodes, and `health` did not show it](bug-one_catalog_stops_all_merging.md)
 - [One damaged disk of five stopped the ledger's cold start for ever](bug-one_damaged_disk_stops_a_cold_start.md)
 - [One flipped bit in a running member of the ledger hid a batch, which was then swept](bug-one_flipped_bit_loses_a_batch.md)
+- [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
 - [One sender's idle batches shut out everybody's visits, even once it was revoked](bug-one_sender_shuts_out_visits.md)
 - [One slow disk stopped merging on all nodes](bug-one_slow_disk_stops_merging_until_ingest_is_refused.md)
 - [A process that had a store open did not notice that it had been replaced, and acknowledged a batch that the store lacked](bug-open_store_misses_its_replacement.md)
@@ -303,6 +338,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [ORDER BY sorted by a subquery's column, and not by the selected column of that name](bug-order_by_takes_a_subquerys_column.md)
 - [An ORDER BY took a subquery that has no AS for the table's column of the same name](bug-order_takes_a_subquery_for_a_column.md)
 - [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
+- [Ordinary spellings were refused](bug-ordinary_spellings_are_refused.md)
 - [The sound originals of a damaged file were deleted](bug-originals_are_deleted_though_their_merge_is_damaged.md)
 - [A file at another epoch was taken for a rerun](bug-other_epoch_is_taken_for_a_rerun.md)
 - [An outage in the middle of a result that was being ingested was called `InvalidInput`](bug-outage_in_a_result_is_invalid_input.md)
@@ -314,6 +350,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [An interval in a Parquet file lost its months](bug-parquet_interval_loses_months.md)
 - [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
 - [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
+- [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
 - [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
 - [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
@@ -334,6 +371,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A polygon of many vertices could not be stopped, and held up other users of a gateway](bug-polygon_outlives_its_call.md)
 - [A prepared statement declared other types than its rows had](bug-prepared_statement_declares_the_wrong_types.md)
 - [Three names that were left in `--presume-lost` lost acknowledged batches at the next loss of power](bug-presume_lost_left_on_loses_writes.md)
+- [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
 - [A prior was too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
 - [Python never exited after a pyarrow scanner had read only part of a result](bug-python_never_exits_after_a_scanner.md)
 - [Running `sky.ingest` of a file again doubled the catalog](bug-python_rerun_doubles_every_row.md)
@@ -349,6 +387,8 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
 - [One query on a linked copy ruined the original](bug-reading_a_linked_copy_ruins_the_store.md)
 - [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
+- [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
+- [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
 - [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
 - [A refused batch whose future nobody read left no trace](bug-refused_submit_is_lost_without_a_word.md)
 - [A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again](bug-relation_over_a_stream_is_sent_empty.md)
@@ -357,6 +397,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cold start counted a replaced machine, and lost a batch](bug-replaced_machine_votes_again_after_a_catch_up.md)
 - [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
 - [A replaced machine of the ledger could still vote, if its own `/etc/hosts` gave it the member's name](bug-replaced_member_knows_its_own_name.md)
+- [Replacing a node before the first batch stopped a cluster](bug-replaced_node_stops_a_new_cluster.md)
 - [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
 - [One node that kept restarting could stop a bulk load or a restore](bug-restarting_node_stops_a_load.md)
 - [A late part of a retracted load was accepted after a restore](bug-restore_forgets_retracted_loads.md)
@@ -369,12 +410,14 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A retraction that lost a race with a drop was acknowledged with the drop's version](bug-retraction_given_a_drops_version.md)
 - [A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left](bug-retraction_is_left_in_doubt.md)
 - [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
+- [Retractions and dropped names stayed in every gateway's memory without a limit](bug-retractions_grow_for_ever.md)
 - [A stream of Polars that was sent again was acknowledged with only the rows that were left](bug-retry_of_a_polars_stream_stores_the_rest.md)
 - [A returning member deleted its log before it had a copy](bug-returning_member_deletes_its_log_before_it_has_a_copy.md)
 - [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
 - [A match with an uploaded field on the right killed the gateway, or always failed](bug-right_upload_kills_gateways.md)
 - [Planning the route of a visit that was matched with many wide catalogs took gigabytes](bug-routes_for_wide_matches_fill_a_gateway.md)
 - [A first row of words became the header if one of them was a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
+- [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
 - [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
 - [A save waited a whole minute for one node whose disk stood still](bug-save_waits_for_one_stuck_disk.md)
 - [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
@@ -391,6 +434,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sender could make the copies of a segment differ, so that other batches lost and repeated pairs for good](bug-sender_corrupts_other_batches.md)
 - [A dishonest sender could make the pairs of its own batch false](bug-sender_makes_its_own_pairs_false.md)
 - [`sep_arcsec` in a condition was an earlier match's](bug-sep_arcsec_in_a_condition_is_the_earlier_matchs.md)
+- [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
 - [A served store with a rotten ledger was healthy, and took batches that were then lost](bug-served_store_is_healthy_with_a_rotten_ledger.md)
 - [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
 - [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
@@ -407,6 +451,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Slow readers could take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
 - [A few users' slowly read statements took a gateway past 4 GiB](bug-slow_readers_kill_gateway.md)
 - [A table in small batches, each with a large dictionary, killed the gateway](bug-small_batches_keep_their_messages.md)
+- [A small batch's matches outlived their call](bug-small_batchs_matches_outlive_their_call.md)
 - [Catalogs of four batches each got round both limits on small segments, and others were refused for their debt](bug-small_catalogs_pass_between_the_limits.md)
 - [A small field got probabilities that were far too high](bug-small_field_inflates_p_match.md)
 - [Small Parquet files took gigabytes of memory](bug-small_parquet_files_fill_memory.md)
@@ -414,31 +459,40 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sort key was refused if a part of it was a group's key with a subquery](bug-sort_beside_group_key_with_subquery.md)
 - [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [One user's sorts and windows, which cannot pause, held up everybody's statements on a gateway](bug-sort_holds_up_other_users.md)
+- [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
 - [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
 - [SQL ignored the unit of a radius](bug-sql_radius_ignores_its_columns_unit.md)
 - [A node that was started on another node's disk could delete packs there](bug-staging_settled_on_a_strangers_disk.md)
 - [A server wrote to a mirror that had been replaced under it](bug-stale_server_spoils_a_refreshed_mirror.md)
 - [Connections that sent one byte took all of a server's files, for ever](bug-stalled_handshakes_never_end.md)
+- [One paused sender held up every other user's receipts](bug-stalled_sender_stops_others_receipts.md)
 - [The place of a shared column in a * depended on the tables' names](bug-star_moves_a_shared_column.md)
 - [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
 - [Stated hours were ignored](bug-stated_hours_are_ignored.md)
 - [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
+- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
+- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A steward that was cut off from the last copies of some segments stayed in office](bug-steward_cut_from_half_stays.md)
 - [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
+- [A steward whose errands all failed kept the office](bug-steward_whose_errands_all_fail_never_gives_way.md)
 - [Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole](bug-stopped_gateway_cuts_csv_short_silently.md)
 - [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
+- [A store that was full of its own garbage never took another batch](bug-store_full_of_its_own_garbage_never_resumes.md)
 - [A store took batches while its folder of segments was not mounted](bug-store_without_its_segments_takes_batches.md)
 - [An ingest that stored its batch raised `NotFound`](bug-stored_batch_is_told_not_found.md)
 - [One connection with no credentials could take a node or a gateway past 4 GiB](bug-stranger_fills_memory.md)
 - [One TLS handshake with no credentials killed a member of the ledger](bug-stranger_kills_ledger.md)
 - [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
 - [A stream that filled the same arrays again was stored with the wrong rows](bug-stream_that_refills_its_arrays_loses_rows.md)
+- [An integer inside a struct could not become a float](bug-struct_field_cannot_become_float.md)
+- [One stuck disk, the leader's, stopped every write](bug-stuck_disk_of_the_leader_stops_all_writes.md)
 - [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
 - [A daemon that called `submit` kept Python from exiting](bug-submitting_daemon_keeps_python_alive.md)
 - [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
 - [A sum of decimals wrapped round silently](bug-sum_of_decimals_wraps_round.md)
 - [A process whose embedded store was swapped for another could delete or spoil that other](bug-swapped_store_is_harmed.md)
 - [A table with no header lost its first row](bug-table_with_no_header_loses_its_first_row.md)
+- [The tail's metrics never fell after a drop](bug-tail_metric_never_falls_after_a_drop.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [TAP read the wrong file when two parts had like names](bug-tap_takes_the_wrong_upload.md)
 - [The tests of earlier builds' stores failed on another processor](bug-tests_of_old_stores_depend_on_the_processor.md)
@@ -448,7 +502,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Times were changed on their way](bug-times_are_changed_on_their_way.md)
 - [Some times in a list or a NumPy array were changed on their way in](bug-times_in_memory_are_changed.md)
 - [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
+- [`to_astropy` raised pyarrow's error for a time of day](bug-to_astropy_raises_on_a_time_of_day.md)
 - [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
+- [Touching a store's files during a query stopped all collection](bug-touched_file_stops_all_collection.md)
 - [`trunc`, `floor` and `ceil` rounded long ids in SQL](bug-trunc_rounds_a_long_id.md)
 - [A TAP job's TSV result, uploaded again, became one column](bug-tsv_result_uploaded_as_one_column.md)
 - [Two drains at once could leave a cluster with too few racks](bug-two_drains_pass_the_rack_check.md)
@@ -529,15 +585,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
 - [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
-- [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
 - [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
 - [Units slid to other columns when one of them had two words](bug-unit_of_two_words_slides_the_units.md)
 - [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
-- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
-- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
 - [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
@@ -583,7 +636,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sender that may not read lost words, and stored a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
 - [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
-- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
 - [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
 - [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
@@ -596,40 +648,26 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
 - [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
-- [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
-- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [The Back button undid a sign-out from the console](bug-back_button_undoes_a_sign_out.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
 - [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)
 - [A batch spoiled the store's hard-linked snapshots](bug-batch_spoils_a_hard_linked_snapshot.md)
-- [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
 - [Booleans that an older astropy wrote became nulls](bug-booleans_as_bytes_become_nulls.md)
-- [The budget of memory overlooked a container's limit, and back-ups that began together](bug-budget_overlooks_containers_and_back_ups.md)
 - [Calls waited on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
-- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A nearest match could have gained rows beyond the nearest](bug-chosen_neighbour_gains_farther_rows.md)
 - [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
 - [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
 - [`cluster up` deleted a cluster that had taken batches](bug-cluster_up_discards_a_cluster_with_rows.md)
-- [A cold start never ended while the first name server was down](bug-cold_start_never_ends_with_a_dead_name_server.md)
 - [A colleague's query took the ledger from a store's owner](bug-colleagues_query_takes_the_ledger.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
-- [`skyweave ingest` wrote no table after one that failed](bug-command_drops_tables_after_a_failed_one.md)
-- [`skyweave ingest --objects` needed the right to read](bug-command_needs_read_right_for_objects.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
 - [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A pledge made an old disk count as sound](bug-confirmed_loss_with_an_old_disk_never_starts.md)
-- [The console showed no saved table, and had three small flaws](bug-console_lacks_saved_tables.md)
-- [The console's list of visits did not follow shares](bug-console_lists_unshared_visits.md)
-- [The console read a southern declination as a northern one](bug-console_reads_south_as_north.md)
-- [The console showed one user's private table to the next](bug-console_shows_the_last_users_tables.md)
 - [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [A copy of a cluster's folder could start members for the original](bug-copy_starts_members_for_the_original.md)
 - [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
@@ -637,8 +675,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Two kinds of CSV with no text in their ids were refused](bug-csv_ids_that_are_empty.md)
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](bug-cut_off_steward_stays_after_another_gave_way.md)
-- [A damaged Avro file was read for ever](bug-damaged_avro_spins_for_ever.md)
-- [A day could not be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
 - [A deposed leader kept a backlog that could never be committed](bug-deposed_leader_keeps_a_backlog.md)
 - [`cluster down` left a moved cluster running](bug-down_leaves_a_moved_cluster_running.md)
 - [A drop never succeeded while loads kept beginning](bug-drop_starves_beside_loads_in_parts.md)
@@ -646,7 +682,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sound stream was refused when another batch declared the epochs](bug-embedded_stream_fails_beside_a_first_epoch.md)
 - [A served store could not mend two kinds of damage to its ledger](bug-emptied_ledger_is_not_mended.md)
 - [The HATS export of an empty catalog was refused](bug-empty_hats_export_is_refused.md)
-- [The empty rows of a spreadsheet were refused](bug-empty_rows_of_a_spreadsheet_are_refused.md)
 - [An empty catalog of SExtractor's stopped its folder](bug-empty_sextractor_catalog_stops_its_folder.md)
 - [An error took a unit that a remark meant for another column](bug-error_takes_the_first_unit_of_a_list.md)
 - [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
@@ -662,7 +697,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
 - [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
 - [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
-- [A filtered match with no radius froze a gateway](bug-filtered_nearest_with_no_radius_freezes_a_gateway.md)
 - [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [Some comparisons still took a VOTable's times for text](bug-first_time_of_a_votable_is_compared_as_text.md)
 - [A follower was advised to skip a batch](bug-follower_is_advised_to_skip_a_batch.md)
@@ -670,15 +704,12 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
 - [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
 - [A full store was not freed by retracting its batches](bug-full_store_is_not_freed_by_retracting.md)
-- [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
 - [One gateway's stuck disk stopped the collection of garbage on every node](bug-gateways_stuck_disk_stops_all_collection.md)
 - [Small batches that fitted their quota were denied if they were sent at once](bug-grouped_batches_that_fit_are_denied.md)
 - [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
 - [A folder that had gained a file was stored twice](bug-grown_folder_is_stored_twice.md)
-- [Idle forked workers kept a store from freeing anything](bug-idle_pool_keeps_expired_space.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](bug-idle_senders_refusal_becomes_outcome_unknown.md)
 - [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
-- [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
 - [A file without a key was told that nothing was added, though it had committed](bug-keyless_file_is_told_nothing_was_added.md)
 - [Killed processes left drafts in a store for good](bug-killed_openings_leave_drafts.md)
@@ -688,9 +719,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A later CSV lost the words of a column of text](bug-later_csv_loses_words_of_a_text_column.md)
 - [A later CSV with the name 1.10 was refused](bug-later_csv_with_name_1_10_is_refused.md)
 - [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
-- [A leader behind a late link never gave way](bug-leader_behind_a_late_link_never_gives_way.md)
-- [A leader that could not commit never gave way](bug-leader_that_cannot_commit_never_gives_way.md)
-- [A limited token could neither see nor cancel its own batch's match](bug-limited_token_cannot_see_its_own_batch.md)
 - [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [A linked copy still ruined an original that had been renamed](bug-linked_copy_still_ruins_a_renamed_store.md)
 - [A load that began before epochs were declared was not checked for null epochs](bug-load_is_not_checked_for_null_epochs.md)
@@ -701,46 +729,36 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [What a batch was charged, what it counted for and what its retraction freed all differed](bug-margins_of_small_batches_pass_the_quota.md)
 - [A column that was converted from hours was still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
 - [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
-- [A member whose disk was full of its own old log stayed stopped](bug-member_full_of_its_own_old_log_never_resumes.md)
 - [A member that answered could become overdue](bug-member_is_overdue_though_it_answers.md)
-- [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
 - [A member's log grew for as long as nobody made a checkpoint](bug-members_log_grows_while_nobody_folds.md)
 - [A mended ledger could never finish a checkpoint](bug-mended_ledger_never_folds_again.md)
-- [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
 - [A visit whose attempt took most of a turn was never stored](bug-middling_visit_never_wins_its_turn.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)
 - [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)
-- [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
 - [A column of names accounted for VizieR's frame](bug-name_accounts_for_a_frame.md)
 - [The root of a negative variance paired a row with its neighbours only](bug-negative_variance_loses_far_pairs.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
 - [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
 - [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
-- [A NUL in a column's name broke everyone's listing](bug-nul_in_a_csv_header_spoils_a_catalog_for_good.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
 - [A batch's new objects can be read one version before the batch](bug-objects_come_a_version_early.md)
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
-- [An old batch stayed `Unavailable` once a saved result had the name](bug-old_batch_unreadable_after_a_rename.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [The old machine of a moved node took its name back](bug-old_copy_of_a_moved_node_takes_over.md)
 - [An old pack that had another's bytes was signed as sound](bug-old_pack_with_anothers_bytes_is_signed.md)
 - [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
-- [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
 - [One comma between semicolons refused a whole catalog](bug-one_comma_refuses_a_whole_catalog.md)
 - [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
-- [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
 - [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A store that was opened on a full disk later wrote into its snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md)
-- [Ordinary spellings were refused](bug-ordinary_spellings_are_refused.md)
 - [The owner's first opening locked a store's group out](bug-owners_read_locks_the_group_out.md)
 - [A parameter in `ORDER BY` was taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
 - [A join whose radius is a column gave no partial answer](bug-partial_join_with_a_radius_from_a_column_is_refused.md)
-- [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
 - [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
 - [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
 - [The partitions of a result had other rows than it had given](bug-partitions_of_a_result_have_other_rows.md)
@@ -749,12 +767,9 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A place whose newest back-up had no mark could take a diverged copy](bug-place_with_no_mark_goes_by_names.md)
 - [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
-- [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](bug-prior_misjudges_clusters_and_tiny_fields.md)
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
-- [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
 - [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
-- [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
 - [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
 - [A refused relation of DuckDB could keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
@@ -763,7 +778,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A save that was settled as `Denied` made its table later](bug-refused_save_lands_later.md)
 - [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
 - [Two stars that were each seen twice passed for a small field](bug-repeated_detections_pass_for_a_small_field.md)
-- [Replacing a node before the first batch stopped a cluster](bug-replaced_node_stops_a_new_cluster.md)
 - [A rerun after the upgrade stored its rows again](bug-rerun_after_the_upgrade_doubles_rows.md)
 - [A resend was told `NotFound`, though its batch was stored](bug-resend_is_told_not_found.md)
 - [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
@@ -771,12 +785,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A result could differ when it was read again](bug-result_differs_when_read_again.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
 - [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
-- [Retractions and dropped names stayed in every gateway's memory without a limit](bug-retractions_grow_for_ever.md)
 - [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
 - [One back-up by root locked a place's owner out of it](bug-roots_back_up_locks_the_owner_out_of_the_place.md)
 - [Rot in the ledger's table of writers passed for healthy](bug-rotten_table_of_writers_passes_health.md)
-- [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
 - [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
 - [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
 - [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
@@ -788,7 +800,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
 - [A sender that may not read lost words, and stored a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
 - [A store that root had served first could not be served by its owner](bug-serve_by_root_locks_the_owner_out.md)
-- [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
 - [A served store was unhealthy while another process ingested](bug-server_is_unhealthy_beside_a_writer.md)
 - [Sound sexagesimal positions were skipped among decimal ones](bug-sexagesimal_file_of_a_folder_is_skipped.md)
 - [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
@@ -798,37 +809,26 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
 - [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
 - [Small batches of unlike widths passed a quota many times over](bug-small_batches_pass_the_quota_manyfold.md)
-- [A small batch's matches outlived their call](bug-small_batchs_matches_outlive_their_call.md)
 - [A small load that fitted its quota was denied halfway](bug-small_load_that_fits_is_denied_halfway.md)
 - [After narrow batches had been retracted, a space of 10 MiB held 40](bug-small_wide_batches_count_as_narrow.md)
 - [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
 - [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A sort of a union of many catalogs was refused for want of memory](bug-sort_of_a_union_is_refused.md)
-- [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
 - [A gateway that was behind took a match on a column that its catalog no longer had](bug-stale_gateway_takes_a_match_on_a_lost_column.md)
 - [A member's stale label was never mended](bug-stale_label_is_never_mended.md)
 - [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
-- [One paused sender held up every other user's receipts](bug-stalled_sender_stops_others_receipts.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
 - [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
 - [Which steps refuse a statement that has very little memory](bug-statements_refused_with_little_memory.md)
-- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
-- [A steward whose errands all failed kept the office](bug-steward_whose_errands_all_fail_never_gives_way.md)
-- [A store that was full of its own garbage never took another batch](bug-store_full_of_its_own_garbage_never_resumes.md)
-- [An integer inside a struct could not become a float](bug-struct_field_cannot_become_float.md)
-- [One stuck disk, the leader's, stopped every write](bug-stuck_disk_of_the_leader_stops_all_writes.md)
 - [`submit` raised a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 - [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
 - [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [ADBC could miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
-- [The tail's metrics never fell after a drop](bug-tail_metric_never_falls_after_a_drop.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 - [Ellipses that are as thin as lines lost their pairs](bug-thin_ellipses_lose_their_pairs.md)
 - [Three more decisions were made on a stale state](bug-three_more_decisions_on_a_stale_state.md)
 - [pandas got a bare integer for a time inside a structure](bug-time_in_a_structure_becomes_an_integer.md)
 - [Times met constants in the wrong unit](bug-times_meet_constants_in_the_wrong_unit.md)
-- [`to_astropy` raised pyarrow's error for a time of day](bug-to_astropy_raises_on_a_time_of_day.md)
-- [Touching a store's files during a query stopped all collection](bug-touched_file_stops_all_collection.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](bug-truncate_changes_a_value_that_has_no_more_places.md)
 - [A node confirmed copies for its dead twin](bug-twin_confirms_a_copy_for_a_dead_node.md)
 - [A copy with other positions shared its store's place, and was restored instead of it](bug-twins_back_up_displaces_the_stores_own.md)

@@ -12,3 +12,5 @@ We did not measure the batch as it arrives, because texts in Polars' form are la
 **Test.** `test_the_limit_on_a_batchs_size_counts_only_what_was_sent` in `tests/test_objects.py` stores 63 MiB in a million rows, and is refused without the fix.
 
 **Cost.** Such a log segment may have 102 MiB. A batch that is a little over the limit may be accepted.
+
+**Independent check.** An independent tester sent three batches of 63.9 MiB to an embedded store: a million rows with 32-bit ids and positions, a million with 64-bit ones, and a thousand wide rows. All were stored. A batch of 103 MiB and one of 1,000,001 rows were refused.

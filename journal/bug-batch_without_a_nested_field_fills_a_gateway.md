@@ -13,3 +13,5 @@ before any memory is taken. See [0530](0530-old-rows-are-weighed-before-they-are
 **Test.** In `tests/sharing/test_swollen_lists.py`, `test_a_batch_is_weighed_with_the_fields_that_it_lacks`.
 
 **Cost.** Such a table must be sent in smaller Arrow batches.
+
+**Independent check.** An independent tester sent the same batch as lists of lists, as lists inside a structure, as large lists and as maps, and to a catalog whose cutouts were arrays of a fixed size. Each was refused within 0.1 s, and no server passed 54 MiB.

@@ -11,3 +11,5 @@
 **Test.** Those of `crates/store/src/container.rs`, `test_a_server_heeds_its_containers_limit` in `tests/sharing/test_small_machine.py`, and `crates/cluster/tests/short_of_memory.rs`. The kernel's files are imitated, and no test has run in a real container that is full.
 
 **Cost.** A few more small files are read at each look at the machine, on a thread of its own.
+
+**Independent check.** An independent tester began 18 back-ups at once, three times, of a cluster with 11,000 retractions and 4,000 long keys. Six were killed and six were paused each time. All that were not killed succeeded, batches were stored meanwhile, and one that was restored had the right rows. The gateway held at most 171 MiB, so no reservation was refused. **Neither that refusal nor a container's limit was tried.**

@@ -12,3 +12,5 @@ In the tester's scene, no visit of 50 waited over 2 s, and the longest took 0.9 
 **Test.** `a_large_group_soon_leaves_a_slow_holder_if_such_groups_are_usually_quick` in `crates/cluster/tests/mishaps/groups.rs`.
 
 **Cost.** When all the nodes stall at once, a large group goes to stand-ins sooner, as a small one already did.
+
+**Independent check.** An independent tester sent visits three times as large, beside a holder whose syncs took 2.5 s and then beside one whose syncs were stuck. In neither run of 50 visits did one wait over 1.2 s.

@@ -19,3 +19,5 @@ it finds those values in the module's symbols, makes calls of every kind, and ch
 **Cost.** One fork may wait until pandas has been imported.
 
 The same runs also found [a race between two first batches](bug-two_first_batches_refuse_each_other.md).
+
+**Independent check.** An independent tester forked 120 children during their parents' first `submit`, first ingest of a file or an astropy table, and first `skyweave.match`. The first three held. **The last had [a hole](bug-child_forked_in_the_first_match_hangs.md)**, which 5727d02d has too. In a further trial, 9 of 36 children hung in `skyweave.match`, waiting for the lock under which `tempfile` first finds its folder.

@@ -11,3 +11,5 @@
 **The test.** `an_epoch_begins_though_one_members_connections_take_five_seconds_to_open`, in `crates/launcher/tests/ledger_members/slow_links.rs`.
 
 **The cost.** None.
+
+**Independent check.** An independent tester silenced two name servers of three, and started the members at least three seconds apart. The cluster took a batch 8 s after the last had started.

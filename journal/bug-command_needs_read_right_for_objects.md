@@ -11,3 +11,5 @@
 **Test.** `test_a_sender_that_may_not_read_gets_its_objects`, in `tests/cluster/test_commands_receipts.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** An independent tester sent 5, 3,000 and 60,000 rows with a token that may only ingest, and asked for CSV, Parquet and FITS. Each file had the objects that an operator's search gave. A resend still exits with 7 and asks for the right to read, as the manual says that it must.

@@ -13,3 +13,5 @@ An error for unreachable sky now gives its position beside its keys.
 `test_the_chart_of_waits_has_room_on_a_very_narrow_screen`. The reload had been mended already, and now has a test too.
 
 **Cost.** None.
+
+**Independent check.** An independent tester matched a saved table on the right side in Chromium, renamed it, and matched it with itself. One with no position was refused with a remedy. The chart of waits had its height at 280, 320 and 400 pixels. A map from an outage of four nodes was counted 1.4 s after the last had returned, and the error had named a position.

@@ -11,3 +11,5 @@
 **Test.** `test_tonight_follows_what_is_shared`, in `tests/web/console/test_privacy.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** An independent tester took one table from a reader and gave another at the same moment, shared one with everyone and took it back, and made a shared table anew after dropping it. Chromium's list followed each within about two seconds. The name and key of a table that was on show left the page with its unshare.

@@ -11,3 +11,5 @@
 **Test.** Three more of the refused angles in `tests/web/console/test_form.py`. They fail on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** An independent tester gave the page's parser 18 spellings of a southern declination in Chromium, with capital and small letters, odd spaces and primes. All were refused. `28d56m10s` was still read, with and without a minus.

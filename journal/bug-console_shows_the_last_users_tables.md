@@ -11,3 +11,6 @@
 **Test.** `test_nothing_of_a_user_is_left_for_the_next`, in `tests/web/console/test_privacy.py`. It fails on 5727d02d.
 
 **Cost.** A user whose token expires has to fill the form in again.
+
+**Independent check.** An independent tester let a real token expire in Chromium, with the console open and while the tab was elsewhere. Nothing of that user was left for the next. **[A hole](bug-back_button_undoes_a_sign_out.md) was found**, which 5727d02d has too.
+If a user visited another site, opened the console again and signed out, the Back button restored the first page with that user's token. It then listed a private table that had been made after the sign-out.

@@ -13,3 +13,5 @@
 **Its test** is `test_a_damaged_block_is_refused` in [`test_alerts.py`](../tests/files/test_alerts.py).
 
 **The cost.** Each block is copied once more. That was not timed.
+
+**Independent check.** An independent tester overwrote a random span of 400 files of many blocks, plain or deflated, with zeros, ones or noise. Of those, 306 were refused and 94 gave the full number of rows, whose values were not compared. None took over 0.7 s, and the process was idle afterwards.

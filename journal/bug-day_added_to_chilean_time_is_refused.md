@@ -14,3 +14,5 @@ So a `RANGE` is counted in UTC, where a day is 24 hours, as it already was where
 **Test.** The last two tests of `tests/test_time_zones.py`. Both fail without the fix.
 
 **Cost.** A frame of days that spans a change of clocks, and was answered before, can now begin an hour earlier or later.
+
+**Independent check.** An independent tester added a day and a month, and took away a week, from every half hour of 2011 in five zones. Those included Lord Howe's change of half an hour, and the day that Apia skipped. All 264,000 answers agreed with the same rule worked out with Python's `zoneinfo`. A frame of one day in Santiago never had more than the 49 rows that it should.

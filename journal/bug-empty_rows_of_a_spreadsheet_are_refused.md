@@ -13,3 +13,5 @@
 **Its test** is `test_the_empty_rows_at_the_end_of_a_spreadsheet_are_no_rows` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** None is known.
+
+**Independent check.** An independent tester tried semicolons, tabs, CRLF, gzip, a missing last newline and five million empty rows. All were read rightly, and a last row with one value was still refused. **One small hole was found.** Empty rows whose cells are quoted, as in `"","",""`, were still refused.

@@ -13,3 +13,5 @@ It may be only one member's link that is slow, so one request in ten seconds sti
 **The test.** `a_gateway_reads_and_appends_over_a_slow_line` and `a_member_copies_the_log_over_a_slow_line`, in `crates/launcher/tests/ledger_members/slow_links.rs`.
 
 **The cost.** A gateway waits up to a second, and not a tenth of one, before it leaves a member that fell silent just after a slow frame.
+
+**Independent check.** An independent tester started a gateway behind a link of 1 Mbit/s with a delay of 0.1 s, while another gateway committed up to ten batches a second. It took a batch after 96 s. It had then received 12 MB, for a ledger that began with 3 MB, so it catches up but still moves several times what it needs.

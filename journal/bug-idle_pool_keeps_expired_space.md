@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What remains.** If the parent is killed, its children keep the store in use until they end.
+
+**Independent check.** An independent tester started the pool while a result was half read. The space was freed by the next opening, whether the parent closed its `Sky` or only discarded it. It was also freed when the parent kept the store open and went on sending batches.

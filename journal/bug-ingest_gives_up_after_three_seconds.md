@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/test_patient_senders.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** An independent tester kept the only gateway down for 20 s. Five more kinds of ingest from Python waited and were stored: a file without a key, and batches with `unit`, `skip_invalid`, `part` and `replaces`. So were three commands, without a key, with `--match` and with `--objects`. A CSV with a padded number waited too, and then got the refusal of its type that an embedded store gives.

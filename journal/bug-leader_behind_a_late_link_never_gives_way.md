@@ -11,3 +11,5 @@
 **The test.** `one_member_whose_links_grow_late_slows_nobody`, in `crates/consensus/src/simulation/leaders.rs`.
 
 **The cost.** Nothing is proposed during a handover, which takes about one and a half round trips of the late link.
+
+**Independent check.** An independent tester let the links of a real leader grow late over 15 s, and then those of its successor too. With delays of 0.4 s and of 1.5 s, the lead moved each time. Five seconds later, batches took at most 0.03 s and queries 0.13 s, and every count was right.

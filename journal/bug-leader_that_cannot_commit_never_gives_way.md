@@ -11,3 +11,5 @@
 **The test.** `a_leader_that_reaches_no_quorum_of_working_disks_gives_way`, in `crates/consensus/src/simulation/leaders.rs`, with disks that are frozen, stuck, full or slow.
 
 **The cost.** A few bytes in each of Raft's messages.
+
+**Independent check.** An independent tester cut a real leader from two members, and then made the syncs of one of its two remaining followers wait. A batch was taken 6.1 s later. That was tried once.

@@ -11,3 +11,5 @@
 **Test.** `a_limited_token_may_cancel_its_own_batch_and_its_users_other_tokens_do_not_see_it`, in `crates/cluster/src/gateway/sharing/mod.rs`.
 
 **Cost.** One more short string for each batch.
+
+**Independent check.** An independent tester sent batches of 900 and 5,000 rows with a limited token, which saw and cancelled the matches of each. The same user's full token, that user's token for other catalogs and another user's token for the same catalogs could do neither. The operator saw both.

@@ -11,3 +11,5 @@
 **The test.** `a_disk_that_is_full_of_an_obsolete_log_is_freed_of_it`, in `crates/consensus/src/simulation/folders.rs`.
 
 **The cost.** None. A member that is full, but not yet behind the base, waits for the next fold.
+
+**Independent check.** An independent tester filled the small disks of two members in one burst, and one of them had been the leader. The other three took every batch. Once the ledger had been folded, both voted again without a restart.

@@ -11,3 +11,5 @@
 **The test.** `a_member_goes_on_though_the_repair_of_its_disk_took_its_last_file`, in `crates/consensus/src/simulation/folders.rs`.
 
 **The cost.** None.
+
+**Independent check.** An independent tester tried five other repairs. They emptied the last file, halved it, zeroed it, deleted every file of the log, and deleted the label too. The member voted again within 0.3 s each time, and no row was missing after the cold start that followed each.

@@ -11,3 +11,5 @@
 **Test.** `test_a_vague_row_that_every_star_chooses_has_its_rivals_searched_once`.
 
 **Cost.** A mutual match sorts the partners of each piece.
+
+**Independent check.** An independent tester matched 300,000 stars with 20 vague sources: by sigma, at a wide radius with `at_epoch`, and with a condition on both sides. Each gave the pairs that brute force did. Together with that reference, each took 4 to 13 s on a busy machine.

@@ -11,3 +11,5 @@
 **Test.** `test_a_name_with_a_nul_is_refused`, in `tests/test_bad_input.py`, and `tests/backup/test_old_verdicts.py`.
 
 **Cost.** Each schema is walked once more as it is handed to Python.
+
+**Independent check.** An independent tester put a NUL in a nested field of a Parquet file, an alias of a saved statement, a catalog's name, a unit and a time zone. The first three were refused, and the listing worked after each. **One small hole was found.** A name that came from Python was not refused but cut at its NUL, so `mag\0_error` was stored as `mag`, as it is by 5727d02d.

@@ -11,3 +11,5 @@
 **Test.** `a_file_that_cannot_be_examined_is_unchecked_only_until_the_scrub_gives_it_up` in `crates/store/tests/store/faults.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester gave two nodes a bad inode each, and restarted one of them with it. After 130 s the cluster was healthy. With two other nodes killed, it still counted every row.

@@ -11,3 +11,5 @@
 **Test.** `a_batch_of_an_embedded_store_does_not_wait_for_later_batches_to_be_merged`, in `cluster/src/steward/plan/tests`.
 
 **Cost.** Senders that outrun merging are now slowed to its pace.
+
+**Independent check.** An independent tester had 24 threads send batches of 200 to 5,000 rows to three catalogs for 30 s, on a busy machine. Of 4,174 calls, the median took 0.07 s and the slowest 4.9 s. The catalogs' counts added up to the rows that were sent.

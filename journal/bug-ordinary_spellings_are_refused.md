@@ -13,3 +13,5 @@
 **Its test** is `test_tabs_may_stand_among_spaces` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **The cost.** Between spaces, a value that has a tab in it now needs quotes.
+
+**Independent check.** An independent tester tried 13 units of motion. Nine moved the star by the right amount, and `marcsec/a`, `microarcsec/year`, `arcsec/century` and `mas/day` were refused. Four more mixtures of tabs and spaces were read rightly, as were padded parts with a negative zero.

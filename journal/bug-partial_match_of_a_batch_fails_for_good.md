@@ -13,3 +13,5 @@ near them.
 **Test.** `test_a_batchs_wide_match_can_be_read_without_its_unreachable_sky`.
 
 **Cost.** `missing` may list sky in which there could have been no pair.
+
+**Independent check.** An independent tester killed four nodes of eight, and asked for a batch's partial matches at 300 and 900 arcseconds: all pairs, the nearest, the mutual, `keep="left"` and a filter. Each could be read. None had a pair that the whole answer lacked, and every pair that was left out had its left row in `missing`.

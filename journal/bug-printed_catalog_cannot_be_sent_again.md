@@ -13,3 +13,5 @@
 **Its test** is `test_a_printed_catalog_may_be_sent_again_and_be_added_to` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **The cost.** None is known.
+
+**Independent check.** An independent tester sent three such files with the command, two of them twice, and one again from Python. The parts also came in a DataFrame, and to a catalog that had begun with decimal degrees. Each repeat added nothing, and the files' positions were right, among them a declination of `-00 03 08`.

@@ -18,3 +18,5 @@ row that would grow by over 64 MiB is refused, with the remedy. See
 ordinary rows.
 
 **Cost.** Such a row can be read only without that column, or at an older version.
+
+**Independent check.** An independent tester put the long list inside another list and inside a structure, made it a large list, and gave it arrays of a fixed size. A statement and a filter on each were refused with the remedy, and a receipt listed its table as unread. Each row could be read without that column, and no server passed 55 MiB.

@@ -17,3 +17,5 @@ within reach of a left row.
 little beyond the limit can still fail.
 A self-match also asks whether a row would pass on the other side. A row on which that fails is taken not to, and each
 such row is found by halving.
+
+**Independent check.** An independent tester used filters with no guard, on the right side, on both sides and with `find="nearest"`, in an embedded store. The zero lay 3.4 arcseconds from the visit. The three tables of one arcsecond arrived and the two of five were unread, both before and after 390 more batches and a new opening.

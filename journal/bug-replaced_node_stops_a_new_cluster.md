@@ -13,3 +13,5 @@ The first fix only counted. Seed 1270 of the simulation then joined a node in pl
 **Test.** `tests/cluster/test_founding.py` failed before the fix.
 
 **Cost.** A node that is joined by hand now counts in the place of a founder that has never answered. A cluster of fewer than five racks still needs its `--nodes` corrected, if a node moves before the first batch.
+
+**Independent check.** An independent tester replaced all five nodes at new addresses before the first batch, and one of them twice. `health` passed after each join. A restarted gateway, which still had the old `--nodes`, then took a batch.

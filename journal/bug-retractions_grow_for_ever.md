@@ -14,3 +14,6 @@
 
 **Cost.** No format changes. To look up a retraction reads up to 128 packed items, and to make one rewrites four such blocks. A query or a digest at an old version pays that for each later retraction. A catalog with no retractions pays nothing.
 A call that outlasts 16,384 drops is sent again, and may be left in doubt if its answer was lost too.
+
+**Independent check.** An independent tester made 10,997 retractions in random order on a real cluster, and expired half of the versions. Searches at 80 old versions and 600 resent keys agreed with a model, before and after the gateway was restarted. So did a restored back-up.
+A batch was then held in a proxy, its catalog was dropped, and 33,500 more names were made and dropped. When the batch was let through, the catalog did not come back. Memory was not measured, and the limit of 16 million was not reached.

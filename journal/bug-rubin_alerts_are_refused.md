@@ -13,3 +13,5 @@
 **Its test** is `test_a_record_may_be_defined_under_its_full_name_as_rubins_are` in [`test_alerts.py`](../tests/files/test_alerts.py).
 
 **The cost.** None is known.
+
+**Independent check.** An independent tester wrote seven more schemas by the standard's rules. They had full names on enums, on fixed types and inside a map, a short reference to a full name, a namespace that a full name overrides or passes on, and one short name in two namespaces. Each was read with the values that fastavro gives. Rubin's own samples were not tried again.

@@ -11,3 +11,5 @@
 **Test.** `test_a_store_is_served_though_its_first_server_met_a_full_disk`, in `tests/embedded/test_disk.py`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester started `serve` with 13 amounts of free room from 0 to 96 KiB, and killed 30 first starts after 2 to 60 ms. The next start served every time. Two of the kills left a hidden folder of unfinished secrets behind.

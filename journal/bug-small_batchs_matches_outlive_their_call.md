@@ -12,3 +12,5 @@ Matches that take over five seconds are also listed among the queries, and can b
 **Test.** `test_a_small_batchs_matches_end_with_its_call` in `tests/sharing/test_stopping_batches.py` failed before the fix.
 
 **Cost.** Each group's match, and each receipt with matches, has one more timer. What nodes match before a direct visit's commit is not listed.
+
+**Independent check.** An independent tester sent three such batches at once with a timeout of 3 s, beside another user's patient visit to the same catalog. That visit got its 24 pairs after 4 s, and the nodes were idle within the next few. They were also idle soon after the matches of batches of 900 and 5,000 rows had been cancelled.

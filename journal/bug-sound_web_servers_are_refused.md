@@ -13,3 +13,5 @@
 **Its test** is `test_a_sound_server_is_read_from` in [`test_web_manners.py`](../tests/files/test_web_manners.py).
 
 **The cost.** None is known.
+
+**Independent check.** An independent tester served small and large files of Parquet, FITS, CSV and plain text from a server with both habits, with and without a length for a whole file. All gave the right count. A whole file that was cut short, and a file that the server lacked, were refused.

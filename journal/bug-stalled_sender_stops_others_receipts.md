@@ -11,3 +11,6 @@
 **Test.** `one_senders_unread_receipts_hold_up_no_others_and_no_group`, in `crates/cluster/src/gateway/sharing/mod.rs`.
 
 **Cost.** A visit looks its user up in one more map. Each further sender who stalls can hold about 80 MiB, for 30 s.
+
+**Independent check.** An independent tester paused three users' senders in turn, each with 75 to 110 large receipts under way. A fourth user's visits of 50 to 20,000 rows took at most 1.8 s, and the gateway held 1.5 GiB at most when it was looked at.
+A paused sender does keep its share of the gateway's batches. Beside one, 25 of another user's 110 large batches were refused as `overloaded`, and none was when the first sender was killed instead.

@@ -15,3 +15,5 @@ A relay that itself holds over 25 s of the link's data still looks like a paused
 **Test.** Those in [`silence.rs`](../crates/wire/src/silence.rs), with real sockets and a paused clock. The first fails if taking bytes is not counted.
 
 **Cost.** One timer for each connection, and one system call each time that it fires, which is every 2.5 s at a gateway.
+
+**Independent check.** An independent tester slowed the tunnel to 40 kB a second, and left out `--relay-visits`. A search and an ingest of 6 MB ended well, after 137 and 135 s.

@@ -11,3 +11,5 @@
 **Test.** `a_steward_whose_greetings_arrive_but_whose_work_does_not_gives_way` in `crates/cluster/tests/mishaps/ailing.rs` failed before the fix. The two tests after it check that the office does not move needlessly.
 
 **Cost.** If three racks have useless nodes, the office passes once to each gateway, and each change leaves out up to five beats.
+
+**Independent check.** An independent tester gave two gateways of three the same faulty links, and killed a node. The office reached the sound gateway, and all 554 endangered segments had been repaired after 79 s.

@@ -14,3 +14,5 @@ If other files have left no room even for an entry, a lone opening now deletes t
 **Cost.** None.
 
 **What remains.** Collections are ten seconds apart, so batches can be refused for about twenty. Collecting while the store is open adds entries, and so needs the reserve that the store leaves free.
+
+**Independent check.** An independent tester filled a disk of 200 MiB from three catalogs in turn, and kept on sending. The store resumed six times, each within 20 s, and stopped for good only with 185 MB of values stored. A new opening then freed nothing, and the counts added up to the acknowledged rows.

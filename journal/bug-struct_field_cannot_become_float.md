@@ -17,3 +17,5 @@ batches arrive. A further bit says that this was done, so a column that an earli
 **Cost.** Each batch's inner 64-bit integers are gone through once. The ledger's note is for a whole column, so a field
 that has held integers cannot become floats if another field of its struct has held one beyond 2^53. The other way round
 is judged field by field.
+
+**Independent check.** An independent tester tried items of a list, and a field of a structure in a list in a structure. They became floats with the right values, as did 2^53 itself. A larger integer was refused the change whether it came first, second or after the floats, and in a list of lists too.

@@ -12,3 +12,5 @@ The simulation's stuck disk held up only syncs, and the note has none.
 **The test.** `a_leader_hands_over_at_whatever_moment_its_disk_freezes`, in `crates/consensus/src/simulation/leaders.rs`.
 
 **The cost.** None.
+
+**Independent check.** An independent tester stuck the leader's disk, and then its successor's too, in eight rounds on a real cluster. Each stuck up to 0.25 s after a batch, and the next batch came up to 1.5 s later. No batch waited over 0.3 s, and the catalog had the rows of all 64.

@@ -11,3 +11,5 @@
 **Test.** `the_log_segments_of_a_dropped_catalog_are_not_said_to_wait_for_a_flush` in `crates/cluster/tests/mishaps/tail.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester dropped two catalogs with unflushed batches, and made one of them anew. Both metrics were 0 at both gateways 25 s later, and again after the gateways had been restarted.

@@ -11,3 +11,5 @@
 **Test.** `test_astropy_gets_every_digit_of_a_time_of_day`, in `tests/test_whole_values.py`. It fails on 5727d02d.
 
 **Cost.** None.
+
+**Independent check.** An independent tester tried nulls, lists and lists of a fixed size, which kept every digit. **One small hole was found.** Inside a structure, such a time was silently cut to microseconds, as it is by 5727d02d.

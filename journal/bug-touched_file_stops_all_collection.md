@@ -11,3 +11,5 @@
 **Test.** `a_pack_that_is_touched_during_a_reading_is_not_taken_for_damaged`, in `store/tests/store/damage.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester touched every file of a store, its ledger and locks too, every 0.4 s for 12 s beside matches and batches. Three matches were `Unavailable` meanwhile, and the others gave the right count. After 1,627 batches the store had all their rows in 548 files, so it had gone on collecting.
