@@ -544,6 +544,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A column's name from Python was cut at a NUL](bug-name_from_python_is_cut_at_a_nul.md)
+- [`to_astropy` cut a time of day inside a structure to microseconds](bug-time_in_a_structure_loses_nanoseconds.md)
+- [A resend stayed in doubt for ever once its catalog had been loaded anew](bug-resend_after_a_drop_is_in_doubt_for_ever.md)
+- [Another part's success hid a DuckDB stream that had been used up](bug-other_part_hides_a_used_up_duckdb_stream.md)
 - [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
 - [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
 - [A child that was forked during the first `skyweave.match` hung](bug-child_forked_in_the_first_match_hangs.md)

@@ -137,6 +137,12 @@ def test_a_missing_file_is_named(refusal, tmp_path):
     assert "nowhere.parquet" in refusal(tmp_path / "nowhere.parquet")
 
 
+@pytest.mark.parametrize(("column", "value"), [("mag\0_error", 3), ("fit", [{"a\0b": 3}])])
+def test_a_name_from_python_is_not_cut_at_a_nul(sky, name, column, value):
+    with pytest.raises(InvalidInput, match="NUL character"):
+        sky.ingest(name, GOOD[:1].append_column(column, [[value]]))
+
+
 @pytest.mark.parametrize(("column", "value"), [("flux\0\0", 3), ("candidate", [{"flux\0": 3}])])
 def test_a_name_with_a_nul_is_refused(sky, name, tmp_path, column, value):
     pq.write_table(GOOD[:1].append_column(column, [[value]]), path := tmp_path / "visit.parquet")

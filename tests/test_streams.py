@@ -373,11 +373,49 @@ def test_a_new_relation_cannot_pass_what_a_failed_call_has_left_for_its_batch(sk
     assert sky.ingest(name, relation(STARS.to_reader()), key=name).rows == len(STARS)
 
 
+def test_the_streams_of_other_parts_and_catalogs_neither_hide_a_failure_nor_share_it(sky, name):
+    def send(stream, catalog, index):
+        return sky.ingest(catalog, duckdb.connect().from_arrow(stream), key="dr1", part=(index, 2))
+
+    with pytest.raises(skyweave.InvalidInput, match="99"):
+        send(STARS.set_column(2, "dec", [[99.0] * len(STARS)]).to_reader(), name, 0)
+    for catalog, index in (name, 1), (f"{name}_other", 0):
+        assert send(STARS.to_reader(), catalog, index).rows == len(STARS)
+    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
+        send(STARS[:0].to_reader(), name, 0)
+
+
+def test_a_part_is_not_refused_because_another_is_being_read(sky, name):
+    def send(batches, index):
+        stream = pa.RecordBatchReader.from_batches(STARS.schema, batches)
+        return sky.ingest(name, duckdb.connect().from_arrow(stream), key=name, part=(index, 2))
+
+    def read_meanwhile(*given):
+        for batch in from_its_start(*given):
+            patch.undo()
+            send([SECOND], 1)
+            yield batch
+
+    from_its_start = _rereading._from_its_start
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_rereading, "_from_its_start", read_meanwhile)
+        send([FIRST], 0)
+    assert sky.search(name).count() == len(STARS)
+
+
+def test_a_relation_whose_submitted_batch_fails_later_is_not_stored_empty(sky, name):
+    bad = STARS.set_column(2, "dec", [[99.0] * len(STARS)])
+    assert sky.submit(name, duckdb.connect().from_arrow(bad.to_reader()), key="a").exception()
+    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
+        sky.ingest(name, duckdb.connect().from_arrow(bad[:0].to_reader()), key="a")
+
+
 def test_nor_can_one_over_a_stream_that_was_left_half_way(sky, name):
     def relation(*batches):
         return duckdb.connect().from_arrow(pa.RecordBatchReader.from_batches(STARS.schema, batches))
 
-    with _rereading.stream_of_relation("table", relation(FIRST, SECOND), name) as broken_off:
+    batch = _rereading.BatchName(name, name, None)
+    with _rereading.stream_of_relation("table", relation(FIRST, SECOND), batch) as broken_off:
         broken_off.read_next_batch()
     with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
         sky.ingest(name, relation(SECOND), key=name)

@@ -94,6 +94,14 @@ def test_astropy_gets_every_digit_of_a_time_of_day(sky):
     assert table["clock"].tolist() == ["02:57:46.666569612"]
 
 
+def test_and_of_one_inside_a_structure_or_a_map(sky):
+    clock, text = pa.time64("ns"), "00:00:00.123456789"
+    kind = pa.struct({"at": clock, "all": pa.list_(clock, 1), "by": pa.map_(pa.int8(), clock)})
+    seen = pa.array([{"at": 123456789, "all": [123456789], "by": [(1, 123456789)]}, None], kind)
+    table = sky.sql("SELECT seen FROM t", tables={"t": {"seen": seen}}).to_astropy()
+    assert table["seen"][0] == {"at": text, "all": [text], "by": [(1, text)]}
+
+
 @pytest.mark.parametrize("zone", [None, "America/Santiago"])
 @pytest.mark.parametrize("unit", ["s", "us"])
 def test_a_time_is_compared_with_a_constant_of_any_year_and_any_digits(sky, unit, zone):

@@ -80,12 +80,7 @@ def _filled(values: pa.ChunkedArray) -> tuple[numpy.ndarray, numpy.ndarray]:
         import numpy as np
 
         return np.fromiter(_objects(values), object, len(values)), is_null
-    if values.type == pa.time64("ns"):
-        import pyarrow.compute as pc
-
-        # Python's times of day end at microseconds, and text keeps every digit.
-        if pc.max(pc.nanosecond(values)).as_py():
-            values = values.cast(pa.string())
+    values = _with_fine_times_as_text(values)
     if pa.types.is_string(values.type):
         return values.fill_null("").to_numpy().astype(str), is_null
     if pa.types.is_integer(values.type) or pa.types.is_boolean(values.type):
@@ -99,7 +94,7 @@ def _objects(values: pa.ChunkedArray) -> Iterator[Any]:
     import pyarrow.compute as pc
 
     if not (pa.types.is_list(values.type) or pa.types.is_large_list(values.type)):
-        yield from values.to_pylist()
+        yield from _with_fine_times_as_text(values).to_pylist()
         return
     items, is_null = _filled(pc.list_flatten(values))
     if is_null.any():
@@ -108,3 +103,26 @@ def _objects(values: pa.ChunkedArray) -> Iterator[Any]:
     for length in pc.list_value_length(values).to_pylist():
         yield None if length is None else items[start : start + length]
         start += length or 0
+
+
+def _with_fine_times_as_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Python's times of day end at microseconds, and text keeps every digit."""
+    if "time64[ns]" not in str(values.type):
+        return values
+    return values.cast(_type_for_every_digit(values.combine_chunks()))
+
+
+def _type_for_every_digit(values: pa.Array) -> pa.DataType:
+    import pyarrow.compute as pc
+
+    kind = values.type
+    if kind == pa.time64("ns"):
+        return pa.string() if pc.max(pc.nanosecond(values)).as_py() else kind
+    if pa.types.is_struct(kind):
+        members = zip(kind, values.flatten(), strict=True)
+        return pa.struct(field.with_type(_type_for_every_digit(own)) for field, own in members)
+    if pa.types.is_map(kind):
+        return pa.map_(_type_for_every_digit(values.keys), _type_for_every_digit(values.items))
+    if pa.types.is_nested(kind):
+        return pa.list_(_type_for_every_digit(values.flatten()))
+    return kind

@@ -4,15 +4,16 @@ A plain stream is refused the second time. A query of DuckDB or Polars may right
 it may also hide a stream, and neither library then says that rows are missing. Its plan shows
 whether it could. If so, each later reading must give the same rows as the first.
 
-A new query does not show which stream it reads. But one that follows a failed call under the same
-key must have the row that the failed one began with.
+A new query does not show which stream it reads. But one that follows a failed call for the same
+batch must have the row that the failed one began with.
 """
 
 import json
 import weakref
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -24,14 +25,24 @@ _begun: weakref.WeakSet[object] = weakref.WeakSet()
 _first_digests: dict[int, int | None] = {}
 """What the first reading of each such query gave, by the query's id. None if it did not finish."""
 
-_taken: dict[tuple[str, ...], int | None] = {}
-"""The keys and columns of such queries whose ingest has taken rows and not succeeded. Each has the
-hash of its first row, or None if all its rows were taken."""
+_taken: OrderedDict[int, int | None] = OrderedDict()
+"""The latest batches that have taken rows from such a query, by a hash of their name and columns.
+Each has the hash of its first row, or None if it took them all."""
+
+_MOST_TAKEN = 100_000
 
 _MAKING_NO_ROWS = frozenset(
     ["FILTER", "PROJECTION", "ORDER_BY", "TOP_N", "LIMIT", "STREAMING_LIMIT"]
 )
 """Steps of DuckDB that give no rows from a used stream. A count or a join may give some."""
+
+
+class BatchName(NamedTuple):
+    """What a retry of a batch has in common with the call that failed."""
+
+    catalog: str
+    key: str
+    part: tuple[int, int] | None
 
 
 def begin(argument: str, table: object) -> None:
@@ -85,7 +96,9 @@ def collected(argument: str, frame: Any) -> Any:
     return rows
 
 
-def stream_of_relation(argument: str, relation: Any, key: str | None) -> pa.RecordBatchReader:
+def stream_of_relation(
+    argument: str, relation: Any, batch: BatchName | None
+) -> pa.RecordBatchReader:
     """The rows of a relation of DuckDB. If they are not those of its first reading, it fails."""
     # An earlier reading that was left unfinished may still hold the connection, and so the plan.
     is_unfinished = _first_digests.get(id(relation), 0) is None
@@ -95,34 +108,32 @@ def stream_of_relation(argument: str, relation: Any, key: str | None) -> pa.Reco
     reading = _Reading(argument, relation)
     rows = pa.RecordBatchReader.from_stream(relation)
     batches = watched(rows, reading)
-    if key is not None and watched is _digested:
-        batches = _from_its_start(argument, batches, (key, *rows.schema.names))
+    if batch is not None and watched is _digested:
+        batches = _from_its_start(argument, batches, hash((batch, *rows.schema.names)))
     return pa.RecordBatchReader.from_batches(rows.schema, batches)
 
 
 def _from_its_start(
-    argument: str, batches: Iterator[pa.RecordBatch], name: tuple[str, ...]
+    argument: str, batches: Iterator[pa.RecordBatch], name: int
 ) -> Iterator[pa.RecordBatch]:
-    """The same `batches`, which fail at their end if they are what a failed call has left."""
+    """The same `batches`, which fail at their end if they are what an earlier call has left."""
     is_lacking, first_row = name in _taken, _taken.get(name)
     for batch in filter(len, batches):
-        if is_lacking:
-            is_lacking = first_row is not None and first_row not in _hashes(batch)
-        elif name not in _taken:
-            [_taken[name]] = _hashes(batch.slice(0, 1))
+        if first_row is None:
+            [first_row], is_lacking = _hashes(batch.slice(0, 1)), False
+            _taken[name] = first_row
+        elif is_lacking:
+            is_lacking = first_row not in _hashes(batch)
         yield batch
     if is_lacking:
         raise InvalidInput(
-            f"{argument} lacks rows that a failed call with this key has taken from its stream; "
+            f"{argument} lacks rows that an earlier call with this key has taken from its stream; "
             "make it from a new stream or, if it is meant to differ, pass it as a table"
         )
-    if name in _taken:
+    if first_row is not None:
         _taken[name] = None
-
-
-def note_stored(key: str, schema: pa.Schema) -> None:
-    """Forgets the failed calls with this `key`."""
-    _taken.pop((key, *schema.names), None)
+    if len(_taken) > _MOST_TAKEN:
+        _taken.popitem(last=False)
 
 
 def _hashes(batch: pa.RecordBatch) -> list[int]:

@@ -75,14 +75,14 @@ def sending(
     *,
     purpose: Literal["ingest", "match", "sql"] = "ingest",
     skip_invalid: object = False,
-    key: str | None = None,
+    batch_name: _rereading.BatchName | None = None,
     later: Iterable[object] = (),
 ) -> Iterator[tuple[_native.Table, int]]:
     """`table` for one call, and how many of its rows were skipped.
 
     `known_names` gives those of the catalog that it will join.
-    `key` is the one that the caller gave its batch. `later` are the tables that the same call sends
-    after this one.
+    `batch_name` is set if the caller gave its batch a key. `later` are the tables that the same call
+    sends after this one.
     """
     skips = _arguments.flag("skip_invalid", skip_invalid)
 
@@ -108,9 +108,13 @@ def sending(
     if (names.hdu or names.as_text) and purpose != "sql":
         raise InvalidInput(f"hdu and as_text are for files, and {argument} is none; leave them out")
     try:
-        convert = partial(_to_arrow, argument, names=names, known_names=known_names, key=key)
+        convert = partial(
+            _to_arrow, argument, names=names, known_names=known_names, batch=batch_name
+        )
         rows = _unused.converted(table, convert) if purpose == "match" else convert(table)
         _check_positions_are_not_renamed(argument, rows.schema, names, known_names)
+        if purpose == "ingest":
+            _check_names_are_whole(rows.schema)
         rows = _without_categories_of_extensions(rows)
         if _is_from_duckdb(table) and any(map(_is_from_duckdb, later)):
             rows = _read_all(argument, rows)
@@ -146,8 +150,6 @@ def sending(
         elif names.frame is not None:
             native = native.in_degrees(names.completed_by(known_names()))
         yield skipping(native)
-        if key is not None and _is_from_duckdb(table):
-            _rereading.note_stored(key, schema)
     except Error as error:
         if feeder is None:
             raise
@@ -157,7 +159,7 @@ def sending(
                 feeder.let_go(call.seconds_left())
             raise
         if isinstance(failure, Error) or not isinstance(failure, Exception):
-            with _batch.before_sending(key):
+            with _batch.before_sending(batch_name.key if batch_name else None):
                 raise failure from None
         raise _stream_failed(argument, failure) from failure
     finally:
@@ -185,7 +187,11 @@ def _read_all(argument: str, stream: pa.RecordBatchReader) -> pa.Table:
 
 
 def _to_arrow(
-    argument: str, table: Any, names: Names, known_names: Callable[[], Names], key: str | None
+    argument: str,
+    table: Any,
+    names: Names,
+    known_names: Callable[[], Names],
+    batch: _rereading.BatchName | None,
 ) -> pa.Table | pa.RecordBatchReader:
     if isinstance(table, pa.Table | pa.RecordBatchReader):
         return table
@@ -207,7 +213,7 @@ def _to_arrow(
     if is_instance(table, "polars", "LazyFrame"):
         return _from_polars(_rereading.collected(argument, table))
     if _is_from_duckdb(table):
-        return _rereading.stream_of_relation(argument, table, key)
+        return _rereading.stream_of_relation(argument, table, batch)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
         return _datasets.stream_of_dataset(table)
     if is_instance(table, "pyarrow.dataset", "Scanner"):
@@ -231,6 +237,16 @@ def _to_arrow(
         "give a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, "
         "a SkyCoord, or the path or s3:// address of some files",
     )
+
+
+def _check_names_are_whole(fields: Iterable[pa.Field]) -> None:
+    """Arrow's C interface would end a name at its first NUL, which loses nothing only if it pads."""
+    for field in fields:
+        if "\0" in field.name.rstrip("\0"):
+            raise InvalidInput(
+                f"column {field.name!r:.80} has a NUL character in its name; rename it"
+            )
+        _check_names_are_whole(map(field.type.field, range(field.type.num_fields)))
 
 
 def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str]) -> None:

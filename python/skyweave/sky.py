@@ -19,6 +19,7 @@ from skyweave._follower import Follower
 from skyweave._objects import Objects
 from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
+from skyweave._rereading import BatchName
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
@@ -270,9 +271,16 @@ class Sky:
         ):
             with _batch.before_sending(key):
                 known_names = partial(self._names_in, catalog, call)
+                name = None if key is None else BatchName(catalog, key, part)
                 rows, skipped = stack.enter_context(
                     sending(
-                        "table", table, names, call, known_names, key=key, skip_invalid=skip_invalid
+                        "table",
+                        table,
+                        names,
+                        call,
+                        known_names,
+                        batch_name=name,
+                        skip_invalid=skip_invalid,
                     )
                 )
             batch = _native.Outgoing(

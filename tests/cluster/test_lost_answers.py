@@ -321,6 +321,21 @@ def test_a_resend_is_not_found_only_if_the_call_in_doubt_stores_nothing(site, sc
     assert site.vera.search(scene.catalog).count() == (1 if holds else 2)
 
 
+def test_a_resend_is_told_that_a_reloaded_catalog_lacks_what_it_replaces(site, scene):
+    send = partial(scene.ada.ingest, scene.catalog, rows(2), key="second", replaces="first")
+    ended = []
+    scene.ambush.set("second", lambda: eventually(lambda: ended), holds=False)
+    with pytest.raises(OutcomeUnknown):
+        send(timeout=8)
+    ended.append(True)
+    eventually(scene.ambush.sprung.is_set)
+    scene.drop()
+    site.vera.ingest(scene.catalog, rows(3))
+    site.vera.share(scene.catalog, "ada", write=True)
+    with pytest.raises(NotFound, match="no batch 'first'"):
+        send()
+
+
 def test_a_batch_beside_a_drop_stays_in_doubt_if_its_record_is_forgotten(tmp_path):
     admin_token(secrets := tmp_path / "secrets")
     skyweave.open(tmp_path / "store").close()

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{cast, unary};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::compute::kernels::cmp::eq;
+use arrow::compute::{cast, nullif, unary};
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
@@ -121,6 +122,7 @@ pub(crate) fn without_signs(Input { table, names }: &Input) -> Option<Table> {
         Some(degrees) if *field.name() == dec => {
             Ok(Arc::new(unary::<Float64Type, _, Float64Type>(degrees, f64::abs)) as ArrayRef)
         }
+        _ if field.name() == "DE-" => nullif(values, &eq(values, &StringArray::new_scalar("-"))?),
         _ => Ok(values.clone()),
     };
     is_parsed.then(|| converted(table.clone(), schema, unsigned))

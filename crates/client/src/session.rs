@@ -280,7 +280,15 @@ impl Session {
         let earlier = self.keys_in_doubt.lock().get(&name_of(ingest)).cloned();
         for doubt in earlier.filter(|_| !ingest.must_be_new).unwrap_or_default() {
             let news = match self.settle(&doubt, Some(ingest), time_left).await {
-                Ok(CallOutcome::Committed(version)) => format!("stored it at version {version}"),
+                Ok(CallOutcome::Committed(version)) => {
+                    // If that catalog has been dropped, the refusal is true of what has its name now.
+                    let ask = |at: GatewayPeer| at.far.clone().recipient(ingest.catalog.clone(), 0);
+                    let now = self.insist(time_left, ask).await;
+                    if now.is_ok_and(|now| now.is_none_or(|catalog| catalog.created > version)) {
+                        continue;
+                    }
+                    format!("stored it at version {version}")
+                }
                 _ if doubt.is_clear() => continue,
                 _ => "may have stored it".into(),
             };

@@ -10,6 +10,8 @@ use skyweave_ledger::{Layout, Version};
 pub struct Recipient {
     /// The version that this is of.
     pub version: Version,
+    /// The first version that has it.
+    pub created: Version,
     /// Its columns.
     pub layout: Arc<Layout>,
     /// The keys of its latest batches that are not retracted, newest first. A caller who may not read

@@ -32,5 +32,5 @@ pub(in crate::gateway) fn as_recipient(
     let latest = catalog.unfiled_records().rev();
     let shown = latest.filter(|record| !catalog.retracted.contains_key(&record.batch.version));
     let latest_keys = shown.take(most_keys.into()).map(|record| record.key.to_string()).collect();
-    Recipient { version, layout: catalog.layout.clone(), latest_keys }
+    Recipient { version, created: catalog.created, layout: catalog.layout.clone(), latest_keys }
 }
