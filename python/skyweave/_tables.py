@@ -81,8 +81,8 @@ def sending(
     """`table` for one call, and how many of its rows were skipped.
 
     `known_names` gives those of the catalog that it will join.
-    `batch_name` is set if the caller gave its batch a key. `later` are the tables that the same call
-    sends after this one.
+    `batch_name` is set if the caller gave its batch a key. `later` are the tables that the same
+    call sends after this one.
     """
     skips = _arguments.flag("skip_invalid", skip_invalid)
 
@@ -240,7 +240,7 @@ def _to_arrow(
 
 
 def _check_names_are_whole(fields: Iterable[pa.Field]) -> None:
-    """Arrow's C interface would end a name at its first NUL, which loses nothing only if it pads."""
+    """Arrow's C interface ends a name at its first NUL, which is harmless only if that pads it."""
     for field in fields:
         if "\0" in field.name.rstrip("\0"):
             raise InvalidInput(
