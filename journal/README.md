@@ -544,6 +544,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 ### Fixed or looked into, and not yet checked independently
 
+- [One result was refused as two tables of a call](bug-one_result_as_two_tables_is_refused.md)
 - [A column's name from Python was cut at a NUL](bug-name_from_python_is_cut_at_a_nul.md)
 - [`to_astropy` cut a time of day inside a structure to microseconds](bug-time_in_a_structure_loses_nanoseconds.md)
 - [A resend stayed in doubt for ever once its catalog had been loaded anew](bug-resend_after_a_drop_is_in_doubt_for_ever.md)

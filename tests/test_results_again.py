@@ -127,6 +127,12 @@ def test_a_statement_that_is_saved_before_it_is_read_keeps_to_the_saved_rows(sky
         assert "ORDER BY -" not in text or read[0] == other.to_arrow()[0]
 
 
+def test_a_result_that_is_two_tables_of_one_call_has_the_same_rows_in_both(sky, wide):
+    places = sky.sql(f"SELECT id, row_number() OVER (ORDER BY id % 2) AS place FROM {wide}")
+    both = sky.sql("SELECT id FROM a JOIN b USING (id, place)", tables={"a": places, "b": places})
+    assert both.count() == len(WIDE)
+
+
 def test_a_reading_that_is_broken_off_is_not_taken_for_the_whole(sky, wide):
     result = sky.sql(f"SELECT id FROM {wide} LIMIT 50000")
     assert len(result.head()) == 5 and len(result.to_arrow()) == 50_000

@@ -107,6 +107,8 @@ def sending(
         return
     if (names.hdu or names.as_text) and purpose != "sql":
         raise InvalidInput(f"hdu and as_text are for files, and {argument} is none; leave them out")
+    if isinstance(table, Result) and any(other is table for other in later):
+        table._decide(call.seconds_left())
     try:
         convert = partial(
             _to_arrow, argument, names=names, known_names=known_names, batch=batch_name

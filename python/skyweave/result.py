@@ -232,6 +232,12 @@ class Result:
             note += f" It is partial: {100 * share:.3g}% of the sky is missing."
         return _html.card(f"Result of {self._label}", note, _html.columns(self.schema))
 
+    def _decide(self, timeout: float | None) -> None:
+        """Has it choose among its right answers, which two readings at once would not do alike."""
+        if self._answer.is_undecided():
+            for _ in self.batches(timeout=timeout):
+                pass
+
     def _call(self, timeout: float | None) -> Call:
         seconds = self._timeout if timeout is None else _arguments.timeout_seconds(timeout)
         return Call(self._label, seconds, self._progress)

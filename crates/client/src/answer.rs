@@ -212,6 +212,11 @@ impl Answer {
         &self.missing
     }
 
+    /// Whether it has several right answers, and no whole reading has chosen one yet.
+    pub fn is_undecided(&self) -> bool {
+        self.held.awaits_first_reading()
+    }
+
     /// Counts the rows, without building or sending them.
     pub fn count(&self, mut call: Call) -> Result<u64> {
         self.held.count().map_or_else(|| Ok(self.whole(Want::Count, &mut call)?.rows), Ok)

@@ -13,9 +13,9 @@ use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Amendment, Association, Beat, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry,
-    Fingerprint, Fit, Footprint, Group, Holder, Holders, Layout, Ledger, Match, Member, Move,
+    Fingerprint, Fit, Footprint, Group, Holder, Holders, Layout, Ledger, Look, Match, Member, Move,
     NodeId, OwnerId, Part, Position, Replacement, Seen, Segment, Spots, State, Status, Target,
-    Version, Versions, columns_changed, group_is_divided, objects_changed,
+    Version, Versions, columns_changed, group_is_divided, objects_changed, rows_came_meanwhile,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -792,4 +792,24 @@ async fn an_entry_that_no_follower_could_read_is_not_appended() {
     Arc::make_mut(layout).schema = Schema::new(vec![Field::new("deep", deep, true)]).into();
     assert!(ledger.propose(&Entry::Commit(commit)).await.is_err());
     assert_eq!(ledger.latest().await.unwrap().position, Position(0));
+}
+
+#[tokio::test]
+async fn a_batch_is_void_if_one_that_its_look_missed_shares_a_row_even_after_a_checkpoint() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Ledger::new(Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap()));
+    let batch = |key, version, hashes: [u64; 2]| {
+        let look = Some(Arc::new(Look::new(Version(version), hashes.into())));
+        Entry::Commit(Commit { look, ..Cluster::new().staged(key) }).with_looks()
+    };
+    let ledger = open();
+    let nodes = (0..5).map(|node| member(node, node));
+    ledger.propose(&Entry::Join(nodes.collect())).await.unwrap();
+    let (_, state) = ledger.propose(&batch("a", 0, [1, 2])).await.unwrap();
+    ledger.fold(Checkpoint::of(&state).unwrap()).await.unwrap();
+    drop(ledger);
+    let mut cluster = Cluster(open().latest().await.unwrap());
+    assert_eq!(cluster.apply(batch("b", 0, [2, 3])), Err(rows_came_meanwhile("stars")));
+    assert_eq!(cluster.apply(batch("c", 0, [4, 5])), Ok(Version(2)));
+    assert_eq!(cluster.apply(batch("b", 1, [2, 3])), Ok(Version(3)));
 }

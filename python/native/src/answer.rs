@@ -32,6 +32,10 @@ impl Answer {
         self.0.missing().iter().map(|keys| (keys.start, keys.end)).collect()
     }
 
+    fn is_undecided(&self) -> bool {
+        self.0.is_undecided()
+    }
+
     fn count(&self, python: Python<'_>, waiter: Waiter) -> PyResult<u64> {
         waiter.wait(python, || self.0.count(waiter.call()))
     }

@@ -72,6 +72,10 @@ impl Held {
         self.0.as_ref()?.get()
     }
 
+    pub(super) fn awaits_first_reading(&self) -> bool {
+        self.0.is_some() && self.first().is_none()
+    }
+
     pub(super) fn rows(&self) -> Option<&Table> {
         self.first()?.rows.as_ref()
     }
