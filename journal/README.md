@@ -58,7 +58,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
 - [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
 - [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
-- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
 - [astropy took a TAP answer that had failed for the whole table](bug-astropy_reads_a_failed_tap_answer_as_whole.md)
 - [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
@@ -79,7 +78,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The budget of memory overlooked a container's limit, and back-ups that began together](bug-budget_overlooks_containers_and_back_ups.md)
 - [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
 - [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
-- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
 - [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
 - [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
 - [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
@@ -88,7 +86,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
 - [128 INTERSECTs of VALUES spun a core until the timeout](bug-chain_of_values_never_ends.md)
 - [After the `margin` setting was changed, each row of a catalog was copied into dozens of cells](bug-changed_margin_multiplies_rows.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
 - [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
 - [`cluster up` on a copy of a folder handed out the original](bug-cluster_up_on_a_copy_gives_the_original.md)
@@ -100,6 +97,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`skyweave ingest` wrote no table after one that failed](bug-command_drops_tables_after_a_failed_one.md)
 - [`skyweave ingest --objects` needed the right to read](bug-command_needs_read_right_for_objects.md)
 - [A command that waited for a pipe ignored its timeout](bug-command_waits_for_a_pipe_past_its_timeout.md)
+- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A CSV whose header started with `#` lost its first row](bug-commented_header_loses_a_row.md)
 - [Radians in a comment were ignored](bug-commented_radians_are_ignored.md)
 - [A column of text such as 20210101 could not be compared with a date](bug-compact_dates_in_text_refused.md)
@@ -223,7 +221,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sender who may not read could not send an astropy table with units](bug-ingest_token_denied_astropy_table.md)
 - [IPAC without types changed ids](bug-ipac_without_types_changes_ids.md)
 - [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
-- [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
 - [A join with many null keys was refused for memory](bug-join_with_many_null_keys_is_refused.md)
 - [A join on distance was refused as too much for a single row when one row had many partners](bug-join_with_many_partners_refused.md)
 - [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
@@ -254,6 +251,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A line of totals was read as a row](bug-line_of_totals_is_a_row.md)
 - [A file that links led to was read once for each of its names](bug-links_repeat_rows.md)
 - [Lists of catalogs that nobody read could fill a gateway](bug-listing_catalogs_kills_gateway.md)
+- [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
 - [A load could not finish if a batch created its catalog with another margin at the same moment](bug-load_stranded_by_a_different_margin.md)
 - [Unfinished loads, and the records of empty batches, could fill every gateway for good](bug-loads_and_keys_fill_every_gateway.md)
 - [A lone batch waited beside busy gateways](bug-lone_batch_waits_beside_busy_gateways.md)
@@ -390,6 +388,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
 - [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
 - [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
+- [A refused relation of DuckDB could keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [A refused batch whose future nobody read left no trace](bug-refused_submit_is_lost_without_a_word.md)
 - [A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again](bug-relation_over_a_stream_is_sent_empty.md)
 - [Replacing a batch gave other ids to unrelated groups](bug-replaced_batch_renumbers_unrelated_groups.md)
@@ -419,6 +418,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A first row of words became the header if one of them was a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
 - [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
 - [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
+- [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
 - [A save waited a whole minute for one node whose disk stood still](bug-save_waits_for_one_stuck_disk.md)
 - [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
 - [Large saves timed out while some nodes could reach the gateways, but not the other nodes](bug-saves_fail_when_nodes_cannot_reach_each_other.md)
@@ -459,6 +459,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A sort key was refused if a part of it was a group's key with a subquery](bug-sort_beside_group_key_with_subquery.md)
 - [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [One user's sorts and windows, which cannot pause, held up everybody's statements on a gateway](bug-sort_holds_up_other_users.md)
+- [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
 - [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
 - [SQL ignored the unit of a radius](bug-sql_radius_ignores_its_columns_unit.md)
@@ -470,7 +471,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
 - [Stated hours were ignored](bug-stated_hours_are_ignored.md)
 - [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
-- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
 - [A steward that was cut off from the last copies of some segments stayed in office](bug-steward_cut_from_half_stays.md)
 - [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
@@ -571,7 +571,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
 - [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
-- [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
 - [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
 - [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
@@ -606,7 +605,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
-- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
@@ -654,7 +652,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
 - [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
-- [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [The Back button undid a sign-out from the console](bug-back_button_undoes_a_sign_out.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
 - [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
@@ -662,198 +659,110 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A batch spoiled the store's hard-linked snapshots](bug-batch_spoils_a_hard_linked_snapshot.md)
 - [Booleans that an older astropy wrote became nulls](bug-booleans_as_bytes_become_nulls.md)
 - [Calls waited on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
-- [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
 - [A nearest match could have gained rows beyond the nearest](bug-chosen_neighbour_gains_farther_rows.md)
 - [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
-- [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
 - [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
 - [`cluster up` deleted a cluster that had taken batches](bug-cluster_up_discards_a_cluster_with_rows.md)
 - [A colleague's query took the ledger from a store's owner](bug-colleagues_query_takes_the_ledger.md)
-- [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
-- [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
-- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A pledge made an old disk count as sound](bug-confirmed_loss_with_an_old_disk_never_starts.md)
-- [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [A copy of a cluster's folder could start members for the original](bug-copy_starts_members_for_the_original.md)
 - [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
-- [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Two kinds of CSV with no text in their ids were refused](bug-csv_ids_that_are_empty.md)
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](bug-cut_off_steward_stays_after_another_gave_way.md)
 - [A deposed leader kept a backlog that could never be committed](bug-deposed_leader_keeps_a_backlog.md)
 - [`cluster down` left a moved cluster running](bug-down_leaves_a_moved_cluster_running.md)
 - [A drop never succeeded while loads kept beginning](bug-drop_starves_beside_loads_in_parts.md)
-- [An embedded batch was refused beside a drop](bug-embedded_batch_fails_beside_a_drop.md)
 - [A sound stream was refused when another batch declared the epochs](bug-embedded_stream_fails_beside_a_first_epoch.md)
-- [A served store could not mend two kinds of damage to its ledger](bug-emptied_ledger_is_not_mended.md)
 - [The HATS export of an empty catalog was refused](bug-empty_hats_export_is_refused.md)
 - [An empty catalog of SExtractor's stopped its folder](bug-empty_sextractor_catalog_stops_its_folder.md)
 - [An error took a unit that a remark meant for another column](bug-error_takes_the_first_unit_of_a_list.md)
-- [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
-- [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
 - [An export forgot the declared columns](bug-export_forgets_the_declared_columns.md)
 - [An export's mark outlived a statement](bug-exports_mark_outlives_a_statement.md)
 - [A mending that failed stopped the back-up that would have saved the store](bug-failed_mending_stops_the_rescuing_back_up.md)
 - [A failed restore multiplied the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
 - [A restore with swapped paths turned the place into a store](bug-failed_restore_makes_the_place_a_store.md)
-- [Two messages blamed the wrong thing for a failing disk](bug-failing_disk_is_blamed_on_the_caller.md)
 - [A far date beside a time, and a time with no seconds, were refused](bug-far_date_beside_a_time_is_refused.md)
 - [A far date could not be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
-- [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
-- [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
-- [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
 - [Some comparisons still took a VOTable's times for text](bug-first_time_of_a_votable_is_compared_as_text.md)
 - [A follower was advised to skip a batch](bug-follower_is_advised_to_skip_a_batch.md)
-- [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
-- [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
 - [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
 - [A full store was not freed by retracting its batches](bug-full_store_is_not_freed_by_retracting.md)
 - [One gateway's stuck disk stopped the collection of garbage on every node](bug-gateways_stuck_disk_stops_all_collection.md)
 - [Small batches that fitted their quota were denied if they were sent at once](bug-grouped_batches_that_fit_are_denied.md)
-- [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
 - [A folder that had gained a file was stored twice](bug-grown_folder_is_stored_twice.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](bug-idle_senders_refusal_becomes_outcome_unknown.md)
 - [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
-- [A file without a key was told that nothing was added, though it had committed](bug-keyless_file_is_told_nothing_was_added.md)
-- [Killed processes left drafts in a store for good](bug-killed_openings_leave_drafts.md)
-- [A killed `cluster up` left a process that `down` did not stop](bug-killed_up_leaves_an_unknown_process.md)
-- [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
 - [A late attempt at a join undid a later drain](bug-late_join_undoes_a_confirmed_drain.md)
 - [A later CSV lost the words of a column of text](bug-later_csv_loses_words_of_a_text_column.md)
 - [A later CSV with the name 1.10 was refused](bug-later_csv_with_name_1_10_is_refused.md)
 - [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
-- [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
 - [A linked copy still ruined an original that had been renamed](bug-linked_copy_still_ruins_a_renamed_store.md)
-- [A load that began before epochs were declared was not checked for null epochs](bug-load_is_not_checked_for_null_epochs.md)
-- [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
 - [A local cluster whose nodes all had new disks never came up](bug-local_cluster_with_new_disks_never_comes_up.md)
-- [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
 - [The console's map by cell counted retracted rows](bug-map_by_cell_counts_retracted_rows.md)
 - [What a batch was charged, what it counted for and what its retraction freed all differed](bug-margins_of_small_batches_pass_the_quota.md)
 - [A column that was converted from hours was still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
-- [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
 - [A member that answered could become overdue](bug-member_is_overdue_though_it_answers.md)
 - [A member's log grew for as long as nobody made a checkpoint](bug-members_log_grows_while_nobody_folds.md)
 - [A mended ledger could never finish a checkpoint](bug-mended_ledger_never_folds_again.md)
-- [A visit whose attempt took most of a turn was never stored](bug-middling_visit_never_wins_its_turn.md)
-- [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)
-- [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)
 - [A column of names accounted for VizieR's frame](bug-name_accounts_for_a_frame.md)
 - [The root of a negative variance paired a row with its neighbours only](bug-negative_variance_loses_far_pairs.md)
-- [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
-- [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
-- [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
-- [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
 - [A batch's new objects can be read one version before the batch](bug-objects_come_a_version_early.md)
-- [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [The old machine of a moved node took its name back](bug-old_copy_of_a_moved_node_takes_over.md)
 - [An old pack that had another's bytes was signed as sound](bug-old_pack_with_anothers_bytes_is_signed.md)
 - [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
 - [One comma between semicolons refused a whole catalog](bug-one_comma_refuses_a_whole_catalog.md)
 - [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
-- [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
-- [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
-- [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A store that was opened on a full disk later wrote into its snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md)
 - [The owner's first opening locked a store's group out](bug-owners_read_locks_the_group_out.md)
 - [A parameter in `ORDER BY` was taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
 - [A join whose radius is a column gave no partial answer](bug-partial_join_with_a_radius_from_a_column_is_refused.md)
-- [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
-- [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
-- [The partitions of a result had other rows than it had given](bug-partitions_of_a_result_have_other_rows.md)
-- [Pickling the receipt of a stored batch raised `Denied` or `NotFound`](bug-pickling_a_receipt_raises.md)
 - [A pile of rows costs the square of their number, but is bounded](bug-piles_cost_the_square_of_their_rows.md)
 - [A place whose newest back-up had no mark could take a diverged copy](bug-place_with_no_mark_goes_by_names.md)
-- [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
-- [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](bug-prior_misjudges_clusters_and_tiny_fields.md)
-- [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
 - [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
-- [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
-- [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
-- [A refused relation of DuckDB could keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [A rename that raised `Conflict` took effect later](bug-refused_rename_lands_later.md)
-- [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
 - [A save that was settled as `Denied` made its table later](bug-refused_save_lands_later.md)
-- [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
 - [Two stars that were each seen twice passed for a small field](bug-repeated_detections_pass_for_a_small_field.md)
-- [A rerun after the upgrade stored its rows again](bug-rerun_after_the_upgrade_doubles_rows.md)
-- [A resend was told `NotFound`, though its batch was stored](bug-resend_is_told_not_found.md)
-- [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
 - [A repeated restore said "restored" after one of its results had been renamed](bug-restore_says_restored_after_a_rename.md)
 - [A result could differ when it was read again](bug-result_differs_when_read_again.md)
-- [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
-- [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
-- [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
 - [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
 - [One back-up by root locked a place's owner out of it](bug-roots_back_up_locks_the_owner_out_of_the_place.md)
 - [Rot in the ledger's table of writers passed for healthy](bug-rotten_table_of_writers_passes_health.md)
-- [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
-- [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
-- [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
 - [A saved search forgets which columns were its catalog's position](bug-saved_search_forgets_its_roles.md)
 - [The scale of a unit was cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
-- [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
 - [Seconds under an unknown name were left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
-- [A self-match at the epoch of its left or right rows lost pairs](bug-self_match_at_a_rows_epoch_loses_pairs.md)
-- [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
-- [A sender that may not read lost words, and stored a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
 - [A store that root had served first could not be served by its owner](bug-serve_by_root_locks_the_owner_out.md)
-- [A served store was unhealthy while another process ingested](bug-server_is_unhealthy_beside_a_writer.md)
-- [Sound sexagesimal positions were skipped among decimal ones](bug-sexagesimal_file_of_a_folder_is_skipped.md)
-- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
-- [A slash between remarks hid their units](bug-slash_between_remarks_hides_their_units.md)
 - [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)
-- [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
-- [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
 - [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
 - [Small batches of unlike widths passed a quota many times over](bug-small_batches_pass_the_quota_manyfold.md)
 - [A small load that fitted its quota was denied halfway](bug-small_load_that_fits_is_denied_halfway.md)
 - [After narrow batches had been retracted, a space of 10 MiB held 40](bug-small_wide_batches_count_as_narrow.md)
 - [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
-- [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
 - [A sort of a union of many catalogs was refused for want of memory](bug-sort_of_a_union_is_refused.md)
-- [A gateway that was behind took a match on a column that its catalog no longer had](bug-stale_gateway_takes_a_match_on_a_lost_column.md)
 - [A member's stale label was never mended](bug-stale_label_is_never_mended.md)
-- [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
-- [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
 - [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
 - [Which steps refuse a statement that has very little memory](bug-statements_refused_with_little_memory.md)
 - [`submit` raised a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
 - [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
-- [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
 - [ADBC could miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
-- [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 - [Ellipses that are as thin as lines lost their pairs](bug-thin_ellipses_lose_their_pairs.md)
 - [Three more decisions were made on a stale state](bug-three_more_decisions_on_a_stale_state.md)
-- [pandas got a bare integer for a time inside a structure](bug-time_in_a_structure_becomes_an_integer.md)
 - [Times met constants in the wrong unit](bug-times_meet_constants_in_the_wrong_unit.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](bug-truncate_changes_a_value_that_has_no_more_places.md)
 - [A node confirmed copies for its dead twin](bug-twin_confirms_a_copy_for_a_dead_node.md)
 - [A copy with other positions shared its store's place, and was restored instead of it](bug-twins_back_up_displaces_the_stores_own.md)
-- [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
-- [A remark that gave two columns one unit reached only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
-- [Units slid to other columns when one of them had two words](bug-unit_of_two_words_slides_the_units.md)
 - [Units in comments were passed over](bug-units_in_comments_are_passed_over.md)
 - [A rename whose call could not be closed raised `Conflict`, and then landed](bug-unsettled_conflict_still_lands.md)
 - [`r / 3600` cut an unsigned radius to four places](bug-unsigned_radius_over_3600_loses_pairs.md)
 - [Counting a join on a declared time could be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
-- [Usual remarks on hours and radians were ignored](bug-usual_remarks_on_hours_and_radians_are_ignored.md)
-- [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
 - [Versions expired up to a second early](bug-versions_expire_a_part_of_a_second_early.md)
-- [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
-- [A whole name gained a point when its column became text](bug-whole_name_gains_a_point_when_its_column_becomes_text.md)
 - [A window in the order of bytes was an internal error](bug-window_ordered_by_bytes_is_an_internal_error.md)
 - [Words passed for a key's nulls](bug-words_pass_for_a_keys_nulls.md)
-- [A writer that ran into a damaged ledger did not mend it](bug-writer_that_meets_the_damage_does_not_mend_it.md)
-- [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
-- [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
 
 ## The decisions
 

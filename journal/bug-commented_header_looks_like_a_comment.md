@@ -12,3 +12,5 @@ shows itself to be the header: it has the usual names of positions or ids, repea
 **Test.** `test_a_table_of_text_under_what_may_be_its_header_is_refused`, in `tests/files/test_text_lines.py`, was seen to fail without the fix.
 
 **Cost.** A sound table of text alone, with unusual names, is refused if such a comment stands above it. With one column, that is any comment. The message says to remove it.
+
+**Independent check.** An independent tester tried eleven such files, among them ones with other delimiters, a byte-order mark, a doubled `#`, and a blank line or another comment around the header. Each was refused with the remedy. A sound table of numbers under a comment of as many fields was read.

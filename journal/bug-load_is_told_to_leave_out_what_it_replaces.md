@@ -11,3 +11,5 @@
 **Test.** `test_a_load_whose_batch_to_replace_has_gone_is_told_what_to_do`, in [`test_replaces.py`](../tests/test_replaces.py), follows that advice. It fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester began a load of three parts that was to replace two batches, and then had another batch replace one of them. The last part got the new advice. After following it, the load was stored under the same key, and the catalog had the right number of rows.

@@ -13,3 +13,5 @@ So the call first breaks the table off, which wakes the thread. Merely discardin
 **What remains.** A query that needs longer than that for one batch, or whose call timed out or was interrupted, holds its connection until the batch comes. That is now a stated limit. Only a connection can be interrupted, and in DuckDB 2.0.1 a relation does not lead to its connection. To wait for the batch would break the call's timeout.
 
 **Test.** `test_a_refused_relation_leaves_its_connection_free`, in `tests/test_streams.py`, was seen to fail without the fix, for a short relation and a long one.
+
+**Independent check.** An independent tester had a relation of 1.5 million rows over a dataset refused in six other ways, three times each: for a late bad row, an extra column and a used key, and in a match, a statement and a `submit`. The connection answered at once every time.

@@ -12,3 +12,5 @@ The key is refused by name only if it is meant, because the library cannot fetch
 **Test.** `test_a_key_with_two_slashes_matters_only_if_it_is_meant`, in [`test_folders.py`](../tests/files/test_folders.py).
 
 **Cost.** Up to about 60 more requests for a lone key of this kind, and one for each in a run of them.
+
+**Independent check.** An independent tester put keys with `//`, `/./` and `/../` among sound ones in a mock of S3, at random places and at both ends of the listing. In eight folders, one of 1,100 files, a pattern read each sound file once. An odd key was refused by name if a pattern reached it with `**`, or matched its folder.

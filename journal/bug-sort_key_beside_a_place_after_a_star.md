@@ -13,3 +13,5 @@
 **With `DISTINCT`.** At first that was left as it was, for a hidden column could change which rows are distinct. It cannot if it is computed only from what is selected, so such a key is now selected too.
 
 **Test.** The statements under "A part of a sort key may be a key of the groups" in `tests/test_forms.sql`. Those with a `*` fail without the fix.
+
+**Independent check.** An independent tester ran 24 such statements, half of them with `DISTINCT`, and 20 agreed with DuckDB. The other four met **a neighbouring refusal**, which 5727d02d has too and which needs no subquery. With `DISTINCT` and a `*`, `ORDER BY count(*)` was told that the count must be selected, though it was. Sorting by its alias worked.
