@@ -1,9 +1,13 @@
 # A pyarrow dataset hides a later file's frame
 
-**This is open.** **Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-folder_hides_a_later_files_frame.md), and the release has it too.
+**Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-folder_hides_a_later_files_frame.md), and the release has it too.
 
-**How it shows.** If only a later Parquet file of a pyarrow dataset says, in a description or a UCD, that its positions are B1950, galactic or in hours, they are stored as ICRS degrees.
+**How it showed.** If only a later Parquet file of a pyarrow dataset says, in a description or a UCD, that its positions are B1950, galactic or in hours, they are stored as ICRS degrees.
 
-**Cause.** `python/skyweave/_datasets.py` compares the files' units, frames and masks, but not their descriptions or UCDs.
+**Cause.** `python/skyweave/_datasets.py` compared the files' units, frames and masks, but not their descriptions or UCDs. Nor did it compare their epochs, so moving stars all got that of the first file.
 
-**Test.** [`dataset_hides_a_later_files_frame.py`](../tests/known_issues/dataset_hides_a_later_files_frame.py), which is expected to fail.
+**Fix.** A dataset or a scanner is refused if a file's labels cast a doubt that its schema does not, by the same functions that judge a position. So is one whose stars move, if its files differ in `EPOCH`. Comparing the descriptions themselves would have refused files that differ only in their wording.
+
+**Test.** [`test_datasets.py`](../tests/files/test_datasets.py).
+
+**Cost.** A dataset is refused too if only a later file describes some other column as being in hours, for that column might be a catalog's position. The folder's path is read.

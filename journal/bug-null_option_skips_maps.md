@@ -1,9 +1,13 @@
 # The `null` option skips the values of a map
 
-**This is open.** **Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-null_option_skips_an_alerts_fields.md), and the release has it too.
+**Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-null_option_skips_an_alerts_fields.md), and the release has it too.
 
-**How it shows.** `null=-999` leaves that number among the values of a map, as in an Avro alert.
+**How it showed.** `null=-999` leaves that number among the values of a map, as in an Avro alert.
 
-**Cause.** We infer that `crates/formats/src/opening.rs` searches arrays and structures, but not maps.
+**Cause.** `crates/formats/src/opening.rs` searched arrays and structures, but not maps.
 
-**Test.** [`null_option_skips_maps.py`](../tests/known_issues/null_option_skips_maps.py), which is expected to fail.
+**Fix.** It searches a map's values too. Its keys cannot be null, and stay as they are.
+
+**Test.** `test_the_null_option_reaches_the_values_of_a_map_but_not_its_keys` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
+
+**Cost.** None is known.

@@ -1,9 +1,13 @@
 # A catalog forgets that its second batch was in sexagesimal degrees
 
-**This is open.** **Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-later_sexagesimal_batch_becomes_hours.md), and the release has it too.
+**Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-later_sexagesimal_batch_becomes_hours.md), and the release has it too.
 
-**How it shows.** If a catalog began with decimal degrees, and then took sexagesimal degrees with `unit`, a later `010:41:04` without `unit` is read as hours.
+**How it showed.** If a catalog began with decimal degrees, and then took sexagesimal degrees with `unit`, a later `010:41:04` without `unit` is read as hours.
 
-**Cause.** `crates/batch/src/doubts.rs` knows only the note of the catalog's first batch.
+**Cause.** A catalog's position kept the labels of its first batch, whatever came later.
 
-**Test.** [`sexagesimal_degrees_of_a_second_batch_are_forgotten.py`](../tests/known_issues/sexagesimal_degrees_of_a_second_batch_are_forgotten.py), which is expected to fail.
+**Fix.** It takes the note of sexagesimal degrees from any batch or part, just as another column takes a unit that it lacked. A catalog that began with `unit="hour"` or `"rad"` keeps that note instead, and goes on reading a sexagesimal RA as hours.
+
+**Test.** `test_a_catalog_remembers_the_sexagesimal_degrees_of_any_batch` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
+
+**Cost.** That batch changes the catalog's columns once, so it takes the relayed route.

@@ -6,7 +6,7 @@
 
 **Cause.** A line of units was believed if it had as many fields as there are columns, or ended early.
 
-**Fix.** An id has no unit, so a line that gives it one is refused. A line that has slid under a first column of another name is still believed.
+**Fix.** An id has no unit, so a line that gives it one is refused. A line that has slid under a first column of another name was still believed, which has [its own entry](bug-units_slide_under_any_first_column.md).
 
 **Test.** `tests/files/test_lost_blanks_and_masks.py`.
 

@@ -6,7 +6,7 @@ if that file had the same units, frames and masks.
 
 import re
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
@@ -14,19 +14,22 @@ from skyweave import _native
 from skyweave._arguments import is_instance
 from skyweave.errors import InvalidInput
 
+if TYPE_CHECKING:
+    from skyweave._tables import Names
+
 _Meaning = set[tuple[str, ...]]
 """Entries such as ("ra", "unit", "rad") and ("mag", "mask"), which start with a column's name."""
 
 
-def stream_of_dataset(dataset: Any) -> pa.RecordBatchReader:
+def stream_of_dataset(dataset: Any, names: "Names") -> pa.RecordBatchReader:
     """Its rows, once all its files have been compared."""
-    agreement = _Agreement(dataset.schema, dataset.schema.names)
+    agreement = _Agreement(dataset.schema, dataset.schema.names, names)
     for file in _files(dataset):
         agreement.check(file.path, file.physical_schema)
     return dataset.scanner().to_reader()
 
 
-def stream_of_scanner(scanner: Any) -> pa.RecordBatchReader:
+def stream_of_scanner(scanner: Any, names: "Names") -> pa.RecordBatchReader:
     """Its rows. It does not tell its files until it reads them, so they are compared only then."""
     if noted := next(_notes_that_change_values(scanner.dataset_schema), None):
         raise InvalidInput(
@@ -34,7 +37,8 @@ def stream_of_scanner(scanner: Any) -> pa.RecordBatchReader:
             "column under a new name; pass the path of the files, or the dataset itself, which "
             "may have a filter"
         )
-    return pa.RecordBatchReader.from_batches(scanner.projected_schema, _checked_batches(scanner))
+    batches = _checked_batches(scanner, names)
+    return pa.RecordBatchReader.from_batches(scanner.projected_schema, batches)
 
 
 def _notes_that_change_values(schema: pa.Schema) -> Iterator[str]:
@@ -73,10 +77,10 @@ def _files(dataset: Any) -> Iterator[Any]:
         yield from dataset._get_fragments(None)
 
 
-def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
+def _checked_batches(scanner: Any, names: "Names") -> Iterator[pa.RecordBatch]:
     whole, read = scanner.dataset_schema, scanner.projected_schema.names
     # A column that is renamed or computed may come from any other.
-    agreement = _Agreement(whole, read if {*read} <= {*whole.names} else whole.names)
+    agreement = _Agreement(whole, read if {*read} <= {*whole.names} else whole.names, names)
     is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
     unproven = {name for name, kind, *_ in _meaning_of(scanner.projected_schema) if kind == "unit"}
     unproven &= {*read} & {*whole.names}
@@ -119,7 +123,7 @@ def _is_as_stored(name: str, values: pa.Array, file: Any) -> bool:
 class _Agreement:
     """Compares files with one another and with their dataset's schema, in the columns `read`."""
 
-    def __init__(self, schema: pa.Schema, read: Iterable[str]):
+    def __init__(self, schema: pa.Schema, read: Iterable[str], names: "Names"):
         # A coordinate's stored columns are called `c.ra` and so on, and its own `ra` or `c_ra`.
         self._read = {
             each for name in read for each in (name, name.replace(".", "_"), *name.split("."))
@@ -127,11 +131,16 @@ class _Agreement:
         self._own = self._meaning(schema)
         self._first: tuple[str, _Meaning] | None = None
         self._last = pa.schema([])
+        self._names = names
+        own = _native.Table.of_memory(schema, [], None)
+        self._doubted, self._epoch = own.doubted_columns(), own.needed_epoch(names)
+        self._position = {*_native.position_columns(schema, names)}
 
     def check(self, path: str, stored: pa.Schema) -> None:
         if stored.equals(self._last, check_metadata=True):
             return
         self._last, meaning = stored, self._meaning(stored)
+        self._check_position(path, stored)
         self._first = self._first or (path, meaning)
         if meaning != self._first[1]:
             raise InvalidInput(
@@ -143,6 +152,25 @@ class _Agreement:
             raise InvalidInput(
                 f"the schema of the dataset lacks the {label} that {path} gives to '{name}'; "
                 "leave out its `schema`, or pass the path of its files instead"
+            )
+
+    def _check_position(self, path: str, stored: pa.Schema) -> None:
+        """Refuses a file that says more of its position than the dataset's schema does."""
+        file = _native.Table.of_memory(stored, [], None)
+        lost = (file.doubted_columns() - self._doubted) & self._read
+        if self._first is None:
+            # Under a schema of the caller's own, other columns may lose their labels in every file.
+            self._doubted |= lost - self._position
+            lost &= self._position
+        if lost:
+            raise InvalidInput(
+                f"{path} labels '{min(lost)}' as being in another frame or unit, which its dataset "
+                "would lose; pass the path of the files instead"
+            )
+        if self._epoch is not None and file.needed_epoch(self._names) != self._epoch:
+            raise InvalidInput(
+                f"{path} does not declare the epoch {self._epoch}, which its dataset would give "
+                "it; pass the path of the files instead"
             )
 
     def _meaning(self, schema: pa.Schema) -> _Meaning:

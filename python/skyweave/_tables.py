@@ -217,9 +217,9 @@ def _to_arrow(
     if _is_from_duckdb(table):
         return _rereading.stream_of_relation(argument, table, batch)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
-        return _datasets.stream_of_dataset(table)
+        return _datasets.stream_of_dataset(table, names)
     if is_instance(table, "pyarrow.dataset", "Scanner"):
-        return _datasets.stream_of_scanner(table)
+        return _datasets.stream_of_scanner(table, names)
     _forking.prepare_pyarrow()
     if _arguments.is_coordinate(table):
         table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}

@@ -207,7 +207,7 @@ def test_a_name_may_begin_with_its_unit(ra, dec, unit):
 def test_a_catalog_remembers_that_its_sexagesimal_ras_were_degrees(sky, name):
     sky.ingest(name, {"id": [1], "ra": ["187:30:00"], "dec": ["1:0:0"]}, unit="deg")
     later = {"id": [2], "ra": ["010:30:00"], "dec": ["1:0:0"]}
-    with pytest.raises(InvalidInput, match="first batch had it in degrees"):
+    with pytest.raises(InvalidInput, match="earlier batch had it in degrees"):
         sky.ingest(name, later)
     sky.ingest(name, later, unit="deg")
     sky.ingest(name, later, unit="hour")
@@ -283,3 +283,21 @@ def test_a_unit_that_contradicts_the_parts_is_not_ignored(tmp_path, units, unit)
     with pytest.raises(InvalidInput, match=r"'RAh' is named as the hours.* set unit to 'hour'"):
         position_in(tmp_path / "a.csv", text, unit=unit)
     assert position_in(tmp_path / "a.csv", text, unit="hour") == 1
+
+
+@pytest.mark.parametrize("as_parts", [False, True])
+def test_a_catalog_remembers_the_sexagesimal_degrees_of_any_batch(sky, name, as_parts):
+    plain = {"id": [0], "ra": [5.0], "dec": [1.0]}
+    degrees = {"id": [1], "ra": ["187:30:00"], "dec": ["1:0:0"]}
+    hours = {"id": [2], "ra": ["01:00:00"], "dec": ["1:0:0"]}
+    first = sky.ingest(name, plain, key="plain")
+    in_hours = sky.ingest(name, hours, key="hours")
+    if as_parts:
+        sky.ingest(name, plain, key="degrees", part=(0, 2))
+    sky.ingest(name, degrees, key="degrees", unit="deg", part=(1, 2) if as_parts else None)
+    with pytest.raises(InvalidInput, match="earlier batch had it in degrees"):
+        sky.ingest(name, {"id": [3], "ra": ["010:30:00"], "dec": ["1:0:0"]})
+    assert sky.ingest(name, hours, key="hours").version == in_hours.version
+    assert sky.ingest(name, plain, key="plain").version == first.version
+    sky.ingest(name, plain, key="more")
+    assert set(sky.search(name).to_arrow()["ra"].to_pylist()) == {5, 15, 187.5}

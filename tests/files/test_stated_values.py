@@ -172,3 +172,29 @@ def test_a_catalog_that_has_astropys_stored_columns_takes_a_table_with_its_notes
     assert stored["t.jd1"].null_count == 0
     with pytest.raises(InvalidInput, match="FK4"):
         sky.ingest(name, noted(meta={"RADESYS": "FK4"}), key="old")
+
+
+@pytest.mark.parametrize(
+    ("kind", "values"),
+    [
+        (pa.list_(pa.uint64(), 2), [[2**63 + 1, None], [0, 7]]),
+        (pa.list_(pa.uint64(), 1), [[2**63 + 1], [None]]),
+        (pa.list_(pa.list_(pa.uint64(), 3), 2), [[[2**63 + 1, None, 1], [None, 2, 3]]]),
+    ],
+)
+def test_astropy_reads_a_null_in_an_array_of_long_ids(select, tmp_path, kind, values):
+    select(pa.table({"ids": pa.array(values, kind)})).write(path := tmp_path / "a.fits")
+    assert Table.read(path)["ids"].tolist() == values
+    assert select(path).to_arrow().to_pydict() == {"ids": values}
+
+
+def test_the_null_option_reaches_the_values_of_a_map_but_not_its_keys(sky, name):
+    kind = pa.map_(pa.int64(), pa.field("value", pa.float64(), nullable=False))
+    mags = pa.array([[(0, 0.0)], [(-999, -999.0), (2, 1.5)], None], kind)
+    nested = pa.StructArray.from_arrays([mags], ["mags"])
+    table = pa.table({"id": range(3), "ra": [1.0] * 3, "dec": [1.0] * 3, "m": mags, "n": nested})
+    sky.ingest(name, table.slice(1), null=-999)
+    found = sky.search(name).to_arrow().sort_by("id")
+    expected = [[(-999, None), (2, 1.5)], None]
+    assert found["m"].to_pylist() == expected
+    assert [alert["mags"] for alert in found["n"].to_pylist()] == expected

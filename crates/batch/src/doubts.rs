@@ -14,7 +14,7 @@ use skyweave_ledger::Layout;
 
 use crate::frames::{STATED_FRAME, check_frame, check_implied_frame, implied_frame};
 use crate::ids::{IdSurvey, may_name_a_group};
-use crate::labels::{minutes_beside, unit_in_name};
+use crate::labels::{minutes_beside, minutes_between, unit_in_name};
 use crate::motion_units::{check_errors_are_not_gaias, unsure_columns};
 use crate::stated::{CONVERTED_FROM, PositionUnit, SEXAGESIMAL_IN};
 use crate::units::{degrees_per_unit, unit_of};
@@ -92,7 +92,9 @@ pub fn check_position(schema: &Schema, position: [&Field; 2]) -> Result<()> {
     position.into_iter().try_for_each(check_frame)?;
     position.into_iter().try_for_each(check_implied_frame)?;
     for half in position {
-        if let Some(minutes) = minutes_beside(half, schema) {
+        if let Some(minutes) =
+            minutes_beside(half, schema).or_else(|| minutes_between(position, schema))
+        {
             return Err(invalid!(
                 "column '{}' has only the hours or the degrees of a sexagesimal angle, and '{}' its \
                  minutes; add up the parts in decimal degrees, or call them RAh, RAm, RAs, DE-, DEd, \
@@ -229,7 +231,7 @@ fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
         if first_unit.is_some_and(|unit| unit == "deg") {
             if given.metadata().get(SEXAGESIMAL_IN).is_some_and(String::is_empty) {
                 return Err(invalid!(
-                    "column '{}' is sexagesimal, as an RA in hours is, but the catalog's first batch \
+                    "column '{}' is sexagesimal, as an RA in hours is, but an earlier batch \
                      had it in degrees; set unit to 'hour' or to 'deg' to say which it has",
                     given.name()
                 ));

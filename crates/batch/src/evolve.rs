@@ -15,7 +15,8 @@ use crate::Noted;
 use crate::intake::MOST_COLUMNS;
 use crate::mixtures::{becomes_uneven, new_mixture, newly_uneven, unmarked};
 use crate::units::{
-    clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
+    clashing_units, inner_measures_of, joined_position, measure_of, stored_metadata, unit_of,
+    unrecorded_unit,
 };
 use crate::widen::{Leeway, has_large_integer, wider};
 use crate::{
@@ -298,23 +299,20 @@ fn join(
             seen[column] = seen[column].with(Seen::NULL_FLOAT);
         }
         let is_position = column == layout.ra || column == layout.dec;
-        fields.push(
-            match theirs
-                .filter(|of| !is_position && (!of.is_empty() || ours.field.data_type().is_null()))
-            {
-                None => ours.field.clone(),
-                Some(theirs) => {
-                    let kind = joined_type(ours, theirs, is_asked);
-                    joined_field(
-                        ours,
-                        theirs.field,
-                        kind.ok_or_else(|| other_type(ours, theirs, is_asked))?,
-                        column != layout.id
-                            && (seen[column].has(Seen::NO_NUMBER) || ours.may_be_missing_numbers()),
-                    )?
-                }
-            },
-        );
+        fields.push(match theirs.filter(|of| !of.is_empty() || ours.field.data_type().is_null()) {
+            None => ours.field.clone(),
+            Some(theirs) if is_position => joined_position(ours.field, theirs.field),
+            Some(theirs) => {
+                let kind = joined_type(ours, theirs, is_asked);
+                joined_field(
+                    ours,
+                    theirs.field,
+                    kind.ok_or_else(|| other_type(ours, theirs, is_asked))?,
+                    column != layout.id
+                        && (seen[column].has(Seen::NO_NUMBER) || ours.may_be_missing_numbers()),
+                )?
+            }
+        });
         if theirs.into_iter().chain([ours]).any(|it| becomes_uneven(it, &fields[column])) {
             seen[column] = seen[column].with(Seen::UNEVEN);
         }

@@ -6,6 +6,8 @@ use crate::names::Role;
 use crate::stated::PositionUnit;
 use crate::units::unit_of;
 
+const MINUTES: [&str; 5] = ["m", "mm", "min", "arcmin", "minutes"];
+
 /// Whose position a UCD says that a column holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -67,6 +69,11 @@ pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUn
         before_axis(ra.name(), "rightascension alpha ra"),
         before_axis(dec.name(), "declination delta decl dec de"),
     );
+    let has_word = |field: &Field, units: &str| {
+        let words = words_in(field.name());
+        words.iter().any(|word| units.split(' ').any(|unit| unit == word))
+            && !words.iter().any(|word| word.contains("deg"))
+    };
     let named = [
         (ra, PositionUnit::Hours, is_in(&ra_start, HOURS) && ra_start != dec_start),
         (ra, PositionUnit::Radians, is_in(&ra_start, RADIANS)),
@@ -75,6 +82,9 @@ pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUn
         (ra, PositionUnit::Hours, is_in(&ra_ending, HOURS) && ra_ending != dec_ending),
         (ra, PositionUnit::Radians, is_in(&ra_ending, RADIANS)),
         (dec, PositionUnit::Radians, is_in(&dec_ending, RADIANS)),
+        (ra, PositionUnit::Hours, has_word(ra, HOURS) && !has_word(dec, HOURS)),
+        (ra, PositionUnit::Radians, has_word(ra, RADIANS)),
+        (dec, PositionUnit::Radians, has_word(dec, RADIANS)),
     ];
     let named = named.into_iter().find(|(field, _, is_so)| *is_so && unit_of(field).is_none());
     let of_dec = || unit_in_description(dec).filter(|unit| *unit == PositionUnit::Radians);
@@ -105,7 +115,7 @@ pub(crate) fn minutes_beside<'a>(half: &Field, schema: &'a Schema) -> Option<&'a
     let name = words_in(half.name()).concat();
     // A table may have a whole position in `dec_deg`, and its parts as well.
     let endings = if half.data_type().is_integer() {
-        &["hours", "hour", "hr", "h", "degrees", "deg", "d", ""][..]
+        &["hours", "hour", "hr", "hh", "h", "degrees", "deg", "dd", "d", ""][..]
     } else {
         &["h"]
     };
@@ -114,7 +124,26 @@ pub(crate) fn minutes_beside<'a>(half: &Field, schema: &'a Schema) -> Option<&'a
         let is_it = |field: &&Field| words_in(field.name()).concat() == format!("{stem}{ending}");
         schema.fields().iter().map(AsRef::as_ref).find(is_it)
     };
-    ["m", "min", "arcmin", "minutes"].into_iter().find_map(find).filter(|_| find("max").is_none())
+    MINUTES.into_iter().find_map(find).filter(|_| find("max").is_none())
+}
+
+/// The same for an RA of any type that is followed by minutes and seconds, and then by its declination.
+pub(crate) fn minutes_between<'a>([ra, dec]: [&Field; 2], schema: &'a Schema) -> Option<&'a Field> {
+    let [(after, _), (before, _)] =
+        [schema.fields().find(ra.name())?, schema.fields().find(dec.name())?];
+    let [minutes, seconds, ..] = schema.fields().get(after + 1..before)? else { return None };
+    let is_part = |field: &Field, parts: &[&str]| {
+        let name = words_in(field.name()).concat();
+        parts.contains(&name.strip_prefix("ra").unwrap_or(&name))
+    };
+    // A whole position may be followed by its last parts, if the first is elsewhere.
+    let has_hours = || {
+        let mut others = schema.fields().iter().filter(|field| field.name() != ra.name());
+        ra.data_type().is_floating()
+            && others.any(|field| is_part(field, &["h", "hh", "hr", "hour"]))
+    };
+    (is_part(minutes, &MINUTES) && is_part(seconds, &["s", "ss", "sec", "seconds"]) && !has_hours())
+        .then_some(minutes)
 }
 
 fn without_frame(name: &str) -> String {

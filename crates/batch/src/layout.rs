@@ -13,8 +13,9 @@ use crate::evolve::{
 use crate::ids::{is_row_number, row_number_name};
 use crate::mixtures::{SETTLED_TYPE, unmarked};
 use crate::names::Role;
+use crate::stated::SEXAGESIMAL_IN;
 use crate::types::{id_type, stored_type};
-use crate::units::{is_degrees, stored_metadata, unit_of};
+use crate::units::{is_degrees, joined_position, stored_metadata, unit_of};
 use crate::{ColumnNames, check_heading, columns_by_name};
 
 /// The remedy for positions that are text.
@@ -120,6 +121,9 @@ pub(crate) fn fitted_layout(
         }
         let theirs = Column { field: &stored(field, is_id, is_position)?, seen };
         let known = ours.field.data_type();
+        if is_position && field.metadata().contains_key(SEXAGESIMAL_IN) {
+            fields[column] = joined_position(ours.field, theirs.field);
+        }
         if is_position || (is_id && known.is_integer() && theirs.field.data_type().is_integer()) {
             continue;
         }

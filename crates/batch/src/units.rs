@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::f64::consts::PI;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, FieldRef};
 
 use crate::roles::metadata_without_role;
 use crate::stated::{CONVERTED_FROM, SEXAGESIMAL_IN};
@@ -66,6 +66,18 @@ pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     }
     metadata.extend(inner_measures_of(field).into_iter().map(|(key, unit)| (key, unit.into())));
     metadata
+}
+
+/// Half of a catalog's position, which is `known`, once it has taken the `stored` form of a batch's.
+/// It remembers that any batch had sexagesimal degrees, for those look just like hours.
+pub(crate) fn joined_position(known: &FieldRef, stored: &Field) -> FieldRef {
+    let unit = stored.metadata().get(CONVERTED_FROM).filter(|unit| *unit == "deg");
+    let (Some(unit), None) = (unit, known.metadata().get(CONVERTED_FROM)) else {
+        return known.clone();
+    };
+    let mut field = Field::clone(known);
+    field.metadata_mut().insert(CONVERTED_FROM.into(), unit.clone());
+    field.into()
 }
 
 /// Every unit of a column, by the key that it has in the stored metadata.

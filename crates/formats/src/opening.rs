@@ -4,7 +4,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, Float64Array, Scalar, StringArray, make_array, new_empty_array,
+    Array, ArrayRef, AsArray, Float64Array, MapArray, Scalar, StringArray, StructArray, make_array,
+    new_empty_array,
 };
 use arrow::compute::kernels::cmp::eq;
 use arrow::compute::kernels::numeric::neg;
@@ -77,6 +78,15 @@ fn remove_all(nulls: &[NullValue], values: ArrayRef) -> Result<ArrayRef, ArrowEr
         let mut nulls = nulls.iter().filter(|_| is_plain(values.data_type()));
         return nulls.try_fold(values.clone(), |left, null| null.remove_from(left));
     };
+    if let (Some(maps), DataType::Map(entry, is_sorted)) = (values.as_map_opt(), &kind)
+        && let DataType::Struct(members) = entry.data_type()
+    {
+        let halves = vec![maps.keys().clone(), remove_all(nulls, maps.values().clone())?];
+        let entries = StructArray::try_new(members.clone(), halves, None)?;
+        let (offsets, missing) = (maps.offsets().clone(), maps.nulls().cloned());
+        let maps = MapArray::try_new(entry.clone(), offsets, entries, missing, *is_sorted)?;
+        return Ok(Arc::new(maps));
+    }
     let data = values.to_data();
     let children =
         data.child_data().iter().map(|child| remove_all(nulls, make_array(child.clone())));
@@ -88,7 +98,8 @@ fn is_plain(kind: &DataType) -> bool {
     stored_type(kind).is_some_and(|kind| kind.is_numeric() || kind.is_string())
 }
 
-/// The same type with nulls allowed at any depth, if it is that of structures or lists.
+/// The same type with nulls allowed at any depth, if it is that of structures, lists or maps.
+/// A map's keys stay as they are.
 fn nullable(kind: &DataType) -> Option<DataType> {
     let child = |field: &FieldRef| Arc::new(with_room_for_nulls(field));
     Some(match kind {
@@ -96,6 +107,12 @@ fn nullable(kind: &DataType) -> Option<DataType> {
         DataType::List(item) => DataType::List(child(item)),
         DataType::LargeList(item) => DataType::LargeList(child(item)),
         DataType::FixedSizeList(item, length) => DataType::FixedSizeList(child(item), *length),
+        DataType::Map(entry, is_sorted) => {
+            let DataType::Struct(members) = entry.data_type() else { return None };
+            let [key, value] = &members[..] else { return None };
+            let members = DataType::Struct([key.clone(), child(value)].into());
+            DataType::Map(Arc::new(Field::clone(entry).with_data_type(members)), *is_sorted)
+        }
         _ => return None,
     })
 }

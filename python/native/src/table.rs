@@ -2,7 +2,7 @@
 //! in are only lent: they may belong to a NumPy array, which the caller can edit afterwards.
 //! Only a stream's batches are copied at once, for it may fill the same arrays with its next rows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
@@ -13,7 +13,10 @@ use arrow::error::ArrowError;
 use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
+use skyweave_batch::{
+    EPOCH_OF_FILE, Intake, OTHER_FRAME, Purpose, degrees_per_unit, implied_frame,
+    unit_in_description,
+};
 use skyweave_client::{
     self as client, ColumnNames, Declared, DeclaredMotion, Input, NullValue, Opening, Radius,
     Stated, on_own_thread,
@@ -211,6 +214,23 @@ impl Table {
             labels.iter().any(Option::is_some).then(|| (field.name().clone(), labels))
         };
         self.0.table.schema().fields().iter().filter_map(of_field).collect()
+    }
+
+    /// The columns whose labels would cast a doubt on them as a position.
+    fn doubted_columns(&self) -> HashSet<String> {
+        let schema = self.0.table.schema();
+        let is_doubted = |field: &&FieldRef| {
+            implied_frame(field).is_some() || unit_in_description(field).is_some()
+        };
+        schema.fields().iter().filter(is_doubted).map(|field| field.name().clone()).collect()
+    }
+
+    /// The epoch that its notes declare, if it has motions and `names` gives them no other.
+    fn needed_epoch(&self, names: Names) -> Option<String> {
+        let (schema, names) = (self.0.table.schema(), ColumnNames::try_from(names).ok()?);
+        let ra = schema.field(*names.positions(&schema).first()?);
+        let epoch = ra.metadata().get(EPOCH_OF_FILE).cloned();
+        epoch.filter(|_| names.motion.lacks_epoch(&schema, None))
     }
 
     /// The same table, with the positions that `names` leads to in degrees.

@@ -174,6 +174,27 @@ impl Sheet {
         }
     }
 
+    /// The first blank line of a block, and whether a row follows it there, if that line may be a row.
+    /// DuckDB, Polars and Arrow write a null so in a CSV of one column. They write no comments.
+    pub(super) fn blank_row_in(&self, block: &Block) -> Option<(u64, bool)> {
+        let Layout { names, comments, is_ruled, .. } = &self.layout;
+        let is_plain = || ["csv", "tsv"].contains(&&*crate::format::extension(&self.file.path));
+        if names.len() > 1 || !comments.is_empty() || *is_ruled || !is_plain() {
+            return None;
+        }
+        let text = as_text(&block.text);
+        let (mut records, mut fields) = (self.records_of(&text), Vec::new());
+        loop {
+            let end = records.position;
+            let has_row = records.next_into(&mut fields).ok()?;
+            if records.record_start > end && !(has_row && records.is_hashed) {
+                return Some((block.first_line + newlines(&block.text[..end]), has_row));
+            } else if !has_row {
+                return None;
+            }
+        }
+    }
+
     /// What is wrong with the table, if a `comment` among its rows shows that it is not one whole.
     fn flaw_in(&self, comment: &str) -> Option<Flaw> {
         if comment.starts_with("# %ECSV") || names_other_columns(comment, &self.layout) {

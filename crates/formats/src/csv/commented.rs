@@ -13,6 +13,9 @@ use super::records::Records;
 use super::subheading::{is_number, is_usual, is_word, unit_in};
 use crate::positions::names_a_position;
 
+/// Each of SExtractor's columns that may be an array has one of these in its name.
+const ARRAYS: &str = "APER RADIUS GROWTH VIGNET VECTOR MATRIX IMAFLAGS PSF";
+
 #[derive(Default)]
 pub(super) struct Commented {
     pub(super) names: Vec<String>,
@@ -60,7 +63,7 @@ impl Commented {
     /// SExtractor numbers its columns, and skips the numbers of an array's further elements.
     fn of_sextractor(lines: &[&str], row: &[Cow<str>]) -> Option<Self> {
         let columns = Vec::from_iter(lines.iter().filter_map(|line| numbered_column(line)));
-        let &(last, ..) = columns.last().filter(|_| columns.len() > 1)?;
+        let &(last, [last_name, ..]) = columns.last().filter(|_| columns.len() > 1)?;
         let is_row =
             row.len() >= last && row.iter().any(|field| is_number(field)) && !names_a_position(row);
         let is_in_order = columns[0].0 == 1 && columns.is_sorted_by(|one, next| one.0 < next.0);
@@ -68,12 +71,12 @@ impl Commented {
             return None;
         }
         let mut found = Self { delimiter: b' ', ..Self::default() };
-        // SExtractor writes only numbers. Beside words, a spare field may be half of `NGC 253`.
-        let width = if row.iter().any(|field| is_word(field) && field.parse::<f64>().is_err()) {
-            last
-        } else {
-            row.len().max(last)
-        };
+        // SExtractor writes only numbers. Elsewhere, a spare field may be half of `NGC 253` or `+20 307`.
+        let may_end_in_array =
+            ARRAYS.split(' ').any(|word| last_name.to_uppercase().contains(word))
+                && !columns.iter().any(|(_, [name, ..])| name.to_uppercase().contains("NAME"))
+                && !row.iter().any(|field| is_word(field) && field.parse::<f64>().is_err());
+        let width = if may_end_in_array { row.len().max(last) } else { last };
         let ends = columns.iter().skip(1).map(|column| column.0).chain([width + 1]);
         for (&(number, [name, description, unit]), end) in columns.iter().zip(ends) {
             found.names.push(name.to_owned());

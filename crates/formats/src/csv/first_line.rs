@@ -18,12 +18,17 @@ const QUANTITIES: &str = "mjd jd hjd bjd time epoch year phase period flux magni
     gmag rmag imag zmag jmag hmag kmag wavelength wave frequency freq energy redshift parallax \
     distance velocity mass radius teff";
 
+/// Words that head a column of names, and are in no name.
+const THINGS: &str = "star target galaxy cluster planet host field file path type class band";
+
 /// What shows a line to be a header, from the weakest sign to the strongest.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Sign {
     Nothing,
     /// One of its words is a usual name, in a table of words. A list of columns has such rows.
     NameAmongWords,
+    /// An unusual word above names that have digits, as `Vega` may stand above `HD1`.
+    WordAboveNames,
     /// A word above a column that has digits in every row. A row may have `sat` among magnitudes.
     WordAboveDigits,
     /// Names that no row would have.
@@ -56,6 +61,7 @@ pub(super) fn may_be_a_row(
             Sign::Names => false,
             Sign::NameAmongWords if !has_number && is_label(&first[0]) => false,
             Sign::NameAmongWords => words.len() == first.len() && words != first,
+            Sign::WordAboveNames => has_number || (words.len() == first.len() && words != first),
             Sign::WordAboveDigits => has_number,
             Sign::Nothing => has_number || (words.len() >= first.len() && words != first),
         }
@@ -82,10 +88,20 @@ fn sign_in(first: &[Cow<str>], below: &[Line]) -> Sign {
             && (holds_numbers(below, position)
                 || !has_digit(field) && values.peek().is_some() && values.all(has_digit))
     });
+    let may_all_be_names = || {
+        let is_a_name = |text: &Cow<str>| {
+            !text.starts_with(|first: char| first.is_numeric() || "+-.".contains(first))
+        };
+        let is_heading = |word: &Cow<str>| {
+            is_label(word) || THINGS.split(' ').any(|thing| word.to_lowercase().contains(thing))
+        };
+        below.iter().flat_map(|row| &row.fields).all(is_a_name) && !first.iter().any(is_heading)
+    };
     let is_quantity = |word: &str| QUANTITIES.split(' ').any(|it| it.eq_ignore_ascii_case(word));
     let names_quantities = words_above_numbers(first, below).any(is_quantity);
     match zip(0.., first).filter(is_usual_name).count() {
         usual if names_quantities || usual == first.len() => Sign::Names,
+        0 if stands_out && may_all_be_names() => Sign::WordAboveNames,
         0 if stands_out => Sign::WordAboveDigits,
         0 => Sign::Nothing,
         _ if stands_out || below.is_empty() => Sign::Names,

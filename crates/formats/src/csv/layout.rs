@@ -147,9 +147,8 @@ impl Layout {
         if declared.is_none() {
             let is_vizier = is_vizier(&comments);
             let mut below = lines_after(records, text, names.len());
-            if delimiter == b' ' {
-                align_units(&mut below, &text[..end], names.len());
-            }
+            let is_aligned =
+                delimiter == b' ' && align_units(&mut below, &text[..end], names.len());
             let subheading = Subheading::of(&below, &names, is_vizier);
             let last = below[..subheading.lines].last();
             if last.is_none() && may_be_a_row(&names, &below, &comments, delimiter) {
@@ -165,7 +164,7 @@ impl Layout {
                 flawed(file, line + newlines(&rest[..doubted.end - doubted.text.len()]), flaw)
             };
             if let Some(units) = subheading.units {
-                check_units_are_placed(units, names.len(), delimiter)
+                check_units_are_placed(units, &names, delimiter, is_aligned)
                     .map_err(|flaw| blame(units, flaw))?;
             }
             // VizieR's rule leaves no doubt.

@@ -128,6 +128,7 @@ impl Files {
                 Ok(keeps_hashed) => part.keeps_hashed = keeps_hashed,
                 Err(error) => refusal = refusal.or(Some(error)),
             }
+            refusal = refusal.or(survey.check_blank_lines(&part.sheet).err());
             if let Some(label) = survey.ends_in_totals.flatten() {
                 refusal = refusal.or(totals::refusal(&part.sheet, label)?);
             }

@@ -99,30 +99,33 @@ impl<'text> Records<'text> {
         Ok(())
     }
 
-    /// Refuses the record that was last read, if it has several lines and each would be a row of so
-    /// many `columns` were its quotes ordinary characters, as the sign for arcseconds is.
+    /// Refuses the record that was last read, if it has several lines and they would be rows of so
+    /// many `columns` were its quotes ordinary characters, as the sign for arcseconds is. Lines that
+    /// would then be left out have no say.
     pub(super) fn check_is_one_row(&self, columns: usize) -> Result<(), Flaw> {
         if !self.has_line_break || columns < 2 {
             return Ok(());
         }
-        let (mut has_lone_quote, mut has_spare_fields) = (false, false);
+        let (mut rows, mut has_lone_quote, mut has_spare_fields) = (0, false, false);
         for line in self.text[self.record_start..self.position].lines() {
             let fields = match self.delimiter {
-                _ if line.trim().is_empty() || line.starts_with('#') && !line.contains('"') => {
-                    continue;
-                }
                 b' ' => Vec::from_iter(line.split_whitespace()),
                 delimiter => line.split(char::from(delimiter)).map(str::trim).collect(),
             };
-            if fields.len() < columns {
+            let is_comment = line.trim_start().starts_with('#')
+                && (!line.contains('"') || fields.len() < columns);
+            if is_comment || line.trim().is_empty() || is_rule(line.as_bytes()) {
+                continue;
+            } else if fields.len() < columns {
                 return Ok(());
             }
+            rows += 1;
             has_lone_quote |= fields.contains(&"\"");
             has_spare_fields |= fields.len() > columns;
         }
         // Whoever writes commas between fields knows of quoting, so it takes more to doubt them.
         let may_be_rows = has_lone_quote || (self.delimiter != b',' && !has_spare_fields);
-        if may_be_rows { Err(QUOTED_ROWS) } else { Ok(()) }
+        if may_be_rows && rows > 1 { Err(QUOTED_ROWS) } else { Ok(()) }
     }
 
     fn skip_padding(&mut self) -> Option<u8> {

@@ -30,6 +30,8 @@ pub(super) struct Survey {
     doubtful_line: Option<u64>,
     /// The first line that is the same as the header. Its fields are not in the fits.
     pub(super) repeated_header: Option<u64>,
+    /// The first [blank line that may be a row](Sheet::blank_row_in), and whether any row follows it.
+    blank_row: Option<(u64, bool)>,
     /// The [label](totals::label_of) of the last row that has any value.
     pub(super) ends_in_totals: Option<Option<&'static str>>,
 }
@@ -86,6 +88,7 @@ impl Survey {
             Ok(())
         })?;
         survey.doubtful_line = survey.doubtful_line.or_else(|| block.unclosed_hashed_line());
+        survey.blank_row = sheet.blank_row_in(block);
         survey.blocks.push(rows);
         Ok(survey)
     }
@@ -101,10 +104,21 @@ impl Survey {
         self.rowlike_line = self.rowlike_line.or(next.rowlike_line);
         self.ends_in_totals = next.ends_in_totals.or(self.ends_in_totals);
         self.named_line = self.named_line.or(next.named_line);
+        let has_rows = next.blocks.iter().any(|rows| rows.plain > 0);
+        let own = self.blank_row.map(|(line, is_followed)| (line, is_followed || has_rows));
+        self.blank_row = own.or(next.blank_row);
         self.blocks.extend(next.blocks);
         self.first_hashed_line = self.first_hashed_line.or(next.first_hashed_line);
         self.doubtful_line = self.doubtful_line.or(next.doubtful_line);
         self.repeated_header = self.repeated_header.or(next.repeated_header);
+    }
+
+    /// Refuses a blank line among the rows of a single column. Those at the end are too usual to doubt.
+    pub(super) fn check_blank_lines(&self, sheet: &Sheet) -> Result<()> {
+        let Some((line, true)) = self.blank_row else { return Ok(()) };
+        let flaw = "is blank, which in a table of one column may be a missing value; \
+            write \"\" there if it is, and otherwise delete the blank lines";
+        Err(flawed(&sheet.file, line, flaw))
     }
 
     /// Whether the lines that start with `#` and have all their fields are rows, given what the

@@ -3,6 +3,10 @@
 //! The standard compares TNULL with the stored integer, and astropy with the one that TZERO makes of
 //! it, so no TNULL suits both. astropy does heed a mask that its own comments name, as Skyweave does.
 
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, FixedSizeListArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Field, Schema};
 use serde_json::json;
 
@@ -12,7 +16,37 @@ use super::header::Cards;
 const COMMENT_BYTES: usize = 70;
 
 pub(super) fn mask_of(field: &Field) -> Field {
-    Field::new(format!("{}.mask", field.name()), DataType::Boolean, true)
+    Field::new(format!("{}.mask", field.name()), mask_type(field.data_type()), true)
+}
+
+fn mask_type(kind: &DataType) -> DataType {
+    match kind {
+        DataType::FixedSizeList(item, length) => {
+            DataType::new_fixed_size_list(mask_type(item.data_type()), *length, true)
+        }
+        _ => DataType::Boolean,
+    }
+}
+
+/// The mask of these `values`, given which are null in the arrays that are `outside` them.
+pub(super) fn flags(values: &ArrayRef, outside: Option<&NullBuffer>) -> ArrayRef {
+    let nulls = NullBuffer::union(outside, values.logical_nulls().as_ref());
+    let Some(arrays) = values.as_fixed_size_list_opt() else {
+        let none = || BooleanBuffer::new_unset(values.len());
+        return Arc::new(BooleanArray::from(nulls.map_or_else(none, |nulls| !nulls.inner())));
+    };
+    let length = arrays.value_length();
+    let items = flags(arrays.values(), nulls.map(|nulls| nulls.expand(length as usize)).as_ref());
+    let item = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+    Arc::new(FixedSizeListArray::new(item, length, items, None))
+}
+
+/// Whether a column of this type has integers, or arrays of them that have one shape.
+pub(super) fn may_have_mask(kind: &DataType) -> bool {
+    match kind {
+        DataType::FixedSizeList(item, 1..) => may_have_mask(item.data_type()),
+        _ => kind.is_integer(),
+    }
 }
 
 /// Says that the `masked` columns of `schema` have [masks](mask_of), which follow its own columns.

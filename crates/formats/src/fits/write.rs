@@ -3,10 +3,8 @@
 
 use std::io::{self, BufWriter, Write};
 use std::iter::zip;
-use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::is_null;
 use arrow::datatypes::{Field, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 
@@ -62,7 +60,7 @@ pub(crate) fn write(
         let is_free = schema.index_of(masks::mask_of(field).name()).is_err();
         shape.null.is_some()
             && columns[at].letter_and_zero().1 != 0
-            && field.data_type().is_integer()
+            && masks::may_have_mask(field.data_type())
             && is_free
     };
     let masked = Vec::from_iter((0..own).filter(needs_mask).take(MOST_COLUMNS - own));
@@ -76,10 +74,7 @@ pub(crate) fn write(
             let batch = may_go_on().and(batch)?;
             let packed = positions.iter().map(|&at| match at.checked_sub(own) {
                 None => columns[at].stored(batch.column(at)),
-                Some(mask) => {
-                    let mask = is_null(batch.column(masked[mask])).map_err(Error::internal)?;
-                    columns[at].stored(&(Arc::new(mask) as ArrayRef))
-                }
+                Some(mask) => columns[at].stored(&masks::flags(batch.column(masked[mask]), None)),
             });
             Ok::<_, Error>((batch.num_rows(), packed.collect::<Result<Vec<_>>>()?))
         }))

@@ -14,7 +14,7 @@ use skyweave_batch::{ColumnNames, PositionUnit, stored_type};
 use skyweave_error::Result;
 
 pub use invalid::valid_positions;
-pub(crate) use own_names::{count_axes, names_a_position};
+pub(crate) use own_names::{count_axes, names_a_position, position_among};
 
 use crate::Table;
 

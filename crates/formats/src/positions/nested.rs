@@ -33,8 +33,18 @@ pub(super) fn position(schema: &Schema, rival: Option<[String; 2]>) -> Option<[S
         Some((name, pair)) => {
             (rival.is_none() || DETECTIONS.contains(&name.as_str())).then_some(pair)
         }
-        None => rival,
+        None => rival.filter(|_| !has_detection(schema.fields())),
     }
+}
+
+/// Whether a detection that has a position lies among these `fields`, however deep.
+fn has_detection(fields: &Fields) -> bool {
+    fields.iter().any(|field| {
+        let DataType::Struct(members) = field.data_type() else { return false };
+        let position = || ColumnNames::default().positions(&Schema::new(members.clone()));
+        (DETECTIONS.contains(&field.name().as_str()) && position().len() == 2)
+            || has_detection(members)
+    })
 }
 
 /// Copies the field at `path` into a column of that name, unless there is such a column already.

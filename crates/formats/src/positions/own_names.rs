@@ -114,10 +114,18 @@ pub(crate) fn words_in(name: &str) -> Vec<String> {
 
 /// Whether these are the names of a table's columns, among which is a position.
 pub(crate) fn names_a_position(names: &[impl AsRef<str>]) -> bool {
+    position_among(names).is_some()
+}
+
+/// Where RA and declination are among the names of a table's columns.
+pub(crate) fn position_among(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     let fields = names.iter().map(|name| Field::new(name.as_ref().trim(), DataType::Float64, true));
     let schema = Schema::new(Vec::from_iter(fields));
     let usual = ColumnNames::default().positions(&schema);
-    usual.len() == 2 || only_pair(&schema, &usual).is_some()
+    usual[..].try_into().ok().or_else(|| {
+        let [ra, dec] = only_pair(&schema, &usual)?.map(|name| schema.index_of(&name).ok());
+        Some([ra?, dec?])
+    })
 }
 
 /// How many of RA and declination a table may hold, to judge generously by its names and units.
