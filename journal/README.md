@@ -19,21 +19,8 @@ A fix that has no such paragraph has been checked only by its author and its tes
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
 - [A store on an old copy of its segments takes batches](bug-store_on_its_stale_segments_takes_batches.md)
-- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
-- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
-- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
-- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
 - [A copy with other units answers a held match](bug-twin_with_other_units_answers_a_held_match.md)
-- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
-- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
-- [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
-- [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
-- [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)
-- [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
-- [A copy with other units answers a held match](bug-twin_with_other_units_answers_a_held_match.md)
-- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
-- [A mistaken list in a filter stores the visit](bug-mistaken_list_stores_the_visit.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
@@ -599,14 +586,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
 - [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
 - [Units slid to other columns when one of them had two words](bug-unit_of_two_words_slides_the_units.md)
-- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
-- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
-- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
-- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
-- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
-- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
-- [A CSV of one column lost its null rows](bug-one_column_loses_its_null_rows.md)
-- [Units slid to other columns if the first was not called `id`](bug-units_slide_under_any_first_column.md)
 - [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
 - [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
 - [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
@@ -778,6 +757,20 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Versions expired up to a second early](bug-versions_expire_a_part_of_a_second_early.md)
 - [A window in the order of bytes was an internal error](bug-window_ordered_by_bytes_is_an_internal_error.md)
 - [Words passed for a key's nulls](bug-words_pass_for_a_keys_nulls.md)
+- [A writer that ran into a damaged ledger did not mend it](bug-writer_that_meets_the_damage_does_not_mend_it.md)
+- [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
+- [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
+- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
+- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
+- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
+- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
+- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
+- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
+- [A CSV of one column lost its null rows](bug-one_column_loses_its_null_rows.md)
+- [Units slid to other columns if the first was not called `id`](bug-units_slide_under_any_first_column.md)
+- [A comment's units slid onto the declination](bug-commented_units_slide_onto_the_declination.md)
+- [`HR 8799` in a comment was taken for hours](bug-hr_star_in_a_comment_is_taken_for_hours.md)
+- [A file of nothing but `nan` spoiled a catalog's column of words](bug-night_of_nan_spoils_a_column_of_words.md)
 
 ## The decisions
 

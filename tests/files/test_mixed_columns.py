@@ -174,3 +174,11 @@ def test_a_fraction_is_no_code_though_it_is_as_long(sky, name, tmp_path):
         send_as_csv(sky, name, tmp_path / "a.csv", *fields)
     with pytest.raises(skyweave.InvalidInput, match="kept as they were written"):
         sky.sql(f"SELECT max(n) FROM {name}").to_arrow()
+
+
+@pytest.mark.parametrize(("later", "known"), [(["nan", "INDEF"], 1), (["true", "NA"], 3)])
+def test_a_later_file_without_numbers_leaves_words_in_order(sky, name, tmp_path, later, known):
+    for fields in ["vega"], later:
+        send_as_csv(sky, name, tmp_path / "a.csv", *fields)
+    found = sky.sql(f"SELECT max(n) AS last, count(n) AS known FROM {name}").to_arrow()
+    assert found.to_pylist() == [{"last": "vega", "known": known}]

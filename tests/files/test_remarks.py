@@ -129,6 +129,10 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
         ("ra [h], dec [deg]", "unit"),
         ("ra, dec [h, deg]", "unit"),
         ("ra [hour]", "unit"),
+        ("RA (HR) of HR 8799", "unit"),
+        ("Positions of HR 8799 in hours", "unit"),
+        ("RA and LST in hours", "unit"),
+        ("Coordinates precessed from FK5 to FK4", "frame"),
         ("ra [hourangle]", "unit"),
         ("Right ascension in hours", "unit"),
         ("RA of each star, in hours", "unit"),
@@ -154,6 +158,11 @@ def test_positions_that_a_remark_may_be_about_need_an_option(tmp_path, remark, r
         "ra and dec from Gaia; exposure in hours",
         "ra, dec: J2000, precessed from B1950",
         "ra, dec: ICRS (the names are B1950)",
+        "RA Dec of HR 8799 comparison stars",
+        "Positions from the HR catalogue",
+        "Coordinates of stars in h Per",
+        "RA, Dec (J2000), HA (hours), airmass",
+        "Coordinates transformed from FK4 to FK5",
     ],
 )
 def test_a_remark_on_something_else_leaves_the_positions_alone(tmp_path, remark):
@@ -185,3 +194,32 @@ def test_a_slash_between_remarks_does_not_hide_a_unit(tmp_path, remark):
 )
 def test_only_a_time_makes_a_rate_of_a_unit(tmp_path, remark):
     assert pairs_of(errors_under(tmp_path, remark)) == 1
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "name,ra,dec,size,vel\n#     (deg)  (deg)  (arcmin)  (km s-1)",
+        "# deg deg arcmin AB mag\nstar,ra,dec,size,vel",
+        "# star ra dec size vel\n# deg deg arcmin km s-1",
+        "# Units: deg, arcmin, mag, km/s, yr\nstar,ra,dec,size,vel",
+        "# Units: mag, deg, rad_s, mas, yr\nid,ra,dec,size,vel",
+    ],
+)
+def test_a_list_of_units_is_not_handed_out_for_its_length_alone(read, header):
+    found = read("a.csv", f"{header}\nNGC1,150.1,30.0,2.5,1200.5\n")
+    assert found["dec"].to_pylist() == [30]
+    assert not any(b"unit" in (field.metadata or {}) for field in found.schema)
+
+
+def test_a_list_of_the_units_that_occur_only_casts_doubts(tmp_path):
+    path = errors_under(tmp_path, "units: deg, mas, mas/yr, mag")
+    star = {"ra": [10.5], "dec": [0.5]}
+    assert skyweave.match(path, star, 1).count() == 1
+    with pytest.raises(skyweave.InvalidInput, match=r"comment.* 'ra_err:arcsec'"):
+        pairs_of(path)
+    assert pairs_of(path, ("ra_err:mas", "dec_err:mas")) == 1
+    path = errors_under(tmp_path, "units: deg, hours, mag")
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+        skyweave.match(path, star, 1).count()
+    assert skyweave.match(path, star, 1, unit="deg").count() == 1

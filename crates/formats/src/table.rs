@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchReader};
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, SchemaRef};
 use parking_lot::Mutex;
 use skyweave_batch::{ColumnNames, NUMBERS_AND_WORDS, PADDED_TO, Stated};
 use skyweave_error::{Error, Result, invalid};
@@ -348,8 +348,12 @@ impl Table {
         let names = Vec::from_iter(columns.iter().map(|field| field.name().as_str()));
         let table = self.with_text_in(&names)?;
         let schema = table.schema();
+        let own = self.schema();
         let is_mixed = |stored: &&&Field| {
-            !stored.metadata().contains_key(PADDED_TO)
+            let has_numbers = own
+                .field_with_name(stored.name())
+                .is_ok_and(|field| *field.data_type() != DataType::Boolean);
+            (has_numbers && !stored.metadata().contains_key(PADDED_TO))
                 || self.source.doubt_about(stored.name()) == Some(Doubt::Strays)
         };
         let marked = columns.iter().filter(is_mixed).filter_map(|stored| {

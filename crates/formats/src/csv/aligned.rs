@@ -49,7 +49,7 @@ pub(super) fn check_units_are_placed(
         b' ' => {
             is_short
                 || units.fields.iter().any(|field| field == "/")
-                || (!is_aligned && has_split_unit(units))
+                || (!is_aligned && has_split_unit(&units.fields, units.text))
         }
         // Two signs for arcseconds make one field of all that is between them.
         _ => {
@@ -62,16 +62,16 @@ pub(super) fn check_units_are_placed(
 }
 
 /// Whether two fields may be one unit, as `km s-1` is, and so make up for a blank that left no field.
-fn has_split_unit(units: &Line) -> bool {
-    let is_padded = units.text.starts_with(' ') || units.text.trim_end().contains("  ");
-    units.fields.array_windows().any(|[first, next]| {
+pub(super) fn has_split_unit(fields: &[Cow<str>], text: &str) -> bool {
+    let is_padded = text.starts_with(' ') || text.trim_end().contains("  ");
+    fields.array_windows().any(|[first, next]| {
         let is_inverse = next.starts_with(char::is_alphabetic)
             && !next.contains([' ', '.', '/'])
             && next.rsplit_once('-').is_some_and(|(_, power)| matches!(power, "1" | "2" | "3"));
         is_inverse
             && first.starts_with(char::is_alphabetic)
             && !first.starts_with("deg")
-            && units.text.contains(&format!("{first} {next}"))
+            && text.contains(&format!("{first} {next}"))
             && (is_padded || ["km", "m", "mas", "arcsec"].contains(&first.as_ref()))
     })
 }

@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use std::iter::zip;
 
 use super::layout::{DELIMITERS, Layout};
+use super::listed_units::are_placed;
 use super::records::Records;
 use super::subheading::{is_number, is_usual, is_word, unit_in};
 use crate::positions::names_a_position;
@@ -53,10 +54,12 @@ impl Commented {
         let header = headers.next().filter(|_| headers.next().is_none())?;
         let below = split(header + 1).unwrap_or_default();
         let mut units = Vec::from_iter(below.iter().map(|unit| unit_in(unit, false).to_owned()));
-        if !units.iter().any(|unit| is_usual(unit)) || units.iter().any(|unit| unit == "/") {
+        let names = Vec::from_iter(split(header)?.into_iter().map(Cow::into_owned));
+        if !units.iter().any(|unit| is_usual(unit))
+            || !are_placed(&below, lines[header + 1], &names)
+        {
             units.clear();
         }
-        let names = split(header)?.into_iter().map(Cow::into_owned).collect();
         Some(Self { names, units, descriptions: Vec::new(), delimiter })
     }
 

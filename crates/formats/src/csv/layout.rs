@@ -12,6 +12,7 @@ use skyweave_error::{Error, Result, invalid};
 use super::aligned::{align_units, check_units_are_placed};
 use super::commented::{Commented, fields_in};
 use super::first_line::{is_like_its_rows, may_be_a_row};
+use super::listed_units::{self, Listed};
 use super::noted_units::{self, Remarked};
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{Line, Subheading, is_number, lines_after, unit_in};
@@ -32,6 +33,8 @@ pub(crate) struct Layout {
     pub(super) are_names_in_comments: bool,
     /// The unit of each column, which may be empty. There are none without a line of units.
     units: Vec<String>,
+    /// Units that a comment lists, without showing which column each is for.
+    loose_units: Vec<String>,
     /// What SExtractor's numbered comments say of each column. Other tables have none.
     pub(super) descriptions: Vec<String>,
     /// What the comments declare, if they are those of ECSV.
@@ -63,12 +66,17 @@ impl Layout {
         {
             if let Some(comment) =
                 as_text(text).trim_start_matches(['\u{feff}', ' ', '\t']).strip_prefix('#')
-                && let Some(units) =
-                    noted_units::listed_in(comment, &layout.names, layout.delimiter)
+                && let Some(listed) =
+                    listed_units::listed_in(comment, &layout.names, layout.delimiter)
                         .map_err(|flaw| flawed(file, line, flaw))?
             {
-                layout.units = units;
-                break;
+                match listed {
+                    Listed::Loose(units) => layout.loose_units.extend(units),
+                    Listed::Placed(units) => {
+                        (layout.units, layout.loose_units) = (units, Vec::new());
+                        break;
+                    }
+                }
             }
         }
         Ok(layout)
@@ -111,6 +119,7 @@ impl Layout {
                 comments,
                 names,
                 units,
+                loose_units: Vec::new(),
                 descriptions,
                 are_names_in_comments: true,
                 declared,
@@ -189,6 +198,7 @@ impl Layout {
             comments,
             names,
             units,
+            loose_units: Vec::new(),
             descriptions: Vec::new(),
             are_names_in_comments: false,
             declared,
@@ -205,19 +215,25 @@ impl Layout {
         let remarks = noted_units::respelt(&self.comments);
         let remarks = noted_units::with_units(&remarks, &self.names);
         let field = |(position, name): (usize, &String)| {
-            let remarked = || noted_units::of_measure(name, &self.names, &remarks);
+            let listed = || listed_units::of_error(name, &self.loose_units).map(Remarked::Doubt);
+            let remarked = || noted_units::of_measure(name, &self.names, &remarks).or_else(listed);
             let (unit, other) = match self.unit(position).map(Remarked::Unit).or_else(remarked) {
                 Some(Remarked::Unit(unit)) => (Some(unit), None),
+
                 Some(Remarked::Doubt(unit)) => {
                     (None, Some((MAY_BE_IN.to_owned(), unit.to_owned())))
                 }
-                None => (None, None),
+                Some(Remarked::Usual) | None => (None, None),
             };
             let description = self.descriptions.get(position).filter(|text| !text.is_empty());
             let doubt = || {
                 unit.map_or_else(|| noted_units::doubt_about(name, &self.names, &remarks), |_| None)
             };
-            let description = description.cloned().or_else(doubt);
+            let hours = || {
+                listed_units::may_be_hours(position, &self.names, &self.loose_units)
+                    .then(|| "in hours".to_owned())
+            };
+            let description = description.cloned().or_else(doubt).or_else(hours);
             let unit = unit.map(|unit| ("unit".to_owned(), unit.to_owned()));
             let description = description.map(|text| ("description".to_owned(), text));
             let labels = unit.into_iter().chain(description).chain(other).collect();

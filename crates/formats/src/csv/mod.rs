@@ -8,6 +8,7 @@ mod blocks;
 mod commented;
 mod first_line;
 mod layout;
+mod listed_units;
 mod memory;
 mod noted_units;
 mod read;

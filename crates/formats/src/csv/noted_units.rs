@@ -1,7 +1,7 @@
-//! The units that a table gives only in its comments.
+//! The units that a table gives only in remarks among its comments.
 //!
 //! ```text
-//! #,deg,deg,mas          # ra and dec are in radians          # err [mas]
+//! # ra and dec are in radians          # err [mas]
 //! ```
 //!
 //! Most can be passed over. But a position would then be taken for degrees, a motion for mas/yr and an
@@ -9,74 +9,31 @@
 
 use skyweave_batch::{is_named_as_motion, says_icrs};
 
-use super::aligned::UNPLACED_UNITS;
-use super::commented::fields_in;
-use super::records::Flaw;
-use super::subheading::{is_usual, unit_in};
+use super::subheading::is_usual;
 
 /// The words that may stand between a column's name and its unit.
 const LINKS: &str =
     "and is are both all given in unit units of decimal right ascension declination j2000 icrs";
 
 /// The units that an error would not be taken to have.
-const OTHER_ANGLES: &str =
+pub(super) const OTHER_ANGLES: &str =
     "mas milliarcsec milliarcsecond milliarcseconds uas arcmin arcminutes deg degrees rad radians";
 
 /// Those that a motion would not be taken to have.
-const OTHER_MOTIONS: &str = "arcsec/yr arcseconds/yr uas/yr arcmin/yr deg/yr rad/yr";
+pub(super) const OTHER_MOTIONS: &str = "arcsec/yr arcseconds/yr uas/yr arcmin/yr deg/yr rad/yr";
 
 const OLD_FRAMES: &str = "fk4 b1950";
 
 /// So many comments are searched for each column's name, and so many words of each.
 const MOST_WORDS: usize = 200;
 
-/// The units that a `comment` lists for the columns of these `names`, if they matter.
-pub(super) fn listed_in(
-    comment: &str,
-    names: &[String],
-    delimiter: u8,
-) -> Result<Option<Vec<String>>, Flaw> {
-    let is_label = |label: &str| ["unit", "units"].contains(&label.trim().to_lowercase().as_str());
-    let comment = &*with_plain_rates(comment);
-    let labelled = comment.split_once([':', '=']).filter(|(label, _)| is_label(label));
-    let list = labelled.map_or(comment, |(_, list)| list);
-    for mark in [delimiter, b',', b' '] {
-        let fields = fields_in(list, mark);
-        let units = Vec::from_iter(fields.iter().map(|field| unit_in(field, false).to_owned()));
-        let usual = || units.iter().filter(|unit| is_unit(unit));
-        let words = units.iter().filter(|unit| !unit.is_empty() && *unit != "/").count();
-        let is_a_list = (units.len() > 1 || labelled.is_some())
-            && units != names
-            && (2 * usual().count() > words || (usual().count() > 1 && !list.trim().contains(' ')));
-        let moves_stars = usual().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']))
-            || OTHER_MOTIONS.split(' ').any(|unit| units.concat().contains(unit));
-        let may_be_of_errors = usual().filter(|unit| unit.starts_with("deg")).count() > 2
-            || (units.iter().enumerate()).any(|(at, unit)| {
-                is_in(OTHER_ANGLES, unit)
-                    && !unit.starts_with("deg")
-                    && units.get(at + 1).is_none_or(|it| it != "/")
-            });
-        if !is_a_list || !(moves_stars || may_be_of_errors) {
-            continue;
-        } else if units.len() == names.len() && !units.iter().any(|unit| unit == "/") {
-            // Such a list may start with a label, and have `J2000` or the like among its units.
-            let unit = |(at, word): (usize, &String)| {
-                let is_known = is_unit(word) || word.contains('/');
-                if is_known || (moves_stars && at > 0) { word.clone() } else { String::new() }
-            };
-            return Ok(Some(units.iter().enumerate().map(unit).collect()));
-        } else if moves_stars || names.iter().any(|name| is_named_as_error(name)) {
-            return Err(UNPLACED_UNITS);
-        }
-    }
-    Ok(None)
-}
-
 /// What the remarks say of an error or a motion that would otherwise be taken to be in the usual unit.
 pub(super) enum Remarked<'a> {
     /// It is in this unit.
     Unit(&'a str),
-    /// It may be.
+    /// It is in the usual unit.
+    Usual,
+    /// It may be in this one.
     Doubt(&'a str),
 }
 
@@ -119,7 +76,7 @@ pub(super) fn of_measure<'a>(
                 _ => units.get(before).filter(|_| units.len() == before + end - at),
             };
             match given {
-                Some(&unit) if !is_in(&other_units, unit) => return None,
+                Some(&unit) if !is_in(&other_units, unit) => return Some(Remarked::Usual),
                 Some(&unit) if is_usual(unit) => return Some(Remarked::Unit(unit)),
                 _ => {}
             }
@@ -131,7 +88,7 @@ pub(super) fn of_measure<'a>(
     doubt.map(Remarked::Doubt)
 }
 
-fn is_unit(word: &str) -> bool {
+pub(super) fn is_unit(word: &str) -> bool {
     is_usual(word)
         || word == "h"
         || [OTHER_ANGLES, OTHER_MOTIONS, "arcsecond arcseconds"]
@@ -139,7 +96,7 @@ fn is_unit(word: &str) -> bool {
             .any(|units| is_in(units, word))
 }
 
-fn is_in(list: &str, word: &str) -> bool {
+pub(super) fn is_in(list: &str, word: &str) -> bool {
     list.split(' ').any(|listed| listed.eq_ignore_ascii_case(word))
 }
 
@@ -167,10 +124,14 @@ pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -
         let rest = rest.get(..=end)?;
         // After a number, it is an amount.
         let is_amount = |word: &str| word != "2000" && word.parse::<f64>().is_ok();
-        let unit = rest.array_windows().find(|[before, word]| is_unit(word) && !is_amount(before));
-        let is_old = rest[1..].iter().any(|word| is_in(OLD_FRAMES, word))
+        let unit = (1..rest.len()).find(|&at| {
+            is_unit(rest[at]) && !is_amount(rest[at - 1]) && !is_no_hours_of_ra(rest, at)
+        });
+        let newest =
+            rest.array_windows().position(|[to, frame]| *to == "to" && is_in("fk5", frame));
+        let is_old = rest[newest.unwrap_or(1)..].iter().any(|word| is_in(OLD_FRAMES, word))
             && !clause.iter().any(|word| says_icrs(word));
-        match unit.map(|[_, unit]| unit.to_lowercase()).as_deref() {
+        match unit.map(|at| rest[at].to_lowercase()).as_deref() {
             Some("rad" | "rads" | "radian" | "radians") => Some("in radians"),
             Some("h" | "hr" | "hrs" | "hour" | "hours" | "hourangle") => Some("in hours"),
             _ => is_old.then_some("in FK4"),
@@ -183,8 +144,25 @@ pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -
         .map(String::from)
 }
 
+/// Whether the word `at` this place of a clause only looks like the hours of the RA that it starts with.
+/// It may be a name, as in `HR 8799` and `h Per`, or the unit of a time that follows the declination.
+fn is_no_hours_of_ra(words: &[&str], at: usize) -> bool {
+    let (before, next) = (&words[..at], words.get(at + 1).copied().unwrap_or_default());
+    let is_number = next != "2000" && next.parse::<u32>().is_ok();
+    let is_a_name = (words[at] == "HR"
+        && (is_number || is_in("of the from for near around", words[at - 1]))
+        && !before.contains(&"units"))
+        || (is_in("h hr", words[at]) && is_in("persei catalog catalogue diagram band", next))
+        || next == "Per";
+    let owner = before.iter().rfind(|word| **word != "in").copied().unwrap_or_default();
+    let is_of_a_time = words[at].starts_with(['h', 'H'])
+        && is_in("ha lst ut utc time times exposure exposures exptime period periods", owner)
+        && before.iter().any(|word| is_in("dec declination", word));
+    is_a_name || is_of_a_time
+}
+
 /// The `text` with each rate as one word, such as `mas/yr`.
-fn with_plain_rates(text: &str) -> String {
+pub(super) fn with_plain_rates(text: &str) -> String {
     let text = text.replace(" / ", "/").replace(" per ", "/");
     let yearly = ["/year", " yr-1", ".yr-1", " yr^-1", ".yr**-1"];
     yearly.into_iter().fold(text, |text, spelling| text.replace(spelling, "/yr"))
@@ -223,7 +201,7 @@ pub(super) fn with_units<'a>(comments: &'a str, names: &[String]) -> Vec<Vec<&'a
     lines.filter(|words| words.iter().any(is_only_a_unit)).collect()
 }
 
-fn is_named_as_error(name: &str) -> bool {
+pub(super) fn is_named_as_error(name: &str) -> bool {
     let name = name.to_lowercase();
     (name.starts_with("e_") || ["err", "sig", "unc"].iter().any(|word| name.contains(word)))
         && !["mag", "flux", "plx", "parallax"].iter().any(|word| name.contains(word))

@@ -177,7 +177,8 @@ impl Files {
             } else if fit.has_plus() && kind.is_integer() {
                 Some((Doubt::Plus, None))
             } else {
-                (fit.has_placeholders() && !kind.is_string()).then_some((Doubt::Placeholders, None))
+                (fit.has_placeholders() && fit.is_typed() && !kind.is_string())
+                    .then_some((Doubt::Placeholders, None))
             }
         };
         let doubts: Doubts =
