@@ -103,6 +103,7 @@ def test_the_empty_rows_at_the_end_of_a_spreadsheet_are_no_rows(read, count):
     text = "id,ra,dec\r\n1,2.5,3.5\r\n,,\r\n3,2.5,3.5\r\n" + ",,\r\n" * count
     assert read("a.csv", text)["id"].to_pylist() == [1, None, 3]
     assert len(read("a.csv", "a,b\n1,2\n,\n")) == 2
+    assert len(read("a.csv", '"id","ra","dec"\r\n"1","2.5","3.5"\r\n"","",""\r\n')) == 1
 
 
 def test_tabs_may_stand_among_spaces(read):

@@ -38,6 +38,9 @@ def pairs_of(path, error=("ra_err", "dec_err")):
         "ra_err, dec_err in mas",
         "pos. ra_err, dec_err. [mas]",
         "ra_err and dec_err are in mas",
+        "Units: mas for ra_err and dec_err, deg for ra and dec",
+        "Units: deg for ra and dec, mas for ra_err, mas for dec_err",
+        "Units: degrees, ra_err and dec_err in mas",
         "ra & dec [deg], ra_err & dec_err [mas]",
         "ra, dec, ra_err, dec_err [deg, deg, mas, mas]",
     ],
@@ -68,6 +71,8 @@ def test_a_remark_gives_its_unit_to_both_motions(tmp_path, remark):
         "ra_err, dec_err, plx [mas]",
         "ra_err and dec_err are the formal errors, in mas",
         "All errors are in milliarcseconds",
+        "Units: arcsec (ra_err, dec_err), mas (plx)",
+        "Units: deg (ra, dec), mas (ra_err, dec_err)",
     ],
 )
 def test_errors_that_a_remark_may_be_about_must_be_named_with_their_unit(tmp_path, remark):
@@ -95,6 +100,7 @@ def test_a_later_batch_is_doubted_by_its_own_remark_alone(sky, name, tmp_path):
     [
         "radius 5 arcmin",
         "errors in arcsec, plx in mas",
+        "Units: degrees for ra and dec, arcsec for ra_err and dec_err, mas for plx",
         "ra_err is rough; plx in mas",
         "ra_err is rough. The plx is in mas",
         "errors of the motions in mas / yr",

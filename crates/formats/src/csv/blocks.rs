@@ -242,7 +242,9 @@ impl Block {
         // Filling is left for the next block, until it is known that no row follows it.
         let rows_bytes = |text: &[u8]| {
             let is_filling = |line: &&[u8]| {
-                line.iter().all(|byte| *byte == delimiter || b" \r\n".contains(byte))
+                let is_padding = |cell: &[u8]| cell.iter().all(|byte| b" \r\n".contains(byte));
+                line.split(|&byte| byte == delimiter)
+                    .all(|cell| is_padding(cell.strip_prefix(b"\"\"").unwrap_or(cell)))
             };
             let lines = text.split_inclusive(|&byte| byte == b'\n').rev();
             text.len()

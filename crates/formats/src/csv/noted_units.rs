@@ -7,6 +7,8 @@
 //! Most can be passed over. But a position would then be taken for degrees, a motion for mas/yr and an
 //! error for arcseconds, so other units of angle are heeded.
 
+use std::ops::Range;
+
 use skyweave_batch::{is_named_as_motion, says_icrs};
 
 use super::subheading::is_usual;
@@ -39,7 +41,7 @@ pub(super) enum Remarked<'a> {
 
 /// What the `remarks` say of the column `name`, which is one of `names`.
 ///
-/// A unit is given only to the names that stand right before it. One that merely comes later in the
+/// A unit is given only to the names that stand right before it, or after its `for`. One that merely comes later in the
 /// same clause may be meant for something else, so it casts a doubt.
 pub(super) fn of_measure<'a>(
     name: &str,
@@ -68,8 +70,16 @@ pub(super) fn of_measure<'a>(
             let before = words[..at].iter().rev().take_while(|word| is_name(word)).count();
             let end = at + words[at..].iter().take_while(|word| is_name(word)).count();
             let units = &words[end..][..words[end..].iter().take_while(|it| is_unit(it)).count()];
+            let (leading, is_plain) =
+                unit_before(&words, at - before..end).filter(|_| is_own).unzip();
+            let is_of_one_kind =
+                words[at - before..end].iter().all(|it| kind_of(it) == kind_of(name));
+            doubt = doubt.or(leading.copied().filter(|unit| is_in(&other_units, unit)));
             let given = match units {
                 _ if !is_own => None,
+                _ if leading.is_some() => {
+                    leading.filter(|_| is_plain == Some(true) && is_of_one_kind)
+                }
                 [unit] if words[at..end].iter().all(|it| kind_of(it) == kind_of(name)) => {
                     Some(unit)
                 }
@@ -86,6 +96,24 @@ pub(super) fn of_measure<'a>(
         }
     }
     doubt.map(Remarked::Doubt)
+}
+
+/// The unit before the `names` among a remark's `words`, if it may be theirs, as in `mas (err)`. It
+/// plainly is in `mas for err`, unless a unit that is for nothing else comes right after them.
+fn unit_before<'w, 'a>(words: &'w [&'a str], names: Range<usize>) -> Option<(&'w &'a str, bool)> {
+    let clause = words[..names.start].rsplit(|&word| word == ";").next()?;
+    let after = words[names.end..].split(|&word| word == ";").next()?;
+    let ends_with_its_own = matches!(after, [unit] if is_unit(unit));
+    match clause {
+        [.., unit, "for"] if is_unit(unit) && !ends_with_its_own => {
+            let is_followed = after.first().is_some_and(|next| is_unit(next));
+            Some((unit, !is_followed || after.get(1) == Some(&"for")))
+        }
+        [.., unit] if is_unit(unit) && is_unit(clause[0]) && !ends_with_its_own => {
+            Some((unit, false))
+        }
+        _ => None,
+    }
 }
 
 pub(super) fn is_unit(word: &str) -> bool {
