@@ -433,6 +433,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
 - [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
 - [A file with two coordinates in FK5 J2000 was refused](bug-shared_equinox_refused.md)
+- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [`1 << 64` was 1](bug-shift_wraps_round.md)
 - [A catalog's name meant an upload of the same name, once the catalog had an AS](bug-short_name_means_the_upload.md)
 - [690 bytes of SQL took a gateway past 4 GiB while they were planned](bug-short_statement_kills_gateway.md)
@@ -643,7 +644,6 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [Killed processes left drafts in a store for good](bug-killed_openings_leave_drafts.md)
 - [A served store was unhealthy while another process ingested](bug-server_is_unhealthy_beside_a_writer.md)
 - [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
-- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
 - [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
 - [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
 - [The Back button undid a sign-out from the console](bug-back_button_undoes_a_sign_out.md)
