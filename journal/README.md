@@ -539,6 +539,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 ### Fixed or looked into, and not yet checked independently
 
+- [`submit` of a file without a key waited for the gateway](bug-submit_of_a_keyless_file_waits_for_the_gateway.md)
 - [One result was refused as two tables of a call](bug-one_result_as_two_tables_is_refused.md)
 - [A column's name from Python was cut at a NUL](bug-name_from_python_is_cut_at_a_nul.md)
 - [`to_astropy` cut a time of day inside a structure to microseconds](bug-time_in_a_structure_loses_nanoseconds.md)

@@ -27,24 +27,29 @@ def after_the_look(meanwhile):
 
 
 @pytest.mark.parametrize("options", [{}, {"associate": 1.0}])
-@pytest.mark.parametrize("is_submitted", [False, True])
 @pytest.mark.parametrize(
     ("slow", "quick"),
     [(range(9), range(20)), (range(20), range(9)), (range(20), range(9, 20))],
 )
-def test_of_two_runs_that_overlap_one_is_refused(
-    sky, name, tmp_path, slow, quick, is_submitted, options
-):
+def test_of_two_runs_that_overlap_one_is_refused(sky, name, tmp_path, slow, quick, options):
     first, second = write(tmp_path / "a.csv", slow), write(tmp_path / "b.csv", quick)
-    send = (
-        (lambda *given, **rest: sky.submit(*given, **rest).result()) if is_submitted else sky.ingest
-    )
     with (
         after_the_look(lambda: sky.ingest(name, second, **options)),
         pytest.raises(skyweave.Conflict, match="already has"),
     ):
-        send(name, first, **options)
+        sky.ingest(name, first, **options)
     assert sky.search(name).count() == len(quick)
+
+
+def test_of_the_stages_of_a_file_that_are_submitted_at_once_one_is_stored(sky, name, tmp_path):
+    paths = [write(tmp_path / f"{count}.csv", range(count)) for count in range(10, 18)]
+    futures = [sky.submit(name, path) for path in paths]
+    [stored] = [future.result() for future in futures if not future.exception()]
+    assert {type(future.exception()) for future in futures} == {type(None), skyweave.Conflict}
+    assert sky.search(name).count() == stored.rows
+    sky.retract(name, stored.key)
+    with pytest.raises(skyweave.Conflict, match="were retracted"):
+        sky.submit(name, paths[stored.rows - 10]).result()
 
 
 def test_files_that_share_only_a_row_are_all_stored_though_they_come_at_once(sky, name, tmp_path):

@@ -9,9 +9,8 @@ from skyweave import _arguments, _native
 from skyweave._arguments import integer, radius_arcsec, text, wrong
 from skyweave._call import Call
 from skyweave._question import Question
-from skyweave.errors import Conflict, Error, InvalidInput, OutcomeUnknown, Unavailable
+from skyweave.errors import Error, InvalidInput, OutcomeUnknown, Unavailable
 from skyweave.matches import Match
-from skyweave.records import Receipt
 
 
 def matches(match: object, radius: object) -> list[tuple[str, Question]]:
@@ -67,25 +66,29 @@ class SpareKey:
     """The key of a batch that was given none. That of files is made from their rows."""
 
     def __init__(self) -> None:
-        self.text, self._made_at = str(uuid.uuid4()), 0
+        self.text, self.is_known = str(uuid.uuid4()), True
 
     def for_table(
-        self, table: object, sky: _native.Sky, batch: _native.Outgoing, call: Call
+        self,
+        table: object,
+        sky: _native.Sky,
+        batch: _native.Outgoing,
+        call: Call,
+        *,
+        is_later: bool = False,
     ) -> _native.Outgoing:
-        """The `batch` of `table`, ready to be sent. This may read all of its rows."""
-        if isinstance(table, str | os.PathLike):
-            batch, key = sky.keyed_by_rows(batch, call)
-            self.text, self._made_at = key or (self.text, 0)
-        return batch
+        """The `batch` of `table`, ready to be sent. This may read all of its rows.
 
-    def checked(self, receipt: Receipt) -> Receipt:
-        """A caller who chose no key would not expect an earlier call's retracted receipt."""
-        if receipt.retracted and receipt.version <= self._made_at:
-            raise Conflict(
-                f"nothing was added, for these rows were retracted as batch '{receipt.key}'; "
-                "to store them again, give them a new key"
-            )
-        return receipt
+        If it `is_later` sent by an outbox, that reads them instead.
+        """
+        if not isinstance(table, str | os.PathLike):
+            return batch
+        if is_later:
+            self.is_known = False
+            return batch.keyed_later()
+        batch, key = sky.keyed_by_rows(batch, call)
+        self.text = key or self.text
+        return batch
 
 
 @contextmanager
@@ -99,7 +102,7 @@ def spare_key(given: str | None) -> Iterator[SpareKey]:
     try:
         yield key
     except BaseException as interrupt:
-        if given is not None or isinstance(interrupt, Error):
+        if given is not None or not key.is_known or isinstance(interrupt, Error):
             raise
         doubt = OutcomeUnknown(
             f"the batch may have been committed; send it again with the key '{key.text}'"

@@ -209,14 +209,12 @@ class Sky:
         future = Submitted(catalog, options.get("key"))
         try:
             with self._outgoing(catalog, table, **options) as (native, keyed, call, receipt_of):
-                has_begun = True
-                batch = keyed()
                 # A stream that fails while the outbox copies it counts as a wrong argument.
                 if has_begun := is_too_late():
-                    future.set_result(receipt_of(native.ingest(batch, call)))
+                    future.set_result(receipt_of(native.ingest(keyed(), call)))
                 else:
                     with _batch.before_sending(options.get("key")):
-                        outbox.put(native, batch, call, future, receipt_of)
+                        outbox.put(native, keyed(is_later=True), call, future, receipt_of)
         except Error as error:
             if not (has_begun or isinstance(error, Unavailable | OutcomeUnknown)):
                 raise
@@ -252,7 +250,9 @@ class Sky:
         associate: object = None,
         timeout: object = None,
         progress: object = None,
-    ) -> Iterator[tuple[_native.Sky, Callable[[], _native.Outgoing], Call, Callable[..., Receipt]]]:
+    ) -> Iterator[
+        tuple[_native.Sky, Callable[..., _native.Outgoing], Call, Callable[..., Receipt]]
+    ]:
         """Checks the arguments of `ingest`, and lends the batch for as long as its call lasts."""
         catalog, names = (
             text("catalog", catalog),
@@ -288,7 +288,7 @@ class Sky:
             )
 
             def receipt_of(fields: dict[str, Any]) -> Receipt:
-                return spare_key.checked(self._receipt(native, catalog, fields, timeout, skipped))
+                return self._receipt(native, catalog, fields, timeout, skipped)
 
             yield native, partial(spare_key.for_table, table, native, batch, call), call, receipt_of
 

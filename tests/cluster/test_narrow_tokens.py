@@ -1,6 +1,7 @@
 """Tokens that can do little: that of a sender who may not read, and that of a partition."""
 
 import pickle
+import signal
 import urllib.error
 import urllib.request
 
@@ -73,6 +74,16 @@ def test_nor_a_grown_csv_whose_new_rows_change_a_type(
     with pytest.raises(skyweave.Conflict, match=key):
         camera.ingest(name, tmp_path)
     assert operator.search(name).count() == 1
+
+
+def test_its_submit_of_a_file_waits_for_no_gateway(cluster, camera, name, tmp_path):
+    cluster.send(gateway := cluster.processes(role="gateway"), signal.SIGSTOP)
+    try:
+        future = camera.submit(name, write_stars(tmp_path / "visit.csv", [1]), timeout=60)
+        assert not future.done()
+    finally:
+        cluster.send(gateway, signal.SIGCONT)
+    assert future.result().rows == 1
 
 
 def test_it_cannot_ask_whether_a_row_is_there(camera, name, tmp_path):

@@ -149,6 +149,20 @@ impl Sky {
 }
 
 impl Batch {
+    /// Its `receipt`, unless that is an earlier call's and is retracted, which a caller who chose no key
+    /// would not expect.
+    pub fn unless_retracted_earlier(&self, receipt: Receipt) -> Result<Receipt> {
+        let is_earlier = |(_, look): &(_, Arc<Look>)| receipt.version <= look.version;
+        if receipt.retracted.is_none() || !self.key_of_rows.as_ref().is_some_and(is_earlier) {
+            return Ok(receipt);
+        }
+        Err(Error::Conflict(format!(
+            "nothing was added, for these rows were retracted as batch '{}'; to store them again, \
+             give them a new key",
+            receipt.key
+        )))
+    }
+
     /// Whether it was `sent` in vain because its look no longer held. It must then be
     /// [looked for](Sky::keyed_by_rows) again.
     pub(crate) fn needs_another_look(&self, sent: &Result<Receipt>) -> bool {

@@ -17,10 +17,14 @@ use crate::{Batch, Call, Session, Sky};
 /// Further batches wait for their turn here, since the gateways would only refuse them.
 const MOST_UNDER_WAY: usize = 512;
 
+/// So many tables without a key are looked for at once. Each of those takes a thread, and hashes on every core.
+const MOST_LOOKS: usize = 4;
+
 /// Sends the batches that are put in it, all at once and in no particular order.
 pub struct Outbox {
     sky: Sky,
     turns: Arc<Semaphore>,
+    looks: Arc<Semaphore>,
     /// Files that may share rows are looked for and sent again one at a time. Together, each round
     /// would store only one of them.
     second_turn: Arc<Mutex<()>>,
@@ -29,7 +33,8 @@ pub struct Outbox {
 impl Outbox {
     /// An outbox for `sky`.
     pub fn new(sky: Sky) -> Self {
-        Self { sky, turns: Arc::new(Semaphore::new(MOST_UNDER_WAY)), second_turn: Arc::default() }
+        let [turns, looks] = [MOST_UNDER_WAY, MOST_LOOKS].map(Semaphore::new).map(Arc::new);
+        Self { sky, turns, looks, second_turn: Arc::default() }
     }
 
     /// Begins [`Sky::ingest_with_spare_key`], and gives its outcome to `ended`, which must be quick.
@@ -38,8 +43,29 @@ impl Outbox {
     /// nothing has been sent, and `ended` is not called.
     pub fn put(
         &self,
-        mut batch: Batch,
+        batch: Batch,
         spare_key: String,
+        call: Call,
+        ended: impl FnOnce(Result<Receipt>) + Send + 'static,
+    ) -> Result<()> {
+        self.begin((batch, spare_key), false, call, ended)
+    }
+
+    /// The same for [`Sky::ingest_once`]. The rows are looked for in the background too.
+    pub fn put_once(
+        &self,
+        batch: Batch,
+        spare_key: String,
+        call: Call,
+        ended: impl FnOnce(Result<Receipt>) + Send + 'static,
+    ) -> Result<()> {
+        self.begin((batch, spare_key), true, call, ended)
+    }
+
+    fn begin(
+        &self,
+        (mut batch, spare_key): (Batch, String),
+        is_once: bool,
         mut call: Call,
         ended: impl FnOnce(Result<Receipt>) + Send + 'static,
     ) -> Result<()> {
@@ -53,8 +79,20 @@ impl Outbox {
 
         let (sky, call) = (self.sky.clone(), Call::default().within(call.time_left()));
         let (turn, second_turn) = (self.turns.clone().acquire_owned(), self.second_turn.clone());
+        let looks = is_once.then(|| self.looks.clone());
         self.sky.0.runtime.start(async move {
             let _turn = turn.await;
+            let keyed = match looks {
+                Some(looks) => keyed_by_rows(sky.clone(), &looks, batch, call).await,
+                None => Ok((batch, call)),
+            };
+            let (batch, call) = match keyed {
+                Ok(keyed) => keyed,
+                Err(refusal) => {
+                    drop(sky);
+                    return ended(Err(refusal));
+                }
+            };
             let key = batch
                 .key
                 .as_ref()
@@ -71,6 +109,23 @@ impl Outbox {
     }
 }
 
+async fn keyed_by_rows(
+    sky: Sky,
+    looks: &Semaphore,
+    batch: Batch,
+    mut call: Call,
+) -> Result<(Batch, Call)> {
+    let _turn = in_time(looks.acquire(), &mut call).await?;
+    spawn_blocking(move || sky.keyed_by_rows(batch, call)).await.map_err(Error::internal)?
+}
+
+async fn in_time<T>(turn: impl Future<Output = T>, call: &mut Call) -> Result<T> {
+    tokio::select! {
+        timed_out = call.timed_out() => Err(timed_out),
+        turn = turn => Ok(turn),
+    }
+}
+
 async fn ingest(
     sky: &Sky,
     second_turn: &Mutex<()>,
@@ -79,15 +134,15 @@ async fn ingest(
     mut call: Call,
 ) -> Result<Receipt> {
     let looked_for = batch.key_of_rows.is_some().then(|| batch.clone());
-    let sent = send(&sky.0.session, batch, spare_key, &mut call).await;
-    let Some(batch) = looked_for.filter(|it| it.needs_another_look(&sent)) else { return sent };
-    let _turn = tokio::select! {
-        timed_out = call.timed_out() => return Err(timed_out),
-        turn = second_turn.lock() => turn,
-    };
-    let sky = sky.clone();
-    let again = spawn_blocking(move || sky.ingest_once(batch, call)).await;
-    again.unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic)))
+    let mut sent = send(&sky.0.session, batch, spare_key, &mut call).await;
+    let Some(batch) = looked_for else { return sent };
+    if batch.needs_another_look(&sent) {
+        let _turn = in_time(second_turn.lock(), &mut call).await?;
+        let (sky, batch) = (sky.clone(), batch.clone());
+        let again = spawn_blocking(move || sky.ingest_once(batch, call)).await;
+        sent = again.unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic)));
+    }
+    batch.unless_retracted_earlier(sent?)
 }
 
 async fn send(

@@ -35,9 +35,13 @@ impl Outbox {
         outgoing: &Outgoing,
         waiter: Waiter,
     ) -> PyResult<()> {
-        let (Outgoing { batch, spare_key }, ended) = (outgoing.clone(), self.ended.clone());
+        let Outgoing { batch, spare_key, is_keyed_later } = outgoing.clone();
+        let ended = self.ended.clone();
         let ended = move |outcome| drop(ended.send((number, outcome)));
-        waiter.wait(python, || self.batches.put(batch, spare_key, waiter.call(), ended))
+        waiter.wait(python, || match is_keyed_later {
+            true => self.batches.put_once(batch, spare_key, waiter.call(), ended),
+            false => self.batches.put(batch, spare_key, waiter.call(), ended),
+        })
     }
 
     /// Waits for a batch to end. Gives the number of each that has, with the fields of its receipt or

@@ -23,6 +23,8 @@ use crate::table::{Table, export};
 pub(crate) struct Outgoing {
     pub(crate) batch: Batch,
     pub(crate) spare_key: String,
+    /// Whether an outbox is to make its key from its rows.
+    pub(crate) is_keyed_later: bool,
 }
 
 #[pymethods]
@@ -50,7 +52,11 @@ impl Outgoing {
             replaces,
             associate: associate.map(radius).transpose()?,
         };
-        Ok(Self { batch, spare_key })
+        Ok(Self { batch, spare_key, is_keyed_later: false })
+    }
+
+    fn keyed_later(&self) -> Self {
+        Self { is_keyed_later: self.batch.key.is_none(), ..self.clone() }
     }
 
     /// Its rows times its columns. A table whose length is not known is taken to be a large one.
@@ -96,18 +102,17 @@ impl Sky {
             .map_err(raise)
     }
 
-    /// The same batch with a key that is made from its rows, unless it needs none. That key comes
-    /// with a version from before the batch is sent.
+    /// The same batch with a key that is made from its rows, unless it needs none.
     fn keyed_by_rows(
         &self,
         python: Python<'_>,
         outgoing: &Outgoing,
         waiter: Waiter,
-    ) -> PyResult<(Outgoing, Option<(String, u64)>)> {
-        let Outgoing { batch, spare_key } = outgoing.clone();
+    ) -> PyResult<(Outgoing, Option<String>)> {
+        let batch = outgoing.batch.clone();
         let batch = waiter.wait(python, || Ok(self.0.keyed_by_rows(batch, waiter.call())?.0))?;
-        let key = batch.key_of_rows.clone().map(|(key, look)| (key, look.version.0));
-        Ok((Outgoing { batch, spare_key }, key))
+        let key = batch.key_of_rows.clone().map(|(key, _)| key);
+        Ok((Outgoing { batch, ..outgoing.clone() }, key))
     }
 
     fn ingest<'py>(
@@ -116,8 +121,11 @@ impl Sky {
         outgoing: &Outgoing,
         waiter: Waiter,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let Outgoing { batch, spare_key } = outgoing.clone();
-        let ingest = || self.0.ingest_with_spare_key(batch, spare_key, waiter.call());
+        let Outgoing { batch, spare_key, .. } = outgoing.clone();
+        let ingest = || {
+            let receipt = self.0.ingest_with_spare_key(batch, spare_key, waiter.call())?;
+            outgoing.batch.unless_retracted_earlier(receipt)
+        };
         receipt_fields(python, waiter.wait_for_change(python, ingest)?)
     }
 
