@@ -773,6 +773,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`HR 8799` in a comment was taken for hours](bug-hr_star_in_a_comment_is_taken_for_hours.md)
 - [A file of nothing but `nan` spoiled a catalog's column of words](bug-night_of_nan_spoils_a_column_of_words.md)
 - [A unit that stood before its column gave that column the next one](bug-unit_before_its_column_gives_it_the_next_one.md)
+- [Two kinds of sound Avro file were called damaged](bug-sound_avro_files_are_called_damaged.md)
 - [A spreadsheet's empty rows were refused if their cells had quotes](bug-quoted_empty_rows_are_refused.md)
 
 ## The decisions

@@ -6,8 +6,8 @@
 
 **Cause.** A name always took the unit that came after it.
 
-**Fix.** `mas for err` gives that unit. In a clause that starts with a unit and has no `for`, such as `arcsec (err), mas (parallax)`, either neighbour may be meant. It then only casts a doubt, and the error must be named with its unit.
+**Fix.** We first taught the reader `mas for err`. But this was the fourth regression from reading remarks, so we narrowed that instead. A remark now gives a unit only if it follows the name, and its line has no other unit. Any other unusual unit beside the name only casts a doubt, and the column must then be named with its unit.
 
 **Test.** The remarks that start with `Units:` in [`test_remarks.py`](../tests/files/test_remarks.py).
 
-**Cost.** The second form needs `error="err:arcsec"`, which the last release did not ask for.
+**Cost.** `# ra [deg], err [mas]` now needs `error="err:mas"`. `# arcsec (err), mas (parallax)` needs `error="err:arcsec"`, which the last release did not ask for.

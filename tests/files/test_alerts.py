@@ -119,3 +119,22 @@ def test_a_record_may_be_defined_under_its_full_name_as_rubins_are(tmp_path):
         fastavro.writer(new, fastavro.parse_schema(fastavro.reader(old).writer_schema), alerts)
     assert b'"name": "alerts.source"' in (tmp_path / "b.avro").read_bytes()
     assert len(skyweave.match(tmp_path / "b.avro", STARS, 1)) == 3
+
+
+@pytest.mark.parametrize("codec", ["null", "deflate"])
+@pytest.mark.parametrize(
+    ("of_mag", "blocks"), [("null", [2]), (["null", "double"], [0, 1, 0, 1, 0])]
+)
+def test_an_empty_field_or_block_is_no_damage(select, tmp_path, codec, of_mag, blocks):
+    kinds, row = {"id": "long", "mag": of_mag, "ra": "double"}, {"id": 1, "mag": None, "ra": 1.5}
+    fields = [{"name": name, "type": kind} for name, kind in kinds.items()]
+    with open(path := tmp_path / "a.avro", "wb") as out:
+        writer = fastavro.write.Writer(
+            out, {"type": "record", "name": "a", "fields": fields}, codec
+        )
+        for count in blocks:
+            for _ in range(count):
+                writer.write(row)
+            writer.dump()
+    found = select(path).to_arrow()
+    assert (found.column_names, found.to_pylist()) == (list(row), [row, row])

@@ -38,11 +38,6 @@ def pairs_of(path, error=("ra_err", "dec_err")):
         "ra_err, dec_err in mas",
         "pos. ra_err, dec_err. [mas]",
         "ra_err and dec_err are in mas",
-        "Units: mas for ra_err and dec_err, deg for ra and dec",
-        "Units: deg for ra and dec, mas for ra_err, mas for dec_err",
-        "Units: degrees, ra_err and dec_err in mas",
-        "ra & dec [deg], ra_err & dec_err [mas]",
-        "ra, dec, ra_err, dec_err [deg, deg, mas, mas]",
     ],
 )
 def test_a_remark_gives_its_unit_to_each_error_that_it_names(tmp_path, remark):
@@ -71,6 +66,12 @@ def test_a_remark_gives_its_unit_to_both_motions(tmp_path, remark):
         "ra_err, dec_err, plx [mas]",
         "ra_err and dec_err are the formal errors, in mas",
         "All errors are in milliarcseconds",
+        "Units: mas for ra_err and dec_err, deg for ra and dec",
+        "Units: deg for ra and dec, mas for ra_err, mas for dec_err",
+        "Units: degrees, ra_err and dec_err in mas",
+        "ra & dec [deg], ra_err & dec_err [mas]",
+        "ra, dec, ra_err, dec_err [deg, deg, mas, mas]",
+        "ra [deg] / ra_err, dec_err [mas]",
         "Units: arcsec (ra_err, dec_err), mas (plx)",
         "Units: deg (ra, dec), mas (ra_err, dec_err)",
     ],
@@ -196,7 +197,7 @@ def test_a_slash_between_remarks_does_not_hide_a_unit(tmp_path, remark):
 
 
 @pytest.mark.parametrize(
-    "remark", ["ra [deg] / ra_err, dec_err [mas]", "ra_err, dec_err in mas per axis"]
+    "remark", ["position / ra_err, dec_err [mas]", "ra_err, dec_err in mas per axis"]
 )
 def test_only_a_time_makes_a_rate_of_a_unit(tmp_path, remark):
     assert pairs_of(errors_under(tmp_path, remark)) == 1

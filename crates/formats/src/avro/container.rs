@@ -6,8 +6,8 @@
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read};
 
-use arrow::array::{Array, AsArray, StructArray};
-use arrow::datatypes::{DataType, Fields};
+use arrow::array::{Array, AsArray, StructArray, new_null_array};
+use arrow::datatypes::{DataType, Field, Fields};
 use arrow_avro::compression::CompressionCodec;
 use arrow_avro::reader::{Decoder, ReaderBuilder, read_header_info};
 use arrow_avro::schema::{AvroSchema, Fingerprint, SchemaStore};
@@ -43,22 +43,27 @@ impl Container {
         let mut contents = BufReader::with_capacity(1 << 16, file.contents()?);
         let open = || -> Result<Self, Cause> {
             let header = read_header_info(&mut contents)?;
-            let mut record = serde_json::from_str(&header.writer_schema()?.json_string)?;
+            let mut record: Value = serde_json::from_str(&header.writer_schema()?.json_string)?;
             divide_full_names(&mut record);
+            let empty = take_empty_fields(&mut record);
             let list = json!({"name": "records", "type": {"type": "array", "items": record}});
             let block = json!({"type": "record", "name": "skyweave_block", "fields": [list]});
             let mut schemas = SchemaStore::new();
             schemas.set(Fingerprint::Rabin(0), AvroSchema::new(block.to_string()))?;
             let builder = ReaderBuilder::new().with_batch_size(ROWS_AT_ONCE);
             let decoder = builder.with_writer_schema_store(schemas).build_decoder()?;
-            let fields = if let DataType::List(item) = decoder.schema().field(0).data_type()
+            let mut fields = if let DataType::List(item) = decoder.schema().field(0).data_type()
                 && let DataType::Struct(fields) = item.data_type()
                 && !item.is_nullable()
             {
-                fields.clone()
+                fields.to_vec()
             } else {
                 return Err("its values are not records".into());
             };
+            for (at, name) in empty {
+                fields.insert(at, Field::new(name, DataType::Null, true).into());
+            }
+            let fields = fields.into();
             let (codec, marker) = (header.compression()?, header.sync());
             Ok(Self { fields, file: file.clone(), contents, decoder, codec, marker })
         };
@@ -90,7 +95,15 @@ impl Container {
         if records.as_ref().map_or(0, Array::len) as u64 != rows {
             return Err(damaged(file, MISCOUNTED));
         }
-        Ok(records)
+        let with_empty_fields = |records: StructArray| {
+            let mut decoded = records.columns().iter().cloned();
+            let columns = self.fields.iter().filter_map(|field| match field.data_type() {
+                DataType::Null => Some(new_null_array(&DataType::Null, records.len())),
+                _ => decoded.next(),
+            });
+            StructArray::try_new(self.fields.clone(), columns.collect(), None)
+        };
+        records.map(with_empty_fields).transpose().map_err(|cause| damaged(file, cause))
     }
 
     /// How many records the next block counts, and the block as a message.
@@ -109,7 +122,7 @@ impl Container {
             return Err(corrupt("a block does not end in the file's marker"));
         }
         unpack(self.codec, &stored, &mut message).map_err(corrupt)?;
-        message.push(0);
+        message.extend((count > 0).then_some(0));
         Ok(Some((count, message)))
     }
 
@@ -157,6 +170,22 @@ fn unpack(
         }
     }
     Ok(())
+}
+
+/// Takes out of a `record`'s schema the fields of the type `null`, and gives their places and names.
+/// They have no bytes, and the library cannot put them in a structure.
+fn take_empty_fields(record: &mut Value) -> Vec<(usize, String)> {
+    let Some(fields) = record.get_mut("fields").and_then(Value::as_array_mut) else {
+        return Vec::new();
+    };
+    let name_if_empty = |field: &Value| {
+        let is_empty = field["type"] == "null" || field["type"]["type"] == "null";
+        field["name"].as_str().filter(|_| is_empty).map(str::to_owned)
+    };
+    let empty = (0..).zip(&*fields).filter_map(|(at, field)| Some((at, name_if_empty(field)?)));
+    let empty = empty.collect();
+    fields.retain(|field| name_if_empty(field).is_none());
+    empty
 }
 
 /// Gives each type that is defined under a full name, as Rubin's are, a namespace and a short name.

@@ -41,8 +41,8 @@ pub(super) enum Remarked<'a> {
 
 /// What the `remarks` say of the column `name`, which is one of `names`.
 ///
-/// A unit is given only to the names that stand right before it, or after its `for`. One that merely comes later in the
-/// same clause may be meant for something else, so it casts a doubt.
+/// A unit is given only to the names that stand right before it, and only by a line that has no other
+/// unit. Any other that may be meant for this column casts a doubt.
 pub(super) fn of_measure<'a>(
     name: &str,
     names: &[String],
@@ -62,6 +62,7 @@ pub(super) fn of_measure<'a>(
         let words = Vec::from_iter(
             words.iter().copied().filter(|word| is_name(word) || !is_in(LINKS, word)),
         );
+        let is_only = |unit: &str| words.iter().all(|word| *word == unit || !is_unit(word));
         for (at, word) in words.iter().enumerate() {
             let is_own = word.eq_ignore_ascii_case(name);
             if !is_own && (is_name(word) || !is_in(subjects, word)) {
@@ -72,14 +73,10 @@ pub(super) fn of_measure<'a>(
             let units = &words[end..][..words[end..].iter().take_while(|it| is_unit(it)).count()];
             let (leading, is_plain) =
                 unit_before(&words, at - before..end).filter(|_| is_own).unzip();
-            let is_of_one_kind =
-                words[at - before..end].iter().all(|it| kind_of(it) == kind_of(name));
             doubt = doubt.or(leading.copied().filter(|unit| is_in(&other_units, unit)));
             let given = match units {
                 _ if !is_own => None,
-                _ if leading.is_some() => {
-                    leading.filter(|_| is_plain == Some(true) && is_of_one_kind)
-                }
+                _ if leading.is_some() => leading.filter(|_| is_plain == Some(true)),
                 [unit] if words[at..end].iter().all(|it| kind_of(it) == kind_of(name)) => {
                     Some(unit)
                 }
@@ -87,7 +84,9 @@ pub(super) fn of_measure<'a>(
             };
             match given {
                 Some(&unit) if !is_in(&other_units, unit) => return Some(Remarked::Usual),
-                Some(&unit) if is_usual(unit) => return Some(Remarked::Unit(unit)),
+                Some(&unit) if leading.is_none() && is_usual(unit) && is_only(unit) => {
+                    return Some(Remarked::Unit(unit));
+                }
                 _ => {}
             }
             let rest = words[at + 1..].iter().copied().take_while(|&word| word != ";");
