@@ -116,6 +116,59 @@ def test_a_store_without_its_segments_is_refused_and_left_as_it_is(tmp_path, has
     assert rows_in(store) == 200
 
 
+def swap(one, other):
+    """Plays the mounting or the unmounting of a disk."""
+    one.rename(aside := one.with_name("aside"))
+    other.rename(one)
+    aside.rename(other)
+
+
+@pytest.mark.parametrize("batches_before", [0, 2])
+def test_a_store_refuses_an_old_copy_of_its_segments(tmp_path, batches_before):
+    store, segments, hidden = tmp_path / "sky", tmp_path / "sky/segments", tmp_path / "hidden"
+    fill(store, batches_before)
+    shutil.copytree(segments, hidden)
+    fill(store, 1)
+    swap(segments, hidden)
+    for _ in range(2):
+        with pytest.raises(skyweave.Unavailable, match="mount its disk"):
+            fill(store, 1)
+    swap(segments, hidden)
+    fill(store, 1)
+    assert rows_in(store) == 100 * (batches_before + 2)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_segments_that_were_away_while_an_exact_copy_took_a_batch_say_what_to_do(tmp_path, is_lost):
+    store, segments, hidden = tmp_path / "sky", tmp_path / "sky/segments", tmp_path / "hidden"
+    fill(store, 2)
+    shutil.copytree(segments, hidden)
+    with skyweave.open(store) as sky:
+        sky.ingest("later", all_sky(9, 10))
+    swap(segments, hidden)
+    with pytest.raises(skyweave.Unavailable, match=r"copy in the \.pack files.*highest-position"):
+        skyweave.open(store)
+    if is_lost:
+        (segments / "highest-position").unlink()
+    else:
+        for pack in hidden.glob("*.pack"):
+            shutil.copy(pack, segments)
+        with skyweave.open(store) as sky:
+            assert len(sky.search("later").to_arrow()) == 10
+    fill(store, 1)
+    assert rows_in(store) == 300
+
+
+def test_segments_that_missed_the_last_entry_are_used_though_a_file_is_damaged(tmp_path):
+    fill(tmp_path, 1)
+    before, seen = packs_of(tmp_path), (tmp_path / "segments/highest-position").read_bytes()
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("later", all_sky(9, 10))
+    (tmp_path / "segments/highest-position").write_bytes(seen)
+    os.truncate((packs_of(tmp_path) - before).pop(), 100)
+    assert rows_in(tmp_path) == 100
+
+
 def rot(store, table, column):
     """Flips a bit of the first long value in the ledger's file, without a word to SQLite."""
     with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
@@ -149,15 +202,36 @@ def test_a_served_store_mends_its_ledger_before_it_is_called_healthy(tmp_path, t
     assert rows_in(tmp_path) == 300
 
 
-def test_a_served_store_mends_the_name_of_its_last_writer_too(tmp_path):
-    fill(tmp_path, 2)
-    [note] = (tmp_path / "segments/last-entry").iterdir()
+def rot_the_last_writer(store, places):
+    """Flips a bit in each of these bytes of its name, without a word to SQLite."""
+    [note] = (store / "segments/last-entry").iterdir()
     writer = int(note.name.split("-by-")[1]).to_bytes(8)
+    start = (store / "ledger.sqlite").read_bytes().index(writer)
+    for place in places:
+        flip(store / "ledger.sqlite", start + place)
+
+
+@pytest.mark.parametrize("places", [[3], range(8)])
+def test_a_served_store_mends_the_name_of_its_last_writer_too(tmp_path, places):
+    fill(tmp_path, 2)
     with serve(tmp_path, "--listen=127.0.0.1:0") as served:
         eventually(lambda: check_health(served).returncode == 0)  # It first reads its packs.
-        flip(ledger := tmp_path / "ledger.sqlite", ledger.read_bytes().index(writer) + 3)
+        rot_the_last_writer(tmp_path, places)
         assert check_health(served).returncode == 0
     assert rows_in(tmp_path) == 200
+
+
+@pytest.mark.parametrize("places", [[4], [0, 7]])
+def test_a_store_goes_on_though_its_writers_name_rots_before_its_next_entry(tmp_path, places):
+    with skyweave.open(tmp_path) as sky:
+        with skyweave.open(tmp_path) as other:
+            other.ingest("stars", all_sky(0, 100))
+            assert sky.search("stars").count() == 100
+            rot_the_last_writer(tmp_path, places)
+            other.ingest("stars", all_sky(1, 100))
+        assert sky.search("stars", timeout=20).count() == 200
+    fill(tmp_path, 1)
+    assert rows_in(tmp_path) == 300
 
 
 def test_a_ledger_that_cannot_be_mended_takes_no_batch_and_can_still_be_backed_up(tmp_path):

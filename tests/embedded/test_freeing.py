@@ -49,11 +49,27 @@ def test_no_byte_of_an_expired_retraction_outlasts_the_next_opening(tmp_path):
         assert len(sky.search("stars").to_arrow()) == 12_000
 
 
-def replace_in_a_short_opening(store, number):
+def test_nor_one_that_follows_an_opening_which_could_not_rewrite_its_pack(tmp_path):
+    opening = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (300_000, resource.RLIM_INFINITY))
+        skyweave.open(arguments[0]).close()
+    """
+    with skyweave.open(tmp_path) as sky:
+        secret = send_with_a_secret(sky)
+    with skyweave.open(tmp_path) as sky:
+        sky.expire(sky.retract("stars", "bad"))
+    child.run(opening, tmp_path)
+    assert is_in_a_pack(secret, tmp_path)
+    skyweave.open(tmp_path).close()
+    assert not is_in_a_pack(secret, tmp_path)
+
+
+def replace_in_a_short_opening(store, number, count=20_000):
     """It comes a minute after the last, as far as the store can tell."""
     os.utime(store / "lock.users", (time.time() - 60,) * 2)
     with skyweave.open(store, timeout=60) as sky:
-        rows = all_sky(number, 20_000)
+        rows = all_sky(number, count)
         sky.expire(sky.ingest("stars", rows, key=str(number), replaces=str(number - 1)).version)
 
 
@@ -75,6 +91,19 @@ def test_short_openings_free_space_beside_a_reader_and_it_lets_go_of_that_space(
             replace_in_a_short_opening(tmp_path, number)
             counts.append(len(packs_of(tmp_path)))
     assert max(counts) < 25, counts
+
+
+def test_a_query_keeps_its_files_though_the_file_of_leases_is_deleted(tmp_path):
+    with skyweave.open(tmp_path, rows_per_cell=100) as sky:
+        sky.ingest("stars", all_sky(0, 200_000), key="0")
+        needed, batches = packs_of(tmp_path), iter(sky.search("stars").batches())
+        rows = len(next(batches))
+        (tmp_path / "lock.users").unlink()
+        skyweave.open(tmp_path).close()
+        for number in range(1, 31):
+            replace_in_a_short_opening(tmp_path, number, 10)
+        assert needed <= packs_of(tmp_path)
+        assert rows + sum(map(len, batches)) == 200_000
 
 
 @pytest.mark.parametrize("name", ["ledger", "segments/purged-through"])

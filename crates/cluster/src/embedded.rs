@@ -334,7 +334,34 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
     if is_new_disk && state.catalogs.segments().next().is_some() && !has_some() {
         return Err(without_segments(folder));
     }
-    Ok(state)
+    check_not_left_behind(store, &state, folder).map(|()| state)
+}
+
+/// Refuses a copy of the segments that the ledger has gone on without, such as one that lies under the
+/// mount point of their disk. It would take batches that are hidden once the right one is back.
+///
+/// Neither sign is enough alone. After a kill the segments may not have heard of the last entry, and
+/// those that have only lost a file are still the right ones.
+fn check_not_left_behind(store: &Store, state: &State, folder: &Path) -> Result<()> {
+    let is_behind = || match store.read_highest_position()? {
+        0 => Ok::<_, Error>(store.files().is_empty()),
+        seen => Ok(seen < state.position.0),
+    };
+    let lacks_a_file = || {
+        let live = Vec::from_iter(state.catalogs.segments().map(|(_, segment)| segment.id));
+        let (missing, files) = (store.cannot_show(&live), store.files());
+        missing.iter().any(|segment| !files.iter().any(|file| file.span.contains(segment)))
+    };
+    // Another process may delete what `state` names meanwhile, but it first tells the segments of a later one.
+    if is_behind()? && lacks_a_file() && is_behind()? {
+        return Err(Error::Unavailable(format!(
+            "{0}/{SEGMENTS_FOLDER} is older than {0}/{LEDGER_FILE}, and lacks files that were stored under it; \
+             mount its disk, or copy in the .pack files of the folder that was in its place. \
+             If they are lost for good, delete {0}/{SEGMENTS_FOLDER}/highest-position to read the rest",
+            folder.display()
+        )));
+    }
+    Ok(())
 }
 
 /// With no other process here, whatever is staged and not committed never will be.
@@ -371,11 +398,16 @@ async fn tidy(
         let _alone = lock;
         let kept = if is_recorded { kept_by(&state) } else { needed_alone(&store, state.clone()) };
         let removal = Some(state.catalogs.last_removal_by(purged)).filter(|&last| last > noted);
-        let reach = (Epoch(u64::MAX), removal.unwrap_or_default());
-        sweep(&store, &log, &state, &kept, reach, &abandoned)
+        let removal = removal.unwrap_or_default();
+        sweep(&store, &log, &state, &kept, (Epoch(u64::MAX), removal), &abandoned)?;
+        // A sweep passes over a pack that it cannot rewrite, and keeps the originals of a doubted merge.
+        Ok::<_, Error>(
+            removal == Version(0) || store.is_rid_of_all_but(&live_in(&state), removal.0),
+        )
     };
-    spawn_blocking(sweep).await.map_err(Error::internal)??;
+    let is_rid = spawn_blocking(sweep).await.map_err(Error::internal)??;
     if is_recorded
+        && is_rid
         && purged != noted
         && let Err(error) = on_disk(folder, move |folder| purged::note(folder, purged)).await
     {
@@ -389,7 +421,7 @@ async fn tidy(
 fn needed_alone(store: &Store, mut state: State) -> BTreeSet<SegmentId> {
     state.calendar.fence = Epoch(u64::MAX);
     if state.replacements_to_see().into_iter().flatten().all(|segment| store.has(segment.id)) {
-        return state.catalogs.segments().map(|(_, segment)| segment.id).collect();
+        return live_in(&state);
     }
     kept_by(&state)
 }
@@ -415,6 +447,10 @@ fn sweep(
     log.confirm_to_store()?;
     store.keep_position(state.position.0)?;
     store.sweep_with_rests(fence, kept, purged.0, |_| !abandoned.is_cancelled()).map(drop)
+}
+
+fn live_in(state: &State) -> BTreeSet<SegmentId> {
+    state.catalogs.segments().map(|(_, segment)| segment.id).collect()
 }
 
 fn kept_by(state: &State) -> BTreeSet<SegmentId> {

@@ -64,20 +64,27 @@ impl StoreLock {
     /// Tells the other users whether this one has work that began in `epoch`. If that fails, the
     /// work may lose its lease, and would then say so.
     pub(crate) fn show_lease(&self, epoch: Epoch, is_held: bool) {
-        let (_, users) = &self.users;
-        if is_held {
-            let _ = byte_locks::try_lock(users, epoch.0, false);
-        } else if self.process == std::process::id() {
-            let _ = byte_locks::unlock(users, epoch.0, 1);
+        for (_, file) in self.showing_leases() {
+            if is_held {
+                let _ = byte_locks::try_lock(file, epoch.0, false);
+            } else if self.process == std::process::id() {
+                let _ = byte_locks::unlock(file, epoch.0, 1);
+            }
         }
+    }
+
+    /// The file may be deleted, so the folder of segments has the same bytes locked. Only Linux keeps
+    /// those apart from the lock on the whole folder.
+    fn showing_leases(&self) -> impl Iterator<Item = &(PathBuf, File)> {
+        [&self.users].into_iter().chain(self.files.first().filter(|_| cfg!(target_os = "linux")))
     }
 
     /// When the oldest work of any other user began, or `latest` if that is earlier.
     pub(crate) fn oldest_other_lease(&self, latest: Epoch) -> Result<Epoch> {
-        let (path, users) = &self.users;
-        byte_locks::first_locked(users, latest.0)
-            .map(Epoch)
-            .map_err(|cause| Error::writing(path, &cause))
+        self.showing_leases().try_fold(latest, |oldest, (path, file)| {
+            let first = byte_locks::first_locked(file, oldest.0);
+            first.map(Epoch).map_err(|cause| Error::writing(path, &cause))
+        })
     }
 
     /// The turn to collect garbage, unless another user has it. That one may be paused, so nobody waits.
@@ -153,7 +160,9 @@ impl Drop for StoreLock {
     /// cannot use them. They are one and the same in both, so the child must not let go of them.
     fn drop(&mut self) {
         if self.process == std::process::id() {
-            let _ = byte_locks::unlock(&self.users.1, 0, i64::MAX as u64);
+            for (_, file) in self.showing_leases() {
+                let _ = byte_locks::unlock(file, 0, i64::MAX as u64);
+            }
             for (_, file) in &self.files {
                 let _ = file.unlock();
             }

@@ -172,7 +172,7 @@ impl EmbeddedLog {
         let Some(witness) = self.witness.clone() else { return Ok(Vec::new()) };
         let look = self.with(move |connection| {
             let judge = |Note { asked_for: mark, .. }| {
-                Ok((mark, recorded_writer(connection, mark.position)? == Some(mark.writer)))
+                Ok((mark, mark.is_by(recorded_writer(connection, mark.position)?)))
             };
             match witness.seen() {
                 Ok(seen) => {
@@ -401,10 +401,10 @@ impl Log for EmbeddedLog {
         self.with(move |_| Ok(tail.lock().as_ref().and_then(Tail::lasting_mark))).await
     }
 
-    async fn has_had(&self, Mark { position, writer }: Mark) -> Result<bool> {
+    async fn has_had(&self, mark: Mark) -> Result<bool> {
         let head = self.pin().await?;
-        let ours = self.with(move |connection| recorded_writer(connection, position)).await?;
-        Ok(position <= head && ours == Some(writer))
+        let ours = self.with(move |connection| recorded_writer(connection, mark.position)).await?;
+        Ok(mark.position <= head && mark.is_by(ours))
     }
 
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
@@ -575,7 +575,7 @@ fn witnessed_head(
         let mut last_head = witness.last_head.lock();
         if let Some(last) = last_head.filter(|last| last != head)
             && (last.position > head.position
-                || writer_at(connection, last.position)?.is_some_and(|now| now != last.writer))
+                || writer_at(connection, last.position)?.is_some_and(|now| !last.is_by(Some(now))))
         {
             return Ok(Err(replaced(path)));
         }
@@ -599,13 +599,15 @@ fn checked_head(
 ) -> rusqlite::Result<Result<Mark>> {
     let position = last_position(connection)?;
     let head = Mark { position, writer: writer_at(connection, position)?.unwrap_or_default() };
-    let mut own = vec![head];
-    for mark in seen.notes.iter().map(|note| note.last).filter(|mark| mark.position < position) {
+    let mut own = Vec::new();
+    for mark in seen.notes.iter().map(|note| note.last).filter(|mark| mark.position <= position) {
         // An earlier build's entry of which nothing is left cannot be compared, and proves nothing.
-        if writer_at(connection, mark.position)? == Some(mark.writer) {
+        if mark == head || mark.is_by(writer_at(connection, mark.position)?) {
             own.push(mark);
         }
     }
+    // The witness has the writer's name as it was before any rot.
+    let head = own.iter().copied().find(|mark| mark.position == position).unwrap_or(head);
     Ok(seen.check(path, position, &own).map(|()| head))
 }
 

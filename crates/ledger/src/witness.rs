@@ -45,6 +45,13 @@ impl Mark {
         format!("{}-by-{}", self.position.0, self.writer)
     }
 
+    /// Whether `writer` is its writer, as a ledger spells it. No checksum covers that, so two of its
+    /// bytes may have rotted. Names are random, and two are that alike about once in 10^12 times.
+    pub(crate) fn is_by(self, writer: Option<u64>) -> bool {
+        let differences = |writer: u64| (self.writer ^ writer).to_le_bytes().into_iter();
+        writer.is_some_and(|writer| differences(writer).filter(|&bits| bits != 0).count() <= 2)
+    }
+
     fn parse(name: &str) -> Option<Self> {
         let (position, writer) = name.split_once("-by-")?;
         Some(Self { position: Position(position.parse().ok()?), writer: writer.parse().ok()? })

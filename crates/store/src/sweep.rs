@@ -74,6 +74,17 @@ impl Store {
         }
         Ok(freed_bytes)
     }
+
+    /// Whether each pack whose mark is below `purged` is known to have nothing but what is `live`.
+    pub fn is_rid_of_all_but(&self, live: &BTreeSet<SegmentId>, purged: u64) -> bool {
+        let mut older = self.packs.names().into_iter().filter(|name| name.staging.mark() < purged);
+        older.all(|name| match self.packs.survey(name).map(|notes| notes.contents) {
+            Some(Contents::Segments(held)) => {
+                held.iter().all(|(number, _)| live.contains(&name.staging.segment(*number)))
+            }
+            contents => contents.is_none(),
+        })
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

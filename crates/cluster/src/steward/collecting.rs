@@ -134,11 +134,12 @@ impl Steward {
     /// Begins a new epoch of an embedded store, and moves the fence as near to `epoch` as this
     /// process's leases allow. No other process may have work that began before that.
     pub(crate) async fn move_fence_towards(&self, epoch: Epoch) -> Result<State> {
-        let term = self.roster.call_roll().await?.term;
-        let state = self.roster.record(&Entry::Claim(self.name.clone(), term)).await?;
+        let last = self.roster.call_roll().await?.term;
+        // The state may have a rival's later claim too. Beats add up, so no two may share a term.
+        let term = last.number + 1;
+        let state = self.roster.record(&Entry::Claim(self.name.clone(), last)).await?;
         let fence = self.roster.oldest_lease().map_or(epoch, |oldest| oldest.min(epoch));
         let beat = Decision::Beat(self.beat(1, (state.calendar.now.0 + 1).saturating_sub(fence.0)));
-        let term = state.term.number;
         self.see_replacements(term, self.roster.record(&Entry::Decide(term, beat)).await?).await
     }
 
