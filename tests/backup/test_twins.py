@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from astropy.table import Table
 
 import skyweave
 from tests.backup.commands import CONFLICT, INVALID, NOT_FOUND, refusal, run
@@ -15,6 +16,12 @@ STEPS = {
     "positions": lambda sky, way: sky.ingest("final", STARS, key="k", ra="ab"[way], dec="dec"),
     "motions": lambda sky, way: sky.ingest(
         "final", STARS, key="k", epoch=2000.0, pm=[("a", "b"), ("b", "a")][way]
+    ),
+    "units of errors": lambda sky, way: sky.ingest(
+        "final", Table(STARS, units={"a": ["arcsec", "mas"][way]}), key="k", error="a"
+    ),
+    "other units": lambda sky, way: sky.ingest(
+        "final", Table(STARS, units={"a": ["Jy", "mJy"][way]}), key="k"
     ),
     "renamed result": lambda sky, way: sky.rename(f"try{way}", "final"),
     "new name": lambda sky, way: sky.rename("try0", f"name{way}"),
@@ -58,7 +65,7 @@ def test_so_does_a_place_whose_back_up_has_no_mark(twins, tmp_path, is_all_dropp
     run(twins[0], "backup", tmp_path / "vault")
 
 
-@pytest.mark.parametrize("step", ["motions", "renamed result"])
+@pytest.mark.parametrize("step", ["motions", "units of errors", "other units", "renamed result"])
 def test_a_held_result_is_not_answered_by_a_twin(twins, step):
     store, twin = twins
     with skyweave.open(twin) as sky:

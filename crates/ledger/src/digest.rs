@@ -1,10 +1,12 @@
 //! Digests of what the catalogs held at each version, which tell a store from a copy of its folder
 //! that has gone its own way.
 //!
-//! A digest is a sum of hashes, of the name, the columns and their roles, the batches and the retractions of each
-//! catalog that the version has. The ledger never changes any of those while it keeps the version. Nothing about
+//! A digest is a sum of hashes, of the name, the columns with their roles and units, the batches and
+//! the retractions of each catalog that the version has. The ledger never changes any of those while it keeps the version. Nothing about
 //! segments goes in, for merging and repair do change them. The batches' hashes are added up in their
 //! [totals](crate::Totals). The other sums are made again when a checkpoint or a back-up is read.
+
+use std::collections::BTreeMap;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -98,8 +100,14 @@ fn hash_heading(name: &String, layout: &Layout) -> u64 {
     // The same bits mean other values in another type. A nested type is spelled out by its leaves.
     let kinds = layout.schema.flattened_fields().into_iter().map(|field| field.data_type());
     let kinds = Vec::from_iter(kinds.filter(|kind| !kind.is_nested()).map(ToString::to_string));
-    let words = names.chain(&kinds);
-    words.fold(xxh3_64(roles.as_flattened()), |hash, word| xxh3_64_with_seed(word.as_bytes(), hash))
+    let add = |hash, word: &String| xxh3_64_with_seed(word.as_bytes(), hash);
+    let hash = names.chain(&kinds).fold(xxh3_64(roles.as_flattened()), add);
+    // And so they do in another unit, which is among a column's notes.
+    let notes = layout.schema.fields().iter().flat_map(|field| {
+        let notes = BTreeMap::from_iter(field.metadata());
+        notes.into_iter().flat_map(|(key, value)| [field.name(), key, value])
+    });
+    notes.fold(hash, add)
 }
 
 pub(crate) fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) -> u64 {

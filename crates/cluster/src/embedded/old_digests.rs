@@ -20,10 +20,13 @@ use crate::roster::Roster;
 
 const FOLDER: &str = "segments/old-digests";
 
+/// This must change whenever digests do, so that the notes from before then are passed over.
+const SUFFIX: &str = "2";
+
 /// Remembers that the catalogs were as in `state` after the entry `mark`.
 pub(super) fn note(folder: &Path, mark: Mark, state: &State, access: Access) -> Result<()> {
     let (version, notes) = (state.version(), folder.join(FOLDER));
-    let name = format!("{}.{version}.{}", mark.name(), state.digest_at(version)?.0);
+    let name = format!("{}.{version}.{}.{SUFFIX}", mark.name(), state.digest_at(version)?.0);
     let made = if notes.is_dir() { Ok(()) } else { access.create_folder(&notes) };
     let noted = made.and_then(|()| access.open(File::options().write(true), &notes.join(name)));
     noted.map(drop).map_err(|cause| Error::writing(&notes, &cause))
@@ -67,7 +70,9 @@ fn read(notes: &Path, seen: &[Mark]) -> Result<Vec<(Mark, Version, Digest)>> {
         files => files.map_err(|cause| unreadable(notes, &cause))?,
     };
     let parse = |name: &str| {
-        let [mark, version, digest] = Vec::from_iter(name.split('.'))[..] else { return None };
+        let [mark, version, digest, SUFFIX] = Vec::from_iter(name.split('.'))[..] else {
+            return None;
+        };
         let mark = *seen.iter().find(|seen| seen.name() == mark)?;
         Some((mark, Version(version.parse().ok()?), Digest(digest.parse().ok()?)))
     };
