@@ -26,7 +26,6 @@ HEAVY = {
     "old_pack_with_anothers_bytes_is_signed",
     "paused_reader_on_a_slow_line_keeps_its_place",
     "queries_time_out_under_a_flood",
-    "restore_puts_a_space_over_its_quota",
 }
 
 

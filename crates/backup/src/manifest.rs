@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Contents, Leaps, Mark, OldContents, Origin, Version};
+use skyweave_ledger::{Charges, Contents, Leaps, Mark, OldContents, Origin, Version};
 use skyweave_store::ClusterId;
 
 use crate::ownership::Source;
@@ -28,6 +28,9 @@ pub(crate) struct Manifest<Of = Contents> {
     /// Nor do they know these, which only a store that was itself restored has.
     #[serde(default, skip_serializing_if = "Leaps::is_empty")]
     pub(crate) leaps: Leaps,
+    /// Nor these, which only a store with private catalogs has.
+    #[serde(default, skip_serializing_if = "Charges::is_empty")]
+    pub(crate) charges: Charges,
 }
 
 impl Manifest {
@@ -66,9 +69,9 @@ impl Manifest {
             )),
             FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
             1 if is_whole => {
-                let Manifest::<OldContents> { contents, files, mark, leaps } =
+                let Manifest::<OldContents> { contents, files, mark, leaps, charges } =
                     serde_json::from_slice(body).map_err(senseless)?;
-                Ok(Self { contents: contents.into(), files, mark, leaps })
+                Ok(Self { contents: contents.into(), files, mark, leaps, charges })
             }
             _ => Err(damaged()),
         }

@@ -59,7 +59,7 @@ pub struct Catalog {
     pub(crate) history: History,
     #[serde(skip)]
     pub(crate) recalled: Recalled,
-    /// Only a private catalog has these. A checkpoint keeps them apart, and a back-up leaves them out.
+    /// Only a private catalog has these. Checkpoints and back-ups keep them [apart](crate::Charges).
     #[serde(skip)]
     pub(crate) sizes: Option<Sizes>,
 }

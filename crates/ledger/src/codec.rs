@@ -7,10 +7,10 @@ use serde::de::DeserializeOwned;
 use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::old_formats::{OLDEST_FORMAT, Upgrade};
+use crate::old_formats::{self, OLDEST_FORMAT, Upgrade};
 
 /// Followers must agree on what every entry does, so this rises with any change to that, too.
-/// Before it does, [`old_formats`](crate::old_formats) must learn to read what this one wrote.
+/// Before it does, [`old_formats`] must learn to read what this one wrote.
 const FORMAT: u8 = 12;
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
@@ -25,7 +25,11 @@ pub(crate) fn decode<T: DeserializeOwned + Upgrade>(bytes: &[u8], what: impl Dis
     let checked =
         bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
     match checked.ok_or_else(|| refuse("fails its checksum; restore it from a copy"))?.0 {
-        [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(Error::internal),
+        [FORMAT, body @ ..] => match postcard::from_bytes(body) {
+            // The first restores of this format had no charges.
+            Err(postcard::Error::DeserializeUnexpectedEnd) => old_formats::read(body),
+            read => read.map_err(Error::internal),
+        },
         [format @ OLDEST_FORMAT..FORMAT, body @ ..] => T::upgrade(*format, body),
         [format, ..] if *format < FORMAT => {
             Err(refuse("was written by an older Skyweave; back it up with that, and restore it"))

@@ -203,6 +203,7 @@ mod tests {
             Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas },
             Epoch(0),
             Default::default(),
+            Default::default(),
         )
     }
 

@@ -14,9 +14,9 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
-    Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
-    Leaps, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey, Term,
-    Turn, Version,
+    Amendment, Association, Author, Beat, Charges, Contents, Doubt, Grant, Group, Holders, Ids,
+    Layout, Leaps, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey,
+    Term, Turn, Version,
 };
 
 /// Something that is proposed.
@@ -41,7 +41,7 @@ pub enum Entry {
     Decide(u64, Decision),
     /// Makes a back-up visible, if there is no version yet. Its segments were staged in this epoch.
     /// The last of the leaps is its own. Those of format 11 and earlier made none.
-    Restore(Contents, Epoch, Leaps),
+    Restore(Contents, Epoch, Leaps, Charges),
     /// The senders of the batches with these versions waited so long for their receipts.
     Waits(Vec<(Version, Duration)>),
     /// These nodes may have lost what they confirmed before now.

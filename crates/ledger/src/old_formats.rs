@@ -60,13 +60,15 @@ impl Upgrade for Checkpointed {
         if format == 11 {
             read(body)
         } else {
-            read::<State>(body)
-                .map(|state| (state.into(), Vec::new(), Default::default(), Default::default()))
+            read::<State>(body).map(|state| {
+                (state.into(), Default::default(), Default::default(), Default::default())
+            })
         }
     }
 }
 
-fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+/// Reads a `body` that may end before the fields that have been added since.
+pub(crate) fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     postcard::from_bytes(&[body, &ABSENT_FIELDS].concat()).map_err(Error::internal)
 }
 
@@ -106,7 +108,7 @@ impl From<Entry> for today::Entry {
             Entry::Claim(name, term) => Self::Claim(name, term),
             Entry::Decide(term, decision) => Self::Decide(term, decision.into()),
             Entry::Restore(contents, epoch) => {
-                Self::Restore(contents.into(), epoch, Default::default())
+                Self::Restore(contents.into(), epoch, Default::default(), Default::default())
             }
             Entry::Waits(waits) => Self::Waits(waits),
             Entry::Doubt(doubts) => Self::Doubt(doubts),

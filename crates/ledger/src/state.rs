@@ -18,9 +18,9 @@ use crate::service_orders::LastOrders;
 use crate::starts::Starts;
 use crate::teams::Teams;
 use crate::{
-    Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
-    Leaps, Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment,
-    Status, Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
+    Arrival, Calendar, Catalog, Catalogs, Change, Charges, Commit, Contents, Decision, Entry,
+    Holders, Leaps, Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement,
+    Segment, Status, Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -243,8 +243,8 @@ impl State {
                 let now = self.calendar.now;
                 self.order_node((&node, false), since, |members| members.drain(&node, racks, now))?
             }
-            Entry::Restore(contents, epoch, leaps) => {
-                return self.restore(contents, leaps, epoch, since.unwrap_or(position));
+            Entry::Restore(contents, epoch, leaps, charges) => {
+                return self.restore(contents, leaps, charges, epoch, since.unwrap_or(position));
             }
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Waits(waits) => {
@@ -354,6 +354,7 @@ impl State {
         &mut self,
         contents: Contents,
         leaps: Leaps,
+        charges: Charges,
         epoch: Epoch,
         since: Position,
     ) -> Result<Version> {
@@ -366,6 +367,7 @@ impl State {
             self.calendar.horizon = contents.horizon;
             self.restored_from = Some(origin);
             self.catalogs = Catalogs::restored(contents, leaps);
+            self.catalogs.set_charges(charges);
         }
         Ok(origin.version)
     }

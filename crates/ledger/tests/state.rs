@@ -557,6 +557,7 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
                 postcard::from_bytes(&shipped).unwrap(),
                 Epoch(0),
                 Default::default(),
+                Default::default(),
             ))
             .unwrap();
         for (version, &digest) in (0..).zip(&digests).skip(state.calendar.horizon.0 as usize) {

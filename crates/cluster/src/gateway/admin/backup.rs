@@ -66,7 +66,7 @@ impl Gateway {
         // only loses its lease. What it asks for after that is either still there, or an error.
         let lease = LapsingLease::new(self.roster.lease(&state), self.settings.limits.idle);
         let (contents, mark) = (state.contents()?, self.roster.ledger.last_mark().await?);
-        let leaps = state.catalogs.leaps.clone();
+        let (leaps, charges) = (state.catalogs.leaps.clone(), state.catalogs.charges());
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| {
                 (
@@ -96,6 +96,7 @@ impl Gateway {
             contents: contents
                 .map_segments(|_, of| Segment { holders: Holders::new(), ..of.clone() }),
             leaps,
+            charges,
             mark,
             segments: wanted.flatten().map_ok(read).try_buffer_unordered(READS_AT_ONCE).boxed(),
         })

@@ -32,7 +32,7 @@ struct Columns {
 impl Gateway {
     pub(in crate::gateway) async fn take_shipment(
         self: &Arc<Self>,
-        Shipment { contents, leaps, segments, .. }: Shipment,
+        Shipment { contents, leaps, charges, segments, .. }: Shipment,
     ) -> Result<Version> {
         let state = self.latest().await?;
         if !state.awaits_restore(contents.origin)? {
@@ -69,7 +69,7 @@ impl Gateway {
         let contents = contents.map_segments(|number, _| staged[number].clone());
         let (_, chance) = fresh_id().as_u64_pair();
         let leaps = leaps.with_restore(contents.origin.version, unix_time(), chance);
-        let entry = Entry::Restore(contents, staging.lease.epoch, leaps);
+        let entry = Entry::Restore(contents, staging.lease.epoch, leaps, charges);
         let (version, _) = self.publish(&staging, entry).await?;
         tracing::info!(version = version.0, "restored");
         Ok(version)
