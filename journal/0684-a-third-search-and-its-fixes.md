@@ -37,11 +37,14 @@ Further testers then read the first fixes and tried to break them, for under hal
 | host names and racks | all five nodes replaced under a live sender | Senders did not follow the name |
 | 61 earlier fixes that nobody had tried | a neighbouring case of each | 46 held, and 15 had a hole that the release has too |
 
+## Leads that have been followed
+
+- A pack whose rewriting failed was noted as rid of its expired rows. That [was real, and is fixed](bug-failed_rewrite_is_noted_as_purged.md).
+- Deleting `lock.users` during a query let a writer collect that query's files. That [was real too, and is fixed](bug-deleted_lease_file_fails_a_query.md).
+- Two collectors could share a term only after that file had been deleted. We did not reproduce it, and the same entry says why it can no longer happen.
+
 ## Leads that nobody has followed
 
-- Two processes that collect at the same instant might share a term, and move an embedded store's fence past a lease.
-- A pack whose rewriting fails may still be noted as rid of its expired rows.
-- Deleting `lock.users` during a query let a writer collect that query's files, once. The query failed.
 - `cluster up` stops everything if one disk is foreign or unmounted.
 - A cold start beside one flaky and one slow member took up to 100 s.
 - A one-column CSV from DuckDB or Polars loses its null rows, and a stored `009` reads as `9` once a later CSV has made its column text.

@@ -21,10 +21,27 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A store on an old copy of its segments takes batches](bug-store_on_its_stale_segments_takes_batches.md)
 - [A copy with other units answers a held match](bug-twin_with_other_units_answers_a_held_match.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
+- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
+- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
+- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
+- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
+- [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
+- [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
+- [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)
+- [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
+- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
+- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
+- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
+- [A mistaken list in a filter stores the visit](bug-mistaken_list_stores_the_visit.md)
 - [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
+- [Calls wait on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A restore can put a space over its quota](bug-restore_puts_a_space_over_its_quota.md)
+- [A union of many medians is refused for want of memory](bug-union_of_medians_is_refused.md)
+- [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
+- [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
+- [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
 
 ### Fixed, and checked independently
 
@@ -564,6 +581,105 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A running maximum of a chosen declared time was refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
 - [Padded numbers of one width could not always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
 - [A mistaken list in a filter stored the visit](bug-mistaken_list_stores_the_visit.md)
+- [A store on an old copy of its segments took batches](bug-store_on_its_stale_segments_takes_batches.md)
+- [A copy with other units answered a held match](bug-twin_with_other_units_answers_a_held_match.md)
+- [A rotten record of writers, and then a new entry, stopped a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
+- [A restore could put a space over its quota](bug-restore_puts_a_space_over_its_quota.md)
+- [A pack that could not be rewritten kept its expired rows for good](bug-failed_rewrite_is_noted_as_purged.md)
+- [Deleting `lock.users` let a writer collect a query's files](bug-deleted_lease_file_fails_a_query.md)
+- [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
+- [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
+- [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
+- [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
+- [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
+- [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
+- [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
+- [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
+- [The partitions of a result had other rows than it had given](bug-partitions_of_a_result_have_other_rows.md)
+- [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
+- [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
+- [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
+- [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
+- [Sound sexagesimal positions were skipped among decimal ones](bug-sexagesimal_file_of_a_folder_is_skipped.md)
+- [A slash between remarks hid their units](bug-slash_between_remarks_hides_their_units.md)
+- [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
+- [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
+- [The old machine of a moved node took its name back](bug-old_copy_of_a_moved_node_takes_over.md)
+- [A visit whose attempt took most of a turn was never stored](bug-middling_visit_never_wins_its_turn.md)
+- [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
+- [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
+- [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
+- [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
+- [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
+- [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
+- [Units slid to other columns when one of them had two words](bug-unit_of_two_words_slides_the_units.md)
+- [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
+- [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
+- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
+- [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
+- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
+- [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
+- [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
+- [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
+- [pandas got a bare integer for a time inside a structure](bug-time_in_a_structure_becomes_an_integer.md)
+- [A remark that gave two columns one unit reached only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
+- [Usual remarks on hours and radians were ignored](bug-usual_remarks_on_hours_and_radians_are_ignored.md)
+- [A whole name gained a point when its column became text](bug-whole_name_gains_a_point_when_its_column_becomes_text.md)
+- [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
+- [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
+- [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
+- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
+- [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
+- [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
+- [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
+- [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
+- [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
+- [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
+- [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
+- [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
+- [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
+- [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
+- [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
+- [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
+- [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
+- [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
+- [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
+- [A self-match at the epoch of its left or right rows lost pairs](bug-self_match_at_a_rows_epoch_loses_pairs.md)
+- [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
+- [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
+- [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
+- [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
+- [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
+- [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
+- [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
+- [An embedded batch was refused beside a drop](bug-embedded_batch_fails_beside_a_drop.md)
+- [Pickling the receipt of a stored batch raised `Denied` or `NotFound`](bug-pickling_a_receipt_raises.md)
+- [A load that began before epochs were declared was not checked for null epochs](bug-load_is_not_checked_for_null_epochs.md)
+- [A gateway that was behind took a match on a column that its catalog no longer had](bug-stale_gateway_takes_a_match_on_a_lost_column.md)
+- [A resend was told `NotFound`, though its batch was stored](bug-resend_is_told_not_found.md)
+- [A file without a key was told that nothing was added, though it had committed](bug-keyless_file_is_told_nothing_was_added.md)
+- [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
+- [A rerun after the upgrade stored its rows again](bug-rerun_after_the_upgrade_doubles_rows.md)
+- [A sender that may not read lost words, and stored a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
+- [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
+- [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
+- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
+- [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
+- [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
+- [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
+- [A writer that ran into a damaged ledger did not mend it](bug-writer_that_meets_the_damage_does_not_mend_it.md)
+- [A served store could not mend two kinds of damage to its ledger](bug-emptied_ledger_is_not_mended.md)
+- [Two messages blamed the wrong thing for a failing disk](bug-failing_disk_is_blamed_on_the_caller.md)
+- [A killed `cluster up` left a process that `down` did not stop](bug-killed_up_leaves_an_unknown_process.md)
+- [Killed processes left drafts in a store for good](bug-killed_openings_leave_drafts.md)
+- [A served store was unhealthy while another process ingested](bug-server_is_unhealthy_beside_a_writer.md)
+- [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
+- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
+- [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
+- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
+- [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
+- [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
+- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
 - [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
 - [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)

@@ -1,13 +1,21 @@
-# A rotten record of writers, and then a new entry, stop a store
+# A rotten record of writers, and then a new entry, stopped a store
 
-**This is open.** **Found by** an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools.
 
-**How it shows.** One bit flips in the ledger's table of writers. A process whose SQLite has that page cached stores another batch, and ends.
-Every other process is then refused, and so is every later opening. No row is lost: the store opens whole once `segments/last-entry` is deleted.
+**How it showed.** One bit flipped in the ledger's table of writers. A process whose SQLite had that page cached stored another batch, and ended.
+Every other process was then refused, and so was every later opening. No row was lost.
 
-**Cause.** The segments know the ledger's last entry only by its position and its writer. The file now names another writer there, which is just how the ledger of a diverged copy looks.
-A process mends the file only if it remembers every entry, and this one lacks the last.
+**Cause.** The segments know the ledger's last entry only by its position and its writer. The file now named another writer there, which is just how the ledger of a diverged copy looks.
+A process mends the file only if it remembers every entry, and this one lacked the last.
 
-**What a fix needs.** The segments would have to remember a hash of all the entries too. To read on without that would let a copy's ledger in, and the store would then delete its own batches.
+**Fix.** A writer's name is 61 random bits, so a copy's writer differs from ours in nearly every byte. A name that has six of its eight bytes right is now taken for the same (`Mark::is_by`, in `crates/ledger/src/witness.rs`).
+Two writers are that alike about once in 10¹² pairs. This needs no process to be open, and no new format.
 
-**Test.** [`rotten_writer_and_a_new_entry_stop_a_store.py`](../tests/known_issues/rotten_writer_and_a_new_entry_stop_a_store.py), which is expected to fail.
+We first thought that the segments would have to remember a hash of all the entries. That would have had to pass through checkpoints and mendings.
+A second table of writers was the other choice. It could go stale by itself, and would then let a copy's ledger in.
+
+**What is left.** Wider damage to that table is like damage to any other page: it is mended only by a process that has read every entry.
+
+**Test.** `test_a_store_goes_on_though_its_writers_name_rots_before_its_next_entry`, in `tests/embedded/test_evidence.py`. The test of mending a writer's name now also spoils all eight bytes, since one no longer needs mending.
+
+**Cost.** None.

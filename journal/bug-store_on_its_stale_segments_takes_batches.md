@@ -1,9 +1,17 @@
-# A store on an old copy of its segments takes batches
+# A store on an old copy of its segments took batches
 
-**This is open.** **Found by** an independent tester of earlier fixes. It is a hole in [an earlier fix](bug-store_without_its_segments_takes_batches.md), and the release has it too.
+**Found by** an independent tester of earlier fixes. It was a hole in [an earlier fix](bug-store_without_its_segments_takes_batches.md), and the release has it too.
 
-**How it shows.** If the disk of an embedded store's `segments` is not mounted, and an old copy lies under the mount point, the store acknowledges batches into that copy. Once the disk is back they are hidden, searches fail, and sending them again stores nothing.
+**How it showed.** The disk of an embedded store's `segments` was not mounted, and an old copy lay under the mount point. The store acknowledged batches into that copy. Once the disk was back they were hidden, searches failed, and sending them again stored nothing.
 
-**Cause.** `read_if_own` in `crates/cluster/src/embedded.rs` refuses only a new disk that has no segment. A folder with the right label passes, though it lacks the ledger's newest segments.
+**Cause.** The segments checked that the ledger was not behind them, but nothing checked that they were not behind the ledger. A folder with the right label passed.
 
-**Test.** [`store_on_its_stale_segments_takes_batches.py`](../tests/known_issues/store_on_its_stale_segments_takes_batches.py), which is expected to fail.
+**Fix.** A store refuses to open if its segments have not heard of the ledger's last entry and also lack a file that the ledger names (`check_not_left_behind`, in `crates/cluster/src/embedded.rs`).
+Neither sign would do alone. A kill or a loss of power leaves the segments an entry or more behind, and a store that has only lost a file must go on serving its other catalogs.
+We also thought of opening such a store only for reading. But a greeting tells the segments the ledger's position, so the second opening would have seen nothing wrong.
+
+**What cannot be told.** A copy that still has every file is the same bytes as segments that were moved there on purpose, so it takes batches. When the other folder is back, that one is now refused, and the message says to copy the missing files in. No resend is taken for a repeat meanwhile.
+
+**Tests.** `test_a_store_refuses_an_old_copy_of_its_segments` and the two after it, in `tests/embedded/test_evidence.py`.
+
+**Cost.** A copy that was taken while the store was written to, with its ledger last, is now refused instead of failing only some queries. The message says how to read the rest.
