@@ -1,6 +1,7 @@
 """A ledger that loses a whole page is written anew, and a mending that fails does no harm."""
 
 import os
+import shutil
 import sqlite3
 import subprocess
 from contextlib import closing, suppress
@@ -8,6 +9,7 @@ from contextlib import closing, suppress
 import pytest
 
 import skyweave
+from tests.backup.commands import CONFLICT, run
 from tests.embedded.test_copies import rows_in
 from tests.embedded.test_evidence import check_health
 from tests.embedded.test_wrong_ledger import as_of_an_earlier_build, described, fill
@@ -161,6 +163,48 @@ def test_memory_answers_for_a_lost_page_only_if_it_has_every_entry(tmp_path):
         assert writer.search("stars").count() == 300
         with pytest.raises(skyweave.Unavailable, match="malformed"):
             behind.search("stars").count()
+
+
+def test_a_served_store_mends_the_number_of_its_last_entry(tmp_path):
+    fill(tmp_path, 2)
+    position, entry = ask(tmp_path, "SELECT max(position), entry FROM log")
+    with serve(tmp_path, "--listen=127.0.0.1:0") as served:
+        eventually(lambda: check_health(served).returncode == 0)  # It first reads its packs.
+        with (tmp_path / "ledger.sqlite").open("r+b") as file:
+            # A row's number comes just before its heading, which has four bytes here.
+            place = (held := file.read()).index(entry) - 5
+            assert held[place] == position
+            os.pwrite(file.fileno(), bytes([position + 64]), place)
+        assert check_health(served).returncode == 0
+    assert rows_in(tmp_path) == 200
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+@pytest.mark.parametrize("damage", ["sqlite_master", "emptied"])
+def test_a_ledger_that_has_lost_its_writers_keeps_its_place_and_takes_no_copys(
+    tmp_path, damage, is_mended
+):
+    store, copy = tmp_path / "store", tmp_path / "copy"
+    fill(store, 1)
+    shutil.copytree(store, copy)
+    for seed, folder in enumerate([store, copy]):
+        with skyweave.open(folder) as sky:
+            sky.ingest("other", all_sky(seed, 10), key="k")
+        run(folder, "backup", tmp_path / f"{folder.name}-vault")
+    with skyweave.open(store) as sky:
+        sky.drop("other")
+        sky.set_quota("vera", 1 << 30)
+    if not is_mended:
+        (store / "ledger.damaged").touch()  # It is in the way of the mending's last step.
+    with serve(store, "--listen=127.0.0.1:0") as served:
+        if damage == "emptied":
+            os.truncate(store / "ledger.sqlite", 0)
+        else:
+            lose_page(store, damage)
+        eventually(lambda: (check_health(served).returncode == 0) == is_mended)
+        for place, code in ("copy-vault", CONFLICT), ("store-vault", 0):
+            access = "--url", served["url"], "--token", served["token"]
+            assert subprocess.run([BINARY, "backup", tmp_path / place, *access]).returncode == code
 
 
 def test_a_checkpoint_that_cannot_be_finished_leaves_nothing_behind(tmp_path):

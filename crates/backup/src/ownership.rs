@@ -108,19 +108,22 @@ pub(crate) async fn check(place: &Place, ours: &Contents, source: Source<'_>) ->
     Ok(())
 }
 
-/// Where the catalogs no longer tell, the store's log does, for it never forgets who wrote an entry.
+/// Where the catalogs no longer tell, the store's log does, for only damage makes it forget who wrote an entry.
 async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -> Result<bool> {
     let likeness = compare(ours, &theirs.contents).max(compare(&theirs.contents, ours));
     // If theirs is the newer, `check_source` goes on to compare it with what the source has now.
     let is_reached = theirs.contents.origin.version <= ours.origin.version;
-    match (likeness, theirs.mark.filter(|_| source.has_marks && is_reached)) {
-        (Likeness::Different, _) => Ok(true),
-        (Likeness::Unknown, Some(mark)) => Ok(!source.gateway.clone().has_had(mark).await?),
-        (Likeness::Unknown, None) if is_reached => Ok(has_other_digest(&theirs.contents, source)
-            .await?
-            || lacks_a_last_batch(ours, &theirs.contents, source).await?),
-        (Likeness::Unknown, None) | (Likeness::Same, _) => Ok(false),
+    if likeness != Likeness::Unknown || !is_reached {
+        return Ok(likeness == Likeness::Different);
     }
+    if let Some(mark) = theirs.mark.filter(|_| source.has_marks) {
+        match source.gateway.clone().has_had(mark).await {
+            Err(Error::NotFound(_)) => {}
+            answer => return answer.map(|has_had| !has_had),
+        }
+    }
+    Ok(has_other_digest(&theirs.contents, source).await?
+        || lacks_a_last_batch(ours, &theirs.contents, source).await?)
 }
 
 /// Whether the source had other rows than `theirs` at that version. It cannot tell once that has expired.

@@ -60,6 +60,9 @@ const TABLES: &str = "
 const WRITERS: &str = "CREATE TABLE IF NOT EXISTS
     writers (position INTEGER PRIMARY KEY, writer INTEGER NOT NULL) STRICT";
 
+/// Stands in that table for the writers whose rows a mending could not read.
+const LOST_WRITER: u64 = 0;
+
 /// An earlier build's entry has no writer, so a witness knows it by its hash. That hash is kept here,
 /// and never trimmed, so that the log can still show that it had the entry.
 const HASHES: &str = "CREATE TABLE IF NOT EXISTS
@@ -403,8 +406,19 @@ impl Log for EmbeddedLog {
 
     async fn has_had(&self, mark: Mark) -> Result<bool> {
         let head = self.pin().await?;
-        let ours = self.with(move |connection| recorded_writer(connection, mark.position)).await?;
-        Ok(mark.position <= head && mark.is_by(ours))
+        let look = self.with(move |connection| match recorded_writer(connection, mark.position) {
+            Err(cause) if is_damage(&cause) => Ok(Some(LOST_WRITER)),
+            _ if is_blank(connection) => Ok(Some(LOST_WRITER)),
+            found => found,
+        });
+        match look.await? {
+            _ if mark.position > head => Ok(false),
+            Some(LOST_WRITER) => Err(Error::NotFound(format!(
+                "damage to the ledger has lost who wrote entry {}",
+                mark.position
+            ))),
+            ours => Ok(mark.is_by(ours)),
+        }
     }
 
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {

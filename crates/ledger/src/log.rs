@@ -66,6 +66,7 @@ pub trait Log: Send + Sync {
     }
 
     /// Whether this log has ever had the entry that it, or a copy of it, gave as its last mark.
+    /// It is `NotFound` if damage has lost that knowledge.
     async fn has_had(&self, _: Mark) -> Result<bool> {
         Ok(false)
     }

@@ -132,6 +132,7 @@ pub trait Service: Ping {
     ) -> Result<Shipment>;
 
     /// Whether this store's log has had the entry that a [`Shipment::mark`] names.
+    /// It is `NotFound` if damage has lost that knowledge.
     async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool>;
 
     /// Makes a whole shipment visible at once, where there is no version yet, and gives its version.

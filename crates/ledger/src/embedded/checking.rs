@@ -8,6 +8,7 @@ use tokio::task::spawn_blocking;
 use super::EmbeddedLog;
 use crate::codec::decode;
 use crate::sizes::Checkpointed;
+use crate::witness::Witness;
 use crate::{Checkpoint, Entry, Log, Position, Stretch};
 
 /// Commits wait while so many are read.
@@ -45,7 +46,7 @@ impl EmbeddedLog {
             Self::open(&path)
         };
         let fresh = spawn_blocking(open).await.map_err(Error::internal)??;
-        let fresh = Self { witness: self.witness.clone(), ..fresh };
+        let fresh = Self { witness: self.witness.as_ref().map(Witness::for_a_check), ..fresh };
         fresh.pin().await?;
         let mut reached = Position(0);
         while reached < head {

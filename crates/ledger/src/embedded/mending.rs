@@ -18,8 +18,8 @@ use super::checking::check_checkpoint;
 use super::database::real_paths;
 use super::tail::{Tail, is_blank, is_damage};
 use super::{
-    CHUNK_BYTES, EmbeddedLog, HASHES, WRITERS, checked_head, last_position, note_of, set_up,
-    writer_at,
+    CHUNK_BYTES, EmbeddedLog, HASHES, LOST_WRITER, WRITERS, checked_head, last_position, note_of,
+    set_up, writer_at,
 };
 use crate::witness::Witness;
 use crate::{Checkpoint, Position};
@@ -93,7 +93,9 @@ fn carry_writers_over(damaged: &Connection, new: &Connection, tail: &Tail) -> ru
         let mut rows = Vec::new();
         if read_into(&mut rows, damaged, table).is_err() && table == "writers" {
             // The last writer that was read must not pass for that of all the later entries.
-            rows.extend(rows.last().map(|(position, _)| (position.saturating_add(1), 0)));
+            let first = tail.marks.iter().all(|(_, is_recorded)| *is_recorded).then_some(0);
+            let lost_from = rows.last().map(|(position, _)| position.saturating_add(1)).or(first);
+            rows.extend(lost_from.map(|position| (position, LOST_WRITER)));
         }
         for (position, writer) in rows.into_iter().filter(|row| row.0 <= tail.note.last.position.0)
         {
