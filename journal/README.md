@@ -562,6 +562,10 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [`to_astropy` cut a time of day inside a structure to microseconds](bug-time_in_a_structure_loses_nanoseconds.md)
 - [A resend stayed in doubt for ever once its catalog had been loaded anew](bug-resend_after_a_drop_is_in_doubt_for_ever.md)
 - [Another part's success hid a DuckDB stream that had been used up](bug-other_part_hides_a_used_up_duckdb_stream.md)
+- [A server's own check of its ledger stopped it for good](bug-ledgers_check_ruins_a_sound_server.md)
+- [A place refused its store once damage had lost the ledger's writers](bug-place_refuses_its_store_after_a_mending.md)
+- [The last release misread a new back-up](bug-release_misreads_a_new_back_up.md)
+- [The recipe for sharing a place worked only before its first back-up](bug-place_cannot_be_shared_as_the_changelog_says.md)
 - [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
 - [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
 - [A child that was forked during the first `skyweave.match` hung](bug-child_forked_in_the_first_match_hangs.md)

@@ -12,7 +12,9 @@ use crate::{Place, ownership};
 
 /// Back-ups outlive releases, and are the way from one ledger's format to the next. So this is apart
 /// from that one, and a release that raises it must go on reading the older ones.
-const FORMAT: u64 = 2;
+///
+/// Format 3 is written as 2 is. But a reader of that would misread what it says of columns' values.
+const FORMAT: u64 = 3;
 
 /// The one field of the first line that every format has.
 const FORMAT_FIELD: &str = "skyweave_backup_format";
@@ -22,10 +24,10 @@ pub(crate) struct Manifest<Of = Contents> {
     pub(crate) contents: Of,
     /// The name of each segment's file, in the order of the contents.
     pub(crate) files: Vec<String>,
-    /// Tells its store from a copy of that store's folder. Earlier releases neither write nor read it.
+    /// Tells its store from a copy of that store's folder. Earlier releases did not write it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) mark: Option<Mark>,
-    /// Nor do they know these, which only a store that was itself restored has.
+    /// Nor these, which only a store that was itself restored has.
     #[serde(default, skip_serializing_if = "Leaps::is_empty")]
     pub(crate) leaps: Leaps,
     /// Nor these, which only a store with private catalogs has.
@@ -67,7 +69,7 @@ impl Manifest {
             newer if newer > FORMAT => Err(format!(
                 "has format {newer}, and this Skyweave reads only up to {FORMAT}; upgrade it"
             )),
-            FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
+            2..=FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
             1 if is_whole => {
                 let Manifest::<OldContents> { contents, files, mark, leaps, charges } =
                     serde_json::from_slice(body).map_err(senseless)?;
