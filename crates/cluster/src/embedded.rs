@@ -526,6 +526,34 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_store_that_stays_open_is_under_80_files_again_after_each_long_query() {
+        let _turn = FORKING.lock().await;
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
+        let ((gateway, _lock), mut keys) = (open().await, 0..);
+        let mut files_after_more_batches = async || {
+            for key in keys.by_ref().take(150) {
+                send_a_star(gateway.clone(), &format!("{key}")).await.unwrap();
+                pass_a_second().await;
+            }
+            folder.path().join(SEGMENTS_FOLDER).read_dir().unwrap().count()
+        };
+        let is_few = |files| assert!(files < 80, "{files} files");
+        is_few(files_after_more_batches().await);
+
+        let (other, _its_lock) = open().await;
+        for (reader, stars) in [(other, 150), (gateway.clone(), 450)] {
+            let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+            let unread = reader.run(search, Vec::new()).await.unwrap();
+            assert!(files_after_more_batches().await > 150);
+            let rows = unread.try_fold(0, async |rows, reply| Ok(rows + reply.rows));
+            assert_eq!(rows.await, Ok(stars));
+            is_few(files_after_more_batches().await);
+        }
+        assert_eq!(count_stars(gateway.clone()).await, Ok(750));
+    }
+
+    #[tokio::test]
     async fn a_batch_is_stored_however_much_another_user_collects_while_it_is_read() {
         let _turn = FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
