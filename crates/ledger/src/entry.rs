@@ -21,6 +21,7 @@ use crate::{
 
 /// Something that is proposed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "few entries are in memory at once")]
 pub enum Entry {
     /// Names the cluster, unless it has a name.
     Found(ClusterId),
