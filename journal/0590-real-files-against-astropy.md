@@ -34,7 +34,7 @@ Agreeing with astropy is not the same as being right, so each kind of difference
 So leaving the twelve out, and counting those lists as right, **2,387 were read rightly by `5727d02d`, and 2,405 are now**. None that it read rightly is refused.
 The release could store 246 of the files without options. Each got its receipt when this build sent it again, and was also taken as a later batch.
 
-The comparison was run again after the later fixes to remarks, totals and types, and no file's reading had changed.
+The comparison was run again after the later fixes to remarks, totals and types, and once more after the round's last fixes. No file's reading had changed, and all 246 still got their receipts.
 
 Most refusals are of files with no header, of several tables, or of answers that their service says are cut short. Eleven sound ECSV files are refused because their last line has no line break.
 That was left, for a file that is cut inside its last number looks the same.
@@ -43,4 +43,4 @@ Of 71 ways of saving one CSV, 46 gave the same result, four differed as they sho
 
 ## What it cost
 
-`crates/formats/src` had 13,508 lines in `5727d02d`, and has about 15,600. The rules did not make the reader smaller. Text with no declared types needs a judgment for each thing that people put in it.
+`crates/formats/src` had 13,508 lines in `5727d02d`, and has about 16,000. With its tests, the crate went from 14,390 lines to about 16,900. The rules did not make the reader smaller. Text with no declared types needs a judgment for each thing that people put in it.

@@ -213,6 +213,13 @@ pub fn epochs_differ() -> Error {
     invalid!("the files declare different epochs; send each epoch's as a batch")
 }
 
+/// Whether a table's position was sexagesimal, with nothing to say its unit. Only a catalog's latest
+/// columns show whether that may be taken for hours, and its commit does not judge it again.
+pub fn needs_latest_columns(given: &Schema) -> bool {
+    let marks = || given.fields().iter().filter_map(|field| field.metadata().get(SEXAGESIMAL_IN));
+    marks().next().is_some() && marks().all(String::is_empty)
+}
+
 /// A catalog's names were judged with its first batch, so only what may differ is judged again.
 fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
     for (given, stored) in given.into_iter().zip(stored) {

@@ -134,7 +134,9 @@ impl Courier {
         rows: Rows,
         row_count: u64,
     ) -> Result<Option<Staged>> {
-        if !are_in_reach(&chart, &nodes) {
+        if !are_in_reach(&chart, &nodes)
+            || skyweave_batch::needs_latest_columns(&rows.heading.schema)
+        {
             return Ok(None);
         }
         let mut stopwatch = Stopwatch::start();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
+use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose, needs_latest_columns};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
     Entry, Fingerprint, Match, State, Target, Version, columns_changed, companion_name, conflict,
@@ -86,7 +86,11 @@ impl Gateway {
         let rows = with_object_column(ingest, rows)?;
         self.enrol().await?;
         self.check_era(ingest.as_of, ingest.era).await?;
-        let hopeful = match self.roster.known_if_recent() {
+        let hopeful = match self
+            .roster
+            .known_if_recent()
+            .filter(|_| !needs_latest_columns(&rows.heading.schema))
+        {
             Some(state) => self.admit_batch(state, ingest, &rows.heading).await.ok(),
             None => None,
         };
