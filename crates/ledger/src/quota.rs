@@ -78,11 +78,15 @@ struct Stored {
 
 impl Stored {
     fn of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Self {
-        segments.into_iter().fold(Self::default(), |sum, segment| Self {
-            bytes: sum.bytes + segment.bytes,
-            home_rows: sum.home_rows + u64::from(segment.home_rows),
-            margin_rows: sum.margin_rows + u64::from(segment.margin_rows),
-        })
+        segments.into_iter().fold(Self::default(), Self::with)
+    }
+
+    fn with(self, segment: &Segment) -> Self {
+        Self {
+            bytes: self.bytes + segment.bytes,
+            home_rows: self.home_rows + u64::from(segment.home_rows),
+            margin_rows: self.margin_rows + u64::from(segment.margin_rows),
+        }
     }
 
     fn without_margins(&self, bytes: u64) -> u64 {
@@ -112,18 +116,21 @@ impl Catalog {
 
     /// How much it can grow without counting for more than the least that any table does.
     pub(crate) fn prepaid_bytes(&self) -> u64 {
-        least_bytes_of_table(self.as_owner().layout).saturating_sub(self.counted_bytes().0)
+        let used = self.sizes.as_ref().map_or_else(|| self.counted_bytes().0, Sizes::bytes_shown);
+        least_bytes_of_table(self.as_owner().layout).saturating_sub(used)
     }
 
     /// What its latest version counts for, and what its segments have besides. If no charges are kept,
-    /// the first is an estimate too.
+    /// the first is an estimate too. Every gateway does this for each commit, while all others wait.
     fn counted_bytes(&self) -> (u64, u64) {
         let retracted = self.stretches_retracted_by(self.last_changed());
+        let last_from = retracted.for_many_looks(self.segments.count());
         // The bytes and the rows of the segments that have no retracted rows, and of those that may have some.
-        let (mut whole, mut mixed) = ((0, 0), (0, 0));
+        let (mut whole, mut mixed, mut all) = ((0, 0), (0, 0), Stored::default());
         for segment in self.segments.iter() {
+            all = all.with(segment);
             let Versions { oldest, newest } = segment.versions;
-            let sums = match retracted.last_from(newest) {
+            let sums = match last_from(newest) {
                 Some(gone) if gone.contains(oldest) && gone.contains(newest) => continue,
                 Some(gone) if gone.newest >= oldest => &mut mixed,
                 _ => &mut whole,
@@ -135,7 +142,6 @@ impl Catalog {
         }
         let shown = self.rows_shown(self.totals(), self.last_changed());
         let estimate = whole.0 + share(mixed.0, shown.saturating_sub(whole.1), mixed.1);
-        let all = Stored::of(self.segments.iter());
         let [estimate, least, most, all] =
             [estimate, whole.0, whole.0 + mixed.0, all.bytes].map(|of| all.without_margins(of));
         let used = self.sizes.as_ref().map_or(estimate, Sizes::bytes_shown);

@@ -52,6 +52,19 @@ impl Stretches {
         self.0.get_prev(&version).map(|(oldest, newest)| Versions { oldest, newest })
     }
 
+    /// [`Self::last_from`], for about so many `looks`. Each would unpack half a block, so unless they are
+    /// few it is quicker to unpack all at once.
+    pub(crate) fn for_many_looks(&self, looks: usize) -> impl Fn(Version) -> Option<Versions> {
+        const UNPACKED_PER_LOOK: usize = 64;
+        let unpacked = (self.0.len() / UNPACKED_PER_LOOK < looks).then(|| {
+            Vec::from_iter(self.0.iter().map(|(oldest, newest)| Versions { oldest, newest }))
+        });
+        move |version| match &unpacked {
+            Some(all) => all[..all.partition_point(|of| of.oldest <= version)].last().copied(),
+            None => self.last_from(version),
+        }
+    }
+
     /// Adds `batch`, and joins it to the stretches of the catalog's batches on either side.
     pub(crate) fn add(&mut self, batch: Version, retracted: &Retracted) {
         let previous = |batch: Version| retracted.get(&batch).map(|batch| batch.previous);
@@ -99,6 +112,11 @@ mod tests {
 
             let is_hidden = |&batch: &Version| !stretches.among(Versions::only(batch)).is_empty();
             let both = first | later;
+            for (looks, version) in
+                (0..2).flat_map(|looks| (0..14).map(move |of| (looks, Version(of))))
+            {
+                assert_eq!(stretches.for_many_looks(looks)(version), stretches.last_from(version));
+            }
             assert!(batches_of(63).filter(is_hidden).eq(batches_of(both)));
             let all = stretches.among(Versions::through(Version(12)));
             assert_eq!(all.len() as u32, (both & !(both << 1)).count_ones());
