@@ -18,30 +18,10 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
-- [A store on an old copy of its segments takes batches](bug-store_on_its_stale_segments_takes_batches.md)
-- [A copy with other units answers a held match](bug-twin_with_other_units_answers_a_held_match.md)
+- [A restore gives a lost object's id to another star](bug-restore_gives_an_objects_id_to_another_star.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
-- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
-- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
-- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
-- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
-- [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
-- [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
-- [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)
-- [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
-- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
-- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
-- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
-- [A mistaken list in a filter stores the visit](bug-mistaken_list_stores_the_visit.md)
-- [A rotten record of writers, and then a new entry, stop a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
-- [Calls wait on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [A restore can put a space over its quota](bug-restore_puts_a_space_over_its_quota.md)
-- [A union of many medians is refused for want of memory](bug-union_of_medians_is_refused.md)
-- [Padded numbers of one width cannot always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
-- [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
-- [A running maximum of a chosen declared time is refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
 
 ### Fixed, and checked independently
 
