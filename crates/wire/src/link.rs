@@ -84,7 +84,7 @@ impl Link {
         if let Some(tls) = tls {
             endpoint = endpoint.tls_config(tls.clone()).map_err(bad)?;
         }
-        let (sockets, is_to_node) = (Arc::new(Sockets::default()), patience.is_none());
+        let sockets = Arc::new(Sockets::default());
         let connect = |endpoint: &Endpoint, priority: Priority, patience| {
             // A channel's tasks stay on the runtime in which it is made.
             let (runtime, address) = (priority.runtime(), address.to_owned());
@@ -95,9 +95,7 @@ impl Link {
                 async move {
                     let socket = door::connect(address.clone(), priority).await?;
                     let socket = Counted::among(socket, sockets).with_patience(patience);
-                    // Any gateway will do, but rows must reach the machine that is the node now.
-                    let socket = if is_to_node { socket.following(address)? } else { socket };
-                    Ok::<_, std::io::Error>(TokioIo::new(socket))
+                    socket.following(address).map(TokioIo::new)
                 }
             });
             endpoint.connect_with_connector_lazy(connector)

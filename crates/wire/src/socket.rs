@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub(crate) struct Sockets {
     pub(crate) open: AtomicUsize,
     /// How many of those [may be dead](Silence::is_in_doubt).
     in_doubt: AtomicUsize,
+    /// Whether their host name has been seen to lead to another machine.
+    pub(crate) has_moved: AtomicBool,
     last_sign_of_life: Mutex<Option<Instant>>,
     /// The machine that they lead to, and the end of its name's leading there. One look-up does for all.
     far_end: Mutex<Option<(SocketAddr, Moved)>>,
@@ -81,7 +83,8 @@ impl Counted {
         Self { socket, bytes, link, unread, is_busy, silence, is_in_doubt, moved }
     }
 
-    /// The same socket, which fails once the host name in its `address` leads to another machine.
+    /// The same socket, which tells its link once the host name in its `address` leads to another
+    /// machine. It then fails too, unless it has [patience](Self::with_patience) for long calls.
     pub(crate) fn following(mut self, address: String) -> io::Result<Self> {
         let peer = self.socket.peer_addr()?;
         self.moved = self.link.as_ref().map(|link| {
@@ -104,7 +107,10 @@ impl Counted {
         if let Some(moved) = &mut self.moved
             && (moved.is_terminated() || moved.poll_unpin(context).is_ready())
         {
-            return Poll::Ready(Err(io::Error::other("its name now leads to another machine")));
+            self.link.iter().for_each(|link| link.has_moved.store(true, Relaxed));
+            if self.silence.is_none() {
+                return Poll::Ready(Err(io::Error::other("its name now leads to another machine")));
+            }
         }
         if let Some(silence) = &mut self.silence
             && silence.check(&self.socket, context)?

@@ -1,6 +1,7 @@
 //! A gateway that is elsewhere.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,14 +23,25 @@ use crate::link::Link;
 
 /// One gateway of a cluster, which is reached when it is first called.
 pub struct RemoteGateway {
-    link: Link,
+    link: parking_lot::Mutex<Arc<Link>>,
+    tls: Option<ClientTlsConfig>,
     token: Option<String>,
 }
 
 impl RemoteGateway {
     /// The gateway at `address`, which is `host:port`. This must be called inside a runtime.
     pub fn new(address: &str, tls: Option<&ClientTlsConfig>, token: Option<&str>) -> Result<Self> {
-        Ok(Self { link: Link::to_gateway(address, tls)?, token: token.map(str::to_owned) })
+        let link = Arc::new(Link::to_gateway(address, tls)?).into();
+        Ok(Self { link, tls: tls.cloned(), token: token.map(str::to_owned) })
+    }
+
+    /// The link to the machine that has its address now. Calls that are under way keep their own.
+    fn link(&self) -> Result<Arc<Link>> {
+        let mut link = self.link.lock();
+        if link.sockets.has_moved.load(Relaxed) {
+            *link = Arc::new(Link::to_gateway(&link.address, self.tls.as_ref())?);
+        }
+        Ok(link.clone())
     }
 
     async fn ask(&self, request: Request, tables: Vec<Rows>) -> Result<Inbox> {
@@ -39,8 +51,9 @@ impl RemoteGateway {
     }
 
     async fn ask_with(&self, request: Request, rest: Outbox) -> Result<Inbox> {
-        let Link { address, pings, .. } = &self.link;
-        let data = self.link.data(request.priority());
+        let link = self.link()?;
+        let Link { address, pings, .. } = &*link;
+        let data = link.data(request.priority());
         let channel = if matches!(request, Request::Ping) { pings } else { data };
         // When the link breaks, only the gateway knows how far a write had come.
         let broken = match request {
@@ -82,12 +95,12 @@ impl Ping for RemoteGateway {
                 answered => answered?,
             };
         // A ping speaks only for its own connection, and calls go by the others.
-        let is_cut_off = condition == DiskCondition::Sound && self.link.sockets.is_any_in_doubt();
+        let is_cut_off = condition == DiskCondition::Sound && self.link.lock().sockets.is_any_in_doubt();
         Ok(if is_cut_off { DiskCondition::CutOff } else { condition })
     }
 
     fn quiet_for(&self) -> Duration {
-        self.link.sockets.quiet_for()
+        self.link.lock().sockets.quiet_for()
     }
 }
 
@@ -228,5 +241,33 @@ impl Service for RemoteGateway {
 
     async fn note_reading(self: Arc<Self>, id: u64, _: Option<User>) -> Result<()> {
         self.ask(Request::Reading(id), Vec::new()).await?.note().await
+    }
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpStream;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::socket::Counted;
+
+    #[tokio::test(start_paused = true)]
+    async fn new_calls_leave_a_machine_that_has_lost_its_name_and_those_under_way_go_on() {
+        for (machine, has_moved) in [("127.0.0.1", false), ("127.0.0.2", true)] {
+            let listener = std::net::TcpListener::bind((machine, 0)).unwrap();
+            let far = listener.local_addr().unwrap();
+            let name = format!("localhost:{}", far.port());
+            let gateway = RemoteGateway::new(&name, None, None).unwrap();
+            let first = gateway.link().unwrap();
+            let socket = TcpStream::connect(far).await.unwrap();
+            let socket = Counted::among(socket, first.sockets.clone());
+            let mut socket = socket.with_patience(Some(Duration::from_secs(3600))).following(name);
+            let read = socket.as_mut().unwrap().read_u8();
+            timeout(Duration::from_secs(20), read).await.unwrap_err();
+            assert_eq!(Arc::ptr_eq(&first, &gateway.link().unwrap()), !has_moved);
+        }
     }
 }
