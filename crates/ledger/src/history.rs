@@ -20,6 +20,9 @@ const BYTES_PER_RECORD: usize = 500;
 /// A key or a part is in memory once, and twice more while a checkpoint or a back-up is written.
 const COPIES_WHILE_WRITTEN: usize = 3;
 
+/// To take one batch out of a catalog's stretches costs about as much as to read so many in order.
+const READS_PER_REMOVAL: usize = 128;
+
 /// The arrival of a batch in its catalog, or its retraction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -224,6 +227,10 @@ impl Catalog {
 
     /// The batches that had been retracted by `version`.
     pub(crate) fn stretches_retracted_by(&self, version: Version) -> Stretches {
+        if self.retracted_after(version).nth(self.retracted.len() / READS_PER_REMOVAL).is_some() {
+            let gone = self.retracted.iter().filter(|(_, at)| *at <= version);
+            return Stretches::of(gone.map(|(batch, _)| batch), &self.withdrawn);
+        }
         let mut stretches = self.history.stretches.clone();
         self.retracted_after(version).for_each(|(_, of)| stretches.remove(of, &self.withdrawn));
         stretches

@@ -18,9 +18,11 @@ pub struct Stretches(PackedMap<Version, Version>);
 impl Stretches {
     /// Those of some `batches`, which are in order.
     pub(crate) fn of(batches: impl Iterator<Item = Version>, retracted: &Retracted) -> Self {
-        let mut batches = batches.peekable();
-        let follows =
-            |batch: &Version, other| retracted.get(batch).is_some_and(|of| of.previous == other);
+        let (mut batches, mut known) = (batches.peekable(), retracted.iter().peekable());
+        let mut follows = move |batch: &Version, other| {
+            while known.next_if(|(of, _)| of < batch).is_some() {}
+            known.peek().is_some_and(|(of, it)| of == batch && it.previous == other)
+        };
         let stretch = || {
             let oldest = batches.next()?;
             let mut newest = oldest;
