@@ -107,12 +107,20 @@ def test_a_child_that_is_forked_during_its_parents_first_match_can_match():
             is_forking.wait()
             return find_folder()
 
+        def open_after_the_fork(*given, **options):
+            has_forked.wait()
+            return open_store(*given, **options)
+
+        has_forked, open_store = threading.Event(), skyweave.opening.open
+        skyweave.opening.open = open_after_the_fork
         tempfile.tempdir, tempfile._get_default_tempdir = None, held_up
         os.register_at_fork(before=is_forking.set)
         matcher = threading.Thread(target=skyweave.match, args=(star, star, 1))
         matcher.start()
         is_finding.wait()
-        if (forked := os.fork()) == 0:
+        forked = os.fork()
+        has_forked.set()
+        if forked == 0:
             signal.alarm(50)
             os._exit(len(skyweave.match(star, dict(star), 1)) - 1)
         matcher.join()
