@@ -20,6 +20,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 - [A restore gives a lost object's id to another star](bug-restore_gives_an_objects_id_to_another_star.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
+- [Replacing many batches at once holds up all visits](bug-replacing_many_batches_holds_up_all_visits.md)
 - [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A DISTINCT with a star cannot be sorted by its count](bug-distinct_star_cannot_sort_by_a_count.md)

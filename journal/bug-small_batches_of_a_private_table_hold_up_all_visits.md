@@ -6,7 +6,7 @@
 
 **Cause.** Every gateway weighs her space as it applies each group. It went through her segments four times, and twice it unpacked a block of retractions for each segment.
 
-**Fix.** It goes through them once, and unpacks the retractions once, unless the segments are so few that looking up each is quicker. No verdict changes.
+**Fix.** It goes through them once, and unpacks the retractions once, unless the segments are so few that looking up each is quicker. It also finds the oldest unfinished load of each catalog once, and not once for each load. No verdict changes.
 With the tester's script, in a barely optimised build, the median is now 15 ms beside her batches and 9 ms alone. She stores about 95 batches a second, where the tester saw 4.
 
 **What is left.** The one pass still grows with the segments of her space. Running totals would end that, but flushes, merges and retractions would each have to keep them right.

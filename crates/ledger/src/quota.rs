@@ -3,6 +3,8 @@
 //! A batch is charged once, for its own rows, and its retraction frees just that. Margins never count,
 //! for a small batch gets them only after it has been taken, and a split of a cell adds more.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
@@ -11,7 +13,8 @@ use crate::principal::space_of;
 use crate::sizes::Sizes;
 use crate::table_weight::least_bytes_of_table;
 use crate::{
-    Author, Catalog, Catalogs, EVERYONE, Owner, Segment, Version, Versions, check_user_name,
+    Author, Catalog, Catalogs, EVERYONE, Owner, OwnerId, Segment, Version, Versions,
+    check_user_name,
 };
 
 const USUAL_QUOTA_BYTES: u64 = 1 << 30;
@@ -174,24 +177,26 @@ impl Catalogs {
         let catalogs = self.kept().map(|catalog| (&catalog.name, catalog.as_owner()));
         let loads = self.loads.iter().map(|((name, _), load)| (name, load.as_owner(name)));
         let theirs = catalogs.chain(loads).filter(|(name, _)| space_of(name) == Some(user));
-        let count = |name, table: Owner| match self.rules {
-            Rules::Current if self.is_covered(name, &table) => {
+        let covered = self.covered_loads(user);
+        let count = |table: Owner| match self.rules {
+            Rules::Current if table.catalog.is_none() && covered.contains(&table.id) => {
                 (bytes_without_margins(table.segments.iter()), 0)
             }
             Rules::Current => table.counted_bytes(),
             Rules::OfFormat11 => table.counted_evenly(),
         };
-        let (used_bytes, old_bytes) = (theirs.map(|(name, table)| count(name, table)))
+        let (used_bytes, old_bytes) = (theirs.map(|(_, table)| count(table)))
             .fold((0, 0), |(used, old), table| (used + table.0, old + table.1));
         let quota_bytes = quota.copied().unwrap_or(USUAL_QUOTA_BYTES);
         Space { user: user.into(), used_bytes, old_bytes, quota_bytes }
     }
 
-    /// Whether `table` is the oldest unfinished load of a catalog. The least that the catalog counts
-    /// for covers that one too. Any other load counts as a table.
-    fn is_covered(&self, name: &str, table: &Owner) -> bool {
-        let oldest = || self.loads_of(name).map(|(_, load)| load.as_owner(name).id).min();
-        table.catalog.is_none() && oldest() == Some(table.id) && self.get(name).is_some()
+    /// The oldest unfinished load of each catalog of `user`. The least that the catalog counts for
+    /// covers that one too. Any other load counts as a table.
+    fn covered_loads(&self, user: &str) -> BTreeSet<OwnerId> {
+        let theirs = self.iter().filter(|catalog| space_of(&catalog.name) == Some(user));
+        let oldest = |name| self.loads_of(name).map(|(_, load)| load.as_owner(name).id).min();
+        theirs.filter_map(|catalog| oldest(&catalog.name)).collect()
     }
 
     /// The space whose quota holds for what `author` writes to `name`, if any does.

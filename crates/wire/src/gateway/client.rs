@@ -95,7 +95,8 @@ impl Ping for RemoteGateway {
                 answered => answered?,
             };
         // A ping speaks only for its own connection, and calls go by the others.
-        let is_cut_off = condition == DiskCondition::Sound && self.link.lock().sockets.is_any_in_doubt();
+        let is_cut_off =
+            condition == DiskCondition::Sound && self.link.lock().sockets.is_any_in_doubt();
         Ok(if is_cut_off { DiskCondition::CutOff } else { condition })
     }
 
