@@ -14,4 +14,4 @@
 
 **The cost.** None is known.
 
-**Independent check.** An independent tester tried semicolons, tabs, CRLF, gzip, a missing last newline and five million empty rows. All were read rightly, and a last row with one value was still refused. **One small hole was found.** Empty rows whose cells are quoted, as in `"","",""`, were still refused.
+**Independent check.** An independent tester tried semicolons, tabs, CRLF, gzip, a missing last newline and five million empty rows. All were read rightly, and a last row with one value was still refused. **One small hole was found.** Empty rows whose cells are quoted, as in `"","",""`, were still refused. That has [its own entry](bug-quoted_empty_rows_are_refused.md).

@@ -136,6 +136,9 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
         ("ra [h], dec [deg]", "unit"),
         ("ra, dec [h, deg]", "unit"),
         ("ra [hour]", "unit"),
+        ("Units: hours for ra, degrees for dec", "unit"),
+        ("radians for the positions", "unit"),
+        ("deg deg h deg", "unit"),
         ("RA (HR) of HR 8799", "unit"),
         ("Positions of HR 8799 in hours", "unit"),
         ("RA and LST in hours", "unit"),
@@ -230,3 +233,9 @@ def test_a_list_of_the_units_that_occur_only_casts_doubts(tmp_path):
     with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
         skyweave.match(path, star, 1).count()
     assert skyweave.match(path, star, 1, unit="deg").count() == 1
+
+
+@pytest.mark.parametrize("comment", ["ID,RA,DEC,RAD,MAG", "   deg deg h mag", "deg,deg,hr"])
+def test_a_copy_of_the_header_or_the_hours_of_a_time_leave_the_positions_alone(tmp_path, comment):
+    (path := tmp_path / "a.csv").write_text(f"# {comment}\nid,ra,dec,rad,mag\n1,1.5,0.5,2,9\n")
+    assert skyweave.match(path, {"ra": [1.5], "dec": [0.5]}, 1).count() == 1

@@ -11,7 +11,7 @@ use skyweave_batch::{is_named_as_motion, names_an_id};
 use super::aligned::{UNPLACED_UNITS, has_split_unit};
 use super::commented::fields_in;
 use super::noted_units::{
-    OTHER_ANGLES, OTHER_MOTIONS, is_in, is_named_as_error, is_unit, with_plain_rates,
+    OTHER_ANGLES, OTHER_MOTIONS, is_in, is_named_as_error, is_unit, repeats, with_plain_rates,
 };
 use super::records::Flaw;
 use super::subheading::unit_in;
@@ -41,7 +41,7 @@ pub(super) fn listed_in(
         let usual = || units.iter().filter(|unit| is_unit(unit));
         let words = units.iter().filter(|unit| !unit.is_empty() && *unit != "/").count();
         let is_a_list = (units.len() > 1 || labelled.is_some())
-            && units != names
+            && !repeats(&units, names)
             && (2 * usual().count() > words || (usual().count() > 1 && !list.trim().contains(' ')));
         let has_other_motion = OTHER_MOTIONS.split(' ').any(|unit| units.concat().contains(unit));
         let moves_stars =
@@ -65,12 +65,22 @@ pub(super) fn listed_in(
         // Hours are as often those of a time, so they only cast a doubt on an RA that is known as one.
         let may_be_doubt =
             || position_among(names).is_some() && usual().all(|unit| !unit.starts_with(['r', 'R']));
-        if has_other_motion || (moves_stars && !may_be_doubt()) {
+        let left = without_hours_of_times(usual().cloned().collect());
+        let may_be_of_stars = left.iter().any(|unit| unit.starts_with(['h', 'H', 'r', 'R']));
+        if has_other_motion || (may_be_of_stars && !may_be_doubt()) {
             return Err(UNPLACED_UNITS);
         }
-        loose = loose.or_else(|| Some(Listed::Loose(usual().cloned().collect())));
+        loose = loose.or(Some(Listed::Loose(left)));
     }
     Ok(loose)
+}
+
+/// Hours are no RA's if the `units` start with a pair in degrees, and have none left for a declination.
+fn without_hours_of_times(mut units: Vec<String>) -> Vec<String> {
+    if (0..units.len()).filter(|&at| units[at].starts_with("deg")).eq([0, 1]) {
+        units.retain(|unit| !unit.starts_with(['h', 'H']));
+    }
+    units
 }
 
 /// Whether the `fields` of a comment's `text` can be the units of the columns of these `names`, in order.

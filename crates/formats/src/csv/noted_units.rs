@@ -142,13 +142,13 @@ pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -
             && names.iter().any(|name| name.split(['[', '(', ' ']).next() == Some(word))
     };
     let doubt_in = |clause: &[&str]| {
-        let rest = &clause[clause.iter().position(is_subject)?..];
+        let (start, rest) = clause.split_at(clause.iter().position(is_subject)?);
         // Few other columns are positions, so only the word right after their names counts.
         let end = match subjects {
             "" => 1 + rest[1..].iter().take_while(|word| is_in(LINKS, word)).count(),
             _ => rest[1..].iter().take_while(|word| !is_other(word)).count(),
         };
-        let rest = rest.get(..=end)?;
+        let rest = rest.get(..=end).unwrap_or(&rest[..1]);
         // After a number, it is an amount.
         let is_amount = |word: &str| word != "2000" && word.parse::<f64>().is_ok();
         let unit = (1..rest.len()).find(|&at| {
@@ -158,11 +158,18 @@ pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -
             rest.array_windows().position(|[to, frame]| *to == "to" && is_in("fk5", frame));
         let is_old = rest[newest.unwrap_or(1)..].iter().any(|word| is_in(OLD_FRAMES, word))
             && !clause.iter().any(|word| says_icrs(word));
-        match unit.map(|at| rest[at].to_lowercase()).as_deref() {
-            Some("rad" | "rads" | "radian" | "radians") => Some("in radians"),
-            Some("h" | "hr" | "hrs" | "hour" | "hours" | "hourangle") => Some("in hours"),
-            _ => is_old.then_some("in FK4"),
-        }
+        let leading = match start.strip_suffix(&["the"]).unwrap_or(start) {
+            [.., amount, _, "for"] if is_amount(amount) => None,
+            [.., unit, "for"] => Some(*unit),
+            _ => None,
+        };
+        let described = |unit: &str| match &*unit.to_lowercase() {
+            "rad" | "rads" | "radian" | "radians" => Some("in radians"),
+            "h" | "hr" | "hrs" | "hour" | "hours" | "hourangle" => Some("in hours"),
+            _ => None,
+        };
+        let mut units = unit.map(|at| rest[at]).into_iter().chain(leading);
+        units.find_map(described).or(is_old.then_some("in FK4"))
     };
     remarks
         .iter()
@@ -225,7 +232,13 @@ pub(super) fn with_units<'a>(comments: &'a str, names: &[String]) -> Vec<Vec<&'a
     };
     // A remark on a conversion names the unit that the column no longer has.
     let lines = comments.lines().filter(|line| !line.contains("onvert")).map(words_of);
-    lines.filter(|words| words.iter().any(is_only_a_unit)).collect()
+    lines.filter(|words| words.iter().any(is_only_a_unit) && !repeats(words, names)).collect()
+}
+
+/// Whether a comment's `words` are only a copy of the columns' `names`, in any case.
+pub(super) fn repeats(words: &[impl AsRef<str>], names: &[String]) -> bool {
+    words.len() == names.len()
+        && words.iter().zip(names).all(|(word, name)| name.eq_ignore_ascii_case(word.as_ref()))
 }
 
 pub(super) fn is_named_as_error(name: &str) -> bool {
