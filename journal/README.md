@@ -18,6 +18,7 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
 
+- [A server that is behind cannot mend its ledger](bug-server_that_is_behind_cannot_mend_its_ledger.md)
 - [A restore gives a lost object's id to another star](bug-restore_gives_an_objects_id_to_another_star.md)
 - [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
 - [Replacing many batches at once holds up all visits](bug-replacing_many_batches_holds_up_all_visits.md)

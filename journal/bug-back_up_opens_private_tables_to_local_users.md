@@ -12,4 +12,4 @@
 
 **Cost.** Another user can no longer copy or restore a back-up without being given it.
 
-**Independent check.** A tester of this fix found [roots_back_up_locks_the_owner_out_of_the_place](bug-roots_back_up_locks_the_owner_out_of_the_place.md).
+**Independent check.** A tester of this fix found [roots_back_up_locks_the_owner_out_of_the_place](bug-roots_back_up_locks_the_owner_out_of_the_place.md). Another found that [the recipe for sharing a place](bug-place_cannot_be_shared_as_the_changelog_says.md) came too late.

@@ -25,4 +25,4 @@ A process that is paused for over 10 s between reading the ledger and taking its
 **A regression of the second try.** A tester paused a process while it swept, and every other writer then waited for it in an ingest. A collector now takes a turn that nobody waits for, and collects nothing without it.
 The test is `test_no_batch_waits_for_a_process_that_is_paused_while_it_collects`.
 
-**Independent check.** An independent tester ran two writers beside `serve`, an idle opening and two readers in mid-result, one of them paused. The files grew to 1,772 while the readers held on, and the one that went on got all its rows. Ten seconds after the paused one was killed there were 532, and 420 after 3,672 batches. The final count was right.
+**Independent check.** An independent tester ran two writers beside `serve`, an idle opening and two readers in mid-result, one of them paused. The files grew to 1,772 while the readers held on, and the one that went on got all its rows. Ten seconds after the paused one was killed there were 532, and 420 after 3,672 batches. The final count was right. Another tester found that [deleting `lock.users`](bug-deleted_lease_file_fails_a_query.md) hid a lease.
