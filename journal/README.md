@@ -542,6 +542,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 
 - [Small batches to a large private table held up everybody's visits](bug-small_batches_of_a_private_table_hold_up_all_visits.md)
 - [`submit` of a file without a key waited for the gateway](bug-submit_of_a_keyless_file_waits_for_the_gateway.md)
+- [A partial match with no radius outlived its call](bug-partial_match_with_no_radius_outlives_its_call.md)
 - [One result was refused as two tables of a call](bug-one_result_as_two_tables_is_refused.md)
 - [A column's name from Python was cut at a NUL](bug-name_from_python_is_cut_at_a_nul.md)
 - [`to_astropy` cut a time of day inside a structure to microseconds](bug-time_in_a_structure_loses_nanoseconds.md)

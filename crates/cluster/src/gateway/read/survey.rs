@@ -10,7 +10,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::NodeId;
 use skyweave_protocol::Wanted;
-use skyweave_query::{Plan, slices_of};
+use skyweave_query::{Plan, Unit, slices_of};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
@@ -19,6 +19,10 @@ use crate::gateway::Gateway;
 
 /// The nodes are asked about this many copies in one round, which takes a few megabytes.
 const COPIES_IN_A_ROUND: usize = 30_000;
+
+/// Other work gets a turn, and a caller's going is noticed, once cells have named so many segments.
+/// Every cell may name every right segment, so one round can take seconds.
+const NAMES_IN_A_TURN: usize = 10_000;
 
 /// For each node, the segments that it should have, with the columns that the query reads.
 type Asks = BTreeMap<NodeId, BTreeMap<SegmentId, Option<Vec<usize>>>>;
@@ -31,16 +35,17 @@ impl Gateway {
         let search = job.plan.wide_radius().map(|_| job.plan.left_rows()).transpose()?;
         let plans = Vec::from_iter([&job.plan].into_iter().chain(&search));
         while !cells.is_empty() {
-            let (asks, asked) = first_asks(&plans, cells);
+            let (asks, asked) = first_asks(&plans, cells).await;
             let (round, later) = cells.split_at(asked);
             let unseen = self.unseen(job, asks).await?;
-            let is_missing = |&&cell: &&Cell| {
+            let mut turn = Turn::default();
+            for &cell in round.iter().filter(|_| !unseen.is_empty()) {
                 let units = Vec::from_iter(plans.iter().flat_map(|plan| plan.units(cell)));
-                slices_of(&units).any(|(_, slice)| unseen.contains(&slice.segment))
-            };
-            for cell in round.iter().filter(is_missing) {
-                let before = missing.pop_if(|last| last.end == cell.keys().start);
-                missing.push(before.unwrap_or(cell.keys()).start..cell.keys().end);
+                if slices_of(&units).any(|(_, slice)| unseen.contains(&slice.segment)) {
+                    let before = missing.pop_if(|last| last.end == cell.keys().start);
+                    missing.push(before.unwrap_or(cell.keys()).start..cell.keys().end);
+                }
+                turn.count(&units).await;
             }
             cells = later;
         }
@@ -77,14 +82,16 @@ impl Gateway {
 }
 
 /// One round's asks, and how many of the first `cells` they are for, which is one at least.
-fn first_asks(plans: &[&Plan], cells: &[Cell]) -> (Asks, usize) {
-    let (mut asks, mut copies) = (Asks::new(), 0);
+async fn first_asks(plans: &[&Plan], cells: &[Cell]) -> (Asks, usize) {
+    let (mut asks, mut copies, mut turn) = (Asks::new(), 0, Turn::default());
     for (before, &cell) in cells.iter().enumerate() {
         if copies >= COPIES_IN_A_ROUND {
             return (asks, before);
         }
         for plan in plans {
-            for (side, slice) in slices_of(&plan.units(cell)) {
+            let units = plan.units(cell);
+            turn.count(&units).await;
+            for (side, slice) in slices_of(&units) {
                 for holder in &slice.holders {
                     asks.entry(holder.node).or_default().entry(slice.segment).or_insert_with(
                         || {
@@ -97,4 +104,18 @@ fn first_asks(plans: &[&Plan], cells: &[Cell]) -> (Asks, usize) {
         }
     }
     (asks, cells.len())
+}
+
+/// How many segments have been named since other work last had a turn.
+#[derive(Default)]
+struct Turn(usize);
+
+impl Turn {
+    async fn count(&mut self, units: &[Unit]) {
+        self.0 += slices_of(units).count();
+        if self.0 >= NAMES_IN_A_TURN {
+            self.0 = 0;
+            tokio::task::yield_now().await;
+        }
+    }
 }
