@@ -26,6 +26,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A DISTINCT with a star cannot be sorted by its count](bug-distinct_star_cannot_sort_by_a_count.md)
 - [A child can hang if it is forked just as the first store is opened](bug-child_forked_as_the_first_store_opens_hangs.md)
+- [A receipt says nothing of a table that was unshared as its batch was stored](bug-receipt_is_silent_on_an_unshared_table.md)
 
 ### Fixed, and checked independently
 

@@ -16,3 +16,4 @@ at all if the caller has gone.
 
 **Independent check.** An independent tester let such a match time out with `keep="left"`, as a self-match and as a save. The gateway was then idle, and another user waited under a second. **A smaller hole was found**, which 5727d02d has too.
 With `allow_partial=True`, the gateway worked on for 3 to 6 s after each of five timeouts, and another user waited up to 6 s. By reading, the survey of missing cells walks through every cell's right segments without a pause.
+That hole [is now mended](bug-partial_match_with_no_radius_outlives_its_call.md).

@@ -19,3 +19,4 @@ Marking it always would have refused `1001` and then `0930`, which is a sound co
 
 **Independent check.** The cast that the refusal advises did not help if it was selected and then sorted by its name, because a cast keeps its operand's marks. The guard now follows such a column back to its cast.
 A second check found that a key which is written twice in `GROUP BY` lent its cast to the next column. `test_a_key_that_is_written_twice_lends_its_cast_to_no_other` shows it.
+Later checks found [needless refusals](bug-padded_numbers_of_one_width_cannot_be_sorted.md).

@@ -12,3 +12,5 @@ but it saves other rows than were read.
 **Test.** `test_rows_that_have_been_read_are_saved_though_no_upload_may_have_them`, in [`test_results_again.py`](../tests/test_results_again.py), fails without the fix.
 
 **Cost.** A cluster takes no message of over 32 MiB, so a result with a row of that size must still be saved before it is read.
+
+**Independent check.** A tester found that [any user could write that statement](bug-a_statements_text_lifts_the_limit_on_a_row.md), which is mended.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Independent check.** A tester read the change and tried other cases of its kind, and found nothing.
+A later tester found [a regression with lists and negation](bug-unnested_floor_drops_the_fraction.md), which is mended.
