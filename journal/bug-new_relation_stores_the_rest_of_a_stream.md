@@ -13,3 +13,6 @@ Without such a call there is nothing to go by. A relation over the rest of a str
 **Test.** `test_a_new_relation_cannot_pass_what_a_failed_call_has_left_for_its_batch` and the next, in [`test_streams.py`](../tests/test_streams.py).
 
 **Cost.** A sender who changes the first row after a call that failed half-way must pass a table, or use another key.
+
+**Independent check.** A tester found [a hole and a regression](bug-other_part_hides_a_used_up_duckdb_stream.md) with the parts of a load, which are mended.
+A call without a key cannot be guarded. Its retry and the next batch of a job that goes on after a failure are the same calls with the same rows, so the manual states that as a limit.

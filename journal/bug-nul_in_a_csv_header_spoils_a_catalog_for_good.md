@@ -12,4 +12,4 @@
 
 **Cost.** Each schema is walked once more as it is handed to Python.
 
-**Independent check.** An independent tester put a NUL in a nested field of a Parquet file, an alias of a saved statement, a catalog's name, a unit and a time zone. The first three were refused, and the listing worked after each. **One small hole was found.** A name that came from Python was not refused but cut at its NUL, so `mag\0_error` was stored as `mag`, as it is by 5727d02d.
+**Independent check.** An independent tester put a NUL in a nested field of a Parquet file, an alias of a saved statement, a catalog's name, a unit and a time zone. The first three were refused, and the listing worked after each. **One small hole was found.** A name that came from Python was not refused but cut at its NUL, so `mag\0_error` was stored as `mag`, as it is by 5727d02d. That [is mended](bug-name_from_python_is_cut_at_a_nul.md).

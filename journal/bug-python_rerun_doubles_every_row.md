@@ -12,6 +12,6 @@ A table in memory or a stream still gets a random key, so [that half is open](..
 
 **Test.** `tests/test_reruns_in_python.py`, whose first test fails on 5727d02d.
 
-**Cost.** Files without a key are read once more, and `submit` does that before it returns.
+**Cost.** Files without a key are read once more.
 
-**Independent check.** 1,321 files were each stored once through six deaths of a gateway. The tester found that the search for a folder's stored files gave up after three seconds of an outage, and took a new band of the same targets for a rerun. Both are mended, with tests.
+**Independent check.** 1,321 files were each stored once through six deaths of a gateway. The tester found that the search for a folder's stored files gave up after three seconds of an outage, and took a new band of the same targets for a rerun. Both are mended, with tests. A later tester found three regressions, in [a column of text](bug-keyless_csv_with_a_word_no_longer_joins_its_text.md), [beside slow queries](bug-keyless_visit_waits_for_queries.md) and [in `submit`](bug-submit_of_a_keyless_file_waits_for_the_gateway.md). They are mended too.

@@ -13,3 +13,5 @@ Another process cannot show that it made the first call, and so still gets `NotF
 **Test.** `test_a_resent_batch_gets_its_receipt_though_a_matched_table_is_hidden` and `test_a_resend_is_not_found_only_if_the_call_in_doubt_stores_nothing`, in [`test_lost_answers.py`](../tests/cluster/test_lost_answers.py).
 
 **Cost.** None for a batch that is let in.
+
+**Independent check.** A tester found [a doubt that never ended](bug-resend_after_a_drop_is_in_doubt_for_ever.md) after a drop, which is mended.

@@ -11,3 +11,5 @@
 **Test.** `test_a_statement_with_several_right_answers_keeps_to_one`, in `tests/test_results_again.py`. It fails without the fix.
 
 **Cost.** Such a `Result` holds its rows for as long as it lives. Saving it after a reading sends them back to a gateway.
+
+**Independent check.** A tester found that [one result was refused as two tables of a call](bug-one_result_as_two_tables_is_refused.md), which is mended.

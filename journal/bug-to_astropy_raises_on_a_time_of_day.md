@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Independent check.** An independent tester tried nulls, lists and lists of a fixed size, which kept every digit. **One small hole was found.** Inside a structure, such a time was silently cut to microseconds, as it is by 5727d02d.
+**Independent check.** An independent tester tried nulls, lists and lists of a fixed size, which kept every digit. **One small hole was found.** Inside a structure, such a time was silently cut to microseconds, as it is by 5727d02d. That [is mended](bug-time_in_a_structure_loses_nanoseconds.md).
