@@ -32,6 +32,9 @@ pub trait Node: Ping {
         true
     }
 
+    /// Makes sure that later calls go to the machine that its host name leads to now.
+    async fn look_up_again(&self) {}
+
     /// Begins to open the link on which another node passes rows on to it, unless that is open.
     fn open_for_copies(&self) {}
 

@@ -17,7 +17,7 @@ pub use create::create_secrets;
 pub use exposure::check_exposure;
 pub use gate::{Gate, Place, tune};
 pub use layout::{LEDGER_NAME, NODE_NAME};
-pub use moving::until_moved;
+pub use moving::{has_moved, until_moved};
 pub use passes::{PassRules, Passes};
 pub use role::{Role, is_ledger_member};
 pub use secrets::{

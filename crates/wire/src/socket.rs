@@ -9,19 +9,22 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, FusedFuture, FutureExt, Shared};
+use futures::future::{AbortHandle, BoxFuture, FusedFuture, FutureExt, Shared, abortable};
 use metrics::Counter;
 use parking_lot::Mutex;
-use skyweave_security::until_moved;
+use skyweave_security::{has_moved, until_moved};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::io::poll_read_buf;
 
 use crate::silence::Silence;
 
 /// TLS asks for only 4 KiB at a time, and each would be a system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// A name server that is slower than this holds up no operator. A move is then seen a little later.
+const TIME_FOR_A_LOOK_UP: Duration = Duration::from_secs(1);
 
 /// What the sockets of one link have in common.
 #[derive(Default)]
@@ -33,16 +36,42 @@ pub(crate) struct Sockets {
     /// Whether their host name has been seen to lead to another machine.
     pub(crate) has_moved: AtomicBool,
     last_sign_of_life: Mutex<Option<Instant>>,
-    /// The machine that they lead to, and the end of its name's leading there. One look-up does for all.
-    far_end: Mutex<Option<(SocketAddr, Moved)>>,
+    far_end: Mutex<Option<FarEnd>>,
 }
 
-type Moved = Shared<BoxFuture<'static, ()>>;
+/// The machine that a link's sockets lead to. One look-up of its name does for all.
+#[derive(Clone)]
+struct FarEnd {
+    peer: SocketAddr,
+    /// It ends when the name no longer leads there,
+    moved: Shared<BoxFuture<'static, ()>>,
+    /// or when this is aborted by someone who has seen that first.
+    watch: AbortHandle,
+}
+
+impl FarEnd {
+    fn new(address: String, peer: SocketAddr) -> Self {
+        let (moved, watch) = abortable(async move { until_moved(&address, peer).await });
+        Self { peer, moved: moved.map(drop).boxed().shared(), watch }
+    }
+
+    fn has_moved(&self) -> bool {
+        self.watch.is_aborted() || self.moved.is_terminated() || self.moved.peek().is_some()
+    }
+}
 
 impl Sockets {
     /// How long ago any of them had a [sign of life](Silence).
     pub(crate) fn quiet_for(&self) -> Duration {
         self.last_sign_of_life.lock().map_or(Duration::MAX, |then| then.elapsed())
+    }
+
+    /// Looks their `address` up now. If it leads to another machine, nothing more goes to the old one.
+    pub(crate) async fn look_up_again(&self, address: &str) {
+        let Some(far_end) = self.far_end.lock().clone() else { return };
+        if timeout(TIME_FOR_A_LOOK_UP, has_moved(address, far_end.peer)).await == Ok(true) {
+            far_end.watch.abort();
+        }
     }
 
     /// Whether one of them may be dead. A router can forget a connection and still make new ones.
@@ -64,7 +93,7 @@ pub(crate) struct Counted {
     silence: Option<Silence>,
     /// Whether its link counts it as in doubt.
     is_in_doubt: bool,
-    moved: Option<Moved>,
+    far_end: Option<FarEnd>,
 }
 
 impl Counted {
@@ -79,19 +108,18 @@ impl Counted {
     }
 
     fn with(socket: TcpStream, bytes: Counter, link: Option<Arc<Sockets>>) -> Self {
-        let (unread, is_busy, silence, is_in_doubt, moved) = Default::default();
-        Self { socket, bytes, link, unread, is_busy, silence, is_in_doubt, moved }
+        let (unread, is_busy, silence, is_in_doubt, far_end) = Default::default();
+        Self { socket, bytes, link, unread, is_busy, silence, is_in_doubt, far_end }
     }
 
     /// The same socket, which tells its link once the host name in its `address` leads to another
     /// machine. It then fails too, unless it has [patience](Self::with_patience) for long calls.
     pub(crate) fn following(mut self, address: String) -> io::Result<Self> {
         let peer = self.socket.peer_addr()?;
-        self.moved = self.link.as_ref().map(|link| {
+        self.far_end = self.link.as_ref().map(|link| {
             let mut far_end = link.far_end.lock();
-            far_end.take_if(|(known, moved)| *known != peer || moved.peek().is_some());
-            let watch = async move { until_moved(&address, peer).await };
-            far_end.get_or_insert_with(|| (peer, watch.boxed().shared())).1.clone()
+            far_end.take_if(|known| known.peer != peer || known.has_moved());
+            far_end.get_or_insert_with(|| FarEnd::new(address, peer)).clone()
         });
         Ok(self)
     }
@@ -104,14 +132,10 @@ impl Counted {
 
     fn wait<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
         // One that has ended must not be polled again.
-        if let Some(moved) = &mut self.moved
-            && (moved.is_terminated() || moved.poll_unpin(context).is_ready())
-        {
-            self.link.iter().for_each(|link| link.has_moved.store(true, Relaxed));
-            if self.silence.is_none() {
-                return Poll::Ready(Err(io::Error::other("its name now leads to another machine")));
-            }
+        if let Some(far_end) = self.far_end.as_mut().filter(|far_end| !far_end.has_moved()) {
+            let _ = far_end.moved.poll_unpin(context);
         }
+        self.check_far_end()?;
         if let Some(silence) = &mut self.silence
             && silence.check(&self.socket, context)?
         {
@@ -119,6 +143,16 @@ impl Counted {
         }
         self.note_doubt(self.silence.as_ref().is_some_and(Silence::is_in_doubt));
         Poll::Pending
+    }
+
+    fn check_far_end(&self) -> io::Result<()> {
+        if self.far_end.as_ref().is_some_and(FarEnd::has_moved) {
+            self.link.iter().for_each(|link| link.has_moved.store(true, Relaxed));
+            if self.silence.is_none() {
+                return Err(io::Error::other("its name now leads to another machine"));
+            }
+        }
+        Ok(())
     }
 
     fn note_doubt(&mut self, is_in_doubt: bool) {
@@ -192,6 +226,7 @@ impl AsyncWrite for Counted {
         context: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.check_far_end()?;
         let Poll::Ready(written) =
             Pin::new(&mut self.socket).poll_write_vectored(context, parts)?
         else {
@@ -220,8 +255,7 @@ impl AsyncWrite for Counted {
 mod tests {
     use std::io::Write;
 
-    use tokio::io::AsyncReadExt;
-    use tokio::time::timeout;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
     use crate::link::{KEEP_ALIVE_EVERY, KEEP_ALIVE_TIMEOUT};
@@ -240,6 +274,19 @@ mod tests {
                 let read = timeout(Duration::from_secs(20), socket.read_u8()).await;
                 assert_eq!(read.is_ok_and(|read| read.is_err()), has_moved);
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_goes_to_the_old_machine_once_its_name_has_been_looked_up_again() {
+        for (machine, has_moved) in [("127.0.0.1", false), ("127.0.0.2", true)] {
+            let listener = std::net::TcpListener::bind((machine, 0)).unwrap();
+            let (far, link) = (listener.local_addr().unwrap(), Arc::<Sockets>::default());
+            let name = format!("localhost:{}", far.port());
+            let socket = Counted::among(TcpStream::connect(far).await.unwrap(), link.clone());
+            let mut socket = socket.following(name.clone()).unwrap();
+            link.look_up_again(&name).await;
+            assert_eq!(socket.write_u8(1).await.is_err(), has_moved);
         }
     }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::TryFutureExt;
+use futures::future::{TryFutureExt, join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
@@ -259,8 +259,17 @@ impl Roster {
         self.call_roll_with(None).await
     }
 
-    /// The same, with one more address.
-    pub(crate) async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
+    /// The same for an operator, who may name one more address, and may just have pointed a host
+    /// name at another machine.
+    pub(crate) async fn call_roll_afresh(&self, newcomer: Option<&String>) -> Result<State> {
+        let known = self.ledger.known();
+        let addresses = self.addresses(&known).into_iter().chain(newcomer);
+        let peers = Vec::from_iter(addresses.filter_map(|address| self.peers.get(address).ok()));
+        join_all(peers.iter().map(|peer| peer.far.look_up_again())).await;
+        self.call_roll_with(newcomer).await
+    }
+
+    async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
         let (cluster, before) = self.found().await?;
         let mut answering = self.greet_all(cluster, &before, newcomer).await;
         let state = self.latest().await?;

@@ -97,7 +97,7 @@ impl Machines {
     }
 
     async fn join(&self, address: &str) -> Result<State> {
-        self.new_roster().call_roll_with(Some(&address.to_owned())).await
+        self.new_roster().call_roll_afresh(Some(&address.to_owned())).await
     }
 
     async fn address_of_the_first(&self) -> String {

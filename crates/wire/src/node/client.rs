@@ -163,6 +163,10 @@ impl Node for RemoteNode {
         Ok(greeting)
     }
 
+    async fn look_up_again(&self) {
+        self.link.sockets.look_up_again(&self.link.address).await;
+    }
+
     fn open_for_copies(&self) {
         self.link.data(Priority::High).open();
     }

@@ -81,7 +81,7 @@ impl Gateway {
         address: &String,
         since: Option<Position>,
     ) -> Result<String> {
-        let state = self.roster.call_roll_with(Some(address)).await?;
+        let state = self.roster.call_roll_afresh(Some(address)).await?;
         let sighting = self.roster.sightings().remove(address);
         let name = sighting.ok_or_else(|| Error::internal("a node was not greeted"))?.answer?.name;
         let serve = Entry::Change(Change::Serve(name.clone()), state.version());
@@ -104,7 +104,7 @@ impl Gateway {
     /// Asks every node what it has, for the ledger knows only what each once confirmed.
     pub(in crate::gateway) async fn assess(&self) -> Result<Health> {
         let (state, absent_ledger_members) =
-            tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
+            tokio::join!(self.roster.call_roll_afresh(None), self.roster.ledger.absent_members());
         let state = state?;
         self.check_founded(&state)?;
         let mut faulty_disks = faulty_disks(&state, &self.roster.sightings());
