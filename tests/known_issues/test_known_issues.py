@@ -23,6 +23,7 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
+    "gateway_with_a_stale_name_undoes_a_replacement",
     "child_forked_as_the_first_store_opens_hangs",
     "old_pack_with_anothers_bytes_is_signed",
     "paused_reader_on_a_slow_line_keeps_its_place",
