@@ -11,3 +11,6 @@
 **Test.** `test_the_streams_of_other_parts_and_catalogs_neither_hide_a_failure_nor_share_it` and the two after it, in [`test_streams.py`](../tests/test_streams.py), fail without the fix.
 
 **Cost.** A process keeps two numbers for each of its last 100,000 such batches. An empty relation is refused if that process has sent rows as the same batch, even to another store.
+
+**Independent check.** A tester retried a failed call with a relation that still gave some rows from its used stream, through a `LIMIT`, a union or a full join. Those rows were stored as the batch, as they are by 5727d02d.
+A plan does not say which stream it reads, and a user who has mended the table sends other rows under the same key too. The two calls cannot be told apart, so the manual states this as a limit.
