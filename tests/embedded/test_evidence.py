@@ -169,6 +169,16 @@ def test_segments_that_missed_the_last_entry_are_used_though_a_file_is_damaged(t
     assert rows_in(tmp_path) == 100
 
 
+def test_and_though_they_have_lost_the_file_of_an_earlier_entry(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("earlier", all_sky(9, 10))
+    [pack], seen = packs_of(tmp_path), (tmp_path / "segments/highest-position").read_bytes()
+    fill(tmp_path, 1)
+    (tmp_path / "segments/highest-position").write_bytes(seen)
+    pack.unlink()
+    assert rows_in(tmp_path) == 100
+
+
 def rot(store, table, column):
     """Flips a bit of the first long value in the ledger's file, without a word to SQLite."""
     with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:

@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{EmbeddedLog, Ledger, State, Version};
+use skyweave_ledger::{EmbeddedLog, Ledger, Position, State, Version};
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder, hard_links};
@@ -334,26 +334,37 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
     if is_new_disk && state.catalogs.segments().next().is_some() && !has_some() {
         return Err(without_segments(folder));
     }
-    check_not_left_behind(store, &state, folder).map(|()| state)
+    check_not_left_behind(ledger, store, &state, folder).await.map(|()| state)
 }
 
 /// Refuses a copy of the segments that the ledger has gone on without, such as one that lies under the
 /// mount point of their disk. It would take batches that are hidden once the right one is back.
 ///
 /// Neither sign is enough alone. After a kill the segments may not have heard of the last entry, and
-/// those that have only lost a file are still the right ones.
-fn check_not_left_behind(store: &Store, state: &State, folder: &Path) -> Result<()> {
+/// those that have lost a file are still the right ones. So only the files of later entries count.
+async fn check_not_left_behind(
+    ledger: &Ledger,
+    store: &Store,
+    state: &State,
+    folder: &Path,
+) -> Result<()> {
     let is_behind = || match store.read_highest_position()? {
         0 => Ok::<_, Error>(store.files().is_empty()),
         seen => Ok(seen < state.position.0),
     };
-    let lacks_a_file = || {
-        let live = Vec::from_iter(state.catalogs.segments().map(|(_, segment)| segment.id));
-        let (missing, files) = (store.cannot_show(&live), store.files());
-        missing.iter().any(|segment| !files.iter().any(|file| file.span.contains(segment)))
+    let lacks_a_later_file = async || {
+        let (mut missing, files) =
+            (store.cannot_show(&Vec::from_iter(live_in(state))), store.files());
+        missing.retain(|segment| !files.iter().any(|file| file.span.contains(segment)));
+        if missing.is_empty() {
+            return Ok::<_, Error>(false);
+        }
+        let seen = Position(store.read_highest_position()?).min(state.position);
+        let known = ledger.replay_to(seen).await?.as_ref().map(live_in).unwrap_or_default();
+        Ok(missing.iter().any(|segment| !known.contains(segment)))
     };
     // Another process may delete what `state` names meanwhile, but it first tells the segments of a later one.
-    if is_behind()? && lacks_a_file() && is_behind()? {
+    if is_behind()? && lacks_a_later_file().await? && is_behind()? {
         return Err(Error::Unavailable(format!(
             "{0}/{SEGMENTS_FOLDER} is older than {0}/{LEDGER_FILE}, and lacks files that were stored under it; \
              mount its disk, or copy in the .pack files of the folder that was in its place. \

@@ -75,6 +75,12 @@ impl Ledger {
         self.through(pinned).await
     }
 
+    /// The state as it was at `position`, unless a checkpoint has taken the place of those entries.
+    pub async fn replay_to(&self, position: Position) -> Result<Option<State>> {
+        let state = Self::new(self.log.clone()).through(position).await?;
+        Ok(Some(state).filter(|state| state.position == position))
+    }
+
     /// A recent state, as [`Log::follow`] finds it.
     pub async fn follow(&self) -> Result<State> {
         let known = self.state.read().position;
