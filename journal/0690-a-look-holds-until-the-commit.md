@@ -9,9 +9,9 @@ Two runs with the very same key were stored once, but [a grown folder](bug-overl
 
 Runs that overlap in time end as they would one after the other. The commit carries the version of its look, and the hashes of three rows of each file, or of each block of a large one.
 Those are the first, the last, and the one with the least hash. The ledger keeps them for the latest such batches, and voids a commit that shares one with a batch that came after its look.
-The sender then looks again, and either refuses the files or sends them again. So the look is still the only judge of what is a repeat, and a shared row costs only a second sending.
+The sender then looks again, and either refuses the files or sends them again. So the look is still the only judge of what is a repeat, and a shared row costs only [more sendings](bug-files_with_one_common_row_starve_each_other.md).
 
-The hashes leave out nulls, words and types, because a folder that has grown may have more columns or wider types.
+The hashes leave out nulls and types, because a folder that has grown may have more columns or wider types.
 
 | option | why not |
 |---|---|
@@ -29,6 +29,6 @@ The ledger keeps 131,072 hashes, which is about a megabyte of a checkpoint. A ri
 It is missed if the two share none of those three rows, as when one file lies wholly in the middle of another.
 A batch that has a key needs no hashes, since it would have been stored after the other as well. Visits pay nothing.
 
-A client that is written for the purpose, and may ingest but not read, can learn whether a row with just the numbers that it guesses is one of those three. An earlier batch's key already tells it as much of a whole batch.
+A client that is written for the purpose, and may ingest but not read, can learn whether a row with just the values that it guesses is one of those three. An earlier batch's key already tells it as much of a whole batch.
 
 The entry has a new kind of wrapper, and the checkpoint a new last field. Stores from before this change open as they are.

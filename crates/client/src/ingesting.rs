@@ -1,6 +1,6 @@
 //! One batch, from its caller to its outcome. It needs no thread while it waits for a gateway.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::datatypes::FieldRef;
 use skyweave_batch::epochs_differ;
@@ -14,10 +14,14 @@ use crate::call::{SharedProgress, time_left};
 use crate::gateways::Gateways;
 use crate::input::locate;
 use crate::patch::Patch;
+use crate::session::new_call;
 use crate::{Batch, Call, Doubt, Input, Session, Sky};
 
 /// A batch for an embedded store begins again so often, if a drop or another batch overtakes it.
 const MOST_RACES: usize = 100;
+
+/// A file whose look no longer held waits for up to this long before it is sent again.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 impl Sky {
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
@@ -36,13 +40,22 @@ impl Sky {
         spare_key: String,
         mut call: Call,
     ) -> Result<Receipt> {
+        let mut longest_pause = Duration::ZERO;
         loop {
+            let began = Instant::now();
             let looked_for = batch.key_of_rows.is_some().then(|| batch.clone());
             let (ingest, may_be_resent, input) = batch.into_request(spare_key.clone())?;
             let sent = self.send_and_conclude(ingest, may_be_resent, input, &mut call);
             let Some(again) = looked_for.filter(|it| it.needs_another_look(&sent)) else {
                 return sent;
             };
+            // Of many files that share a row only one is stored in each round, so the rest spread out.
+            longest_pause = (2 * longest_pause).max(began.elapsed()).min(LONGEST_PAUSE);
+            let pause = longest_pause.mul_f64(f64::from(new_call() as u16) / f64::from(u16::MAX));
+            self.0.runtime.wait(&mut call, async {
+                tokio::time::sleep(pause).await;
+                Ok(())
+            })?;
             (batch, call) = self.keyed_by_rows(again, call)?;
         }
     }

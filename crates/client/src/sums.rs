@@ -8,8 +8,9 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringArray, UInt32Array};
-use arrow::compute::{cast, take};
+use arrow::compute::{cast, is_not_null, nullif, take};
 use arrow::datatypes::{DataType, Float64Type};
+use arrow::error::ArrowError;
 use futures::TryStreamExt;
 use skyweave_batch::{convertible, hash_each_row, hash_in_any_order, stored_type};
 use skyweave_error::{Error, Result};
@@ -127,21 +128,29 @@ fn hash_block(block: &RecordBatch) -> Result<(Vec<u64>, Vec<u64>)> {
     let mut samples = vec![0_u64; chosen.len()];
     // A table that has grown may have more columns or wider types, so nulls and types do not count.
     for (name, column) in names.into_iter().zip(columns) {
-        let mut values = take(&column, &chosen, None).map_err(Error::internal)?;
-        if values.data_type().is_numeric() || values.data_type().is_string() {
-            values = cast(&values, &DataType::Float64).map_err(Error::internal)?;
-            let numbers = values.as_primitive::<Float64Type>();
-            values = Arc::new(numbers.unary_opt::<_, Float64Type>(|x| (!x.is_nan()).then_some(x)));
-        }
-        let nulls = values.logical_nulls();
-        let name = Arc::new(StringArray::from(vec![name; chosen.len()]));
-        for (row, hash) in hash_each_row(&[name, values]).into_iter().enumerate() {
-            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                samples[row] = samples[row].wrapping_add(hash);
+        let values = take(&column, &chosen, None).map_err(Error::internal)?;
+        let name: ArrayRef = Arc::new(StringArray::from(vec![name; chosen.len()]));
+        for values in whatever_their_type(values).map_err(Error::internal)? {
+            let nulls = values.logical_nulls();
+            for (row, hash) in hash_each_row(&[name.clone(), values]).into_iter().enumerate() {
+                if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                    samples[row] = samples[row].wrapping_add(hash);
+                }
             }
         }
     }
     Ok((hashes, samples))
+}
+
+/// The numbers among some `values` as doubles, even if they are text, and then the words.
+fn whatever_their_type(values: ArrayRef) -> Result<Vec<ArrayRef>, ArrowError> {
+    if !values.data_type().is_numeric() && !values.data_type().is_string() {
+        return Ok(vec![values]);
+    }
+    let parsed = cast(&values, &DataType::Float64)?;
+    let numbers = parsed.as_primitive::<Float64Type>();
+    let numbers = numbers.unary_opt::<_, Float64Type>(|x| (!x.is_nan()).then_some(x));
+    Ok(vec![Arc::new(numbers), nullif(&values, &is_not_null(&parsed)?)?])
 }
 
 pub(crate) fn hash_values(batch: &RecordBatch) -> Result<u64> {
