@@ -8,7 +8,7 @@
 
 **Fix.** Such a word is passed over where it is plainly a name, or the unit of a time that follows the declination, and so is a frame that the positions were moved from. We list those exceptions, and not the forms that count, because a form that we missed would then be a wrong answer. A list now only casts a doubt on the errors, which matters if they are used.
 
-The tester's leads showed three more. A copy of the header in capitals, with `RAD` and `MAG` in it, is no longer taken for units. Hours after the only two degrees of a list are a time's. And `hours for ra`, which was stored as degrees, now needs `unit`.
+The tester's leads showed three more. A copy of the header in capitals, with `RAD` and `MAG` in it, is no longer taken for units. Hours after the only two degrees of a list are a time's. And `hours for ra`, which was stored as degrees, now needs `unit`. A second tester found that we had also let `must be precessed to FK5` pass, which is doubted again.
 
 **Test.** `test_a_remark_on_something_else_leaves_the_positions_alone` and `test_a_list_of_the_units_that_occur_only_casts_doubts` in [`test_remarks.py`](../tests/files/test_remarks.py).
 

@@ -136,6 +136,8 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
         ("ra [h], dec [deg]", "unit"),
         ("ra, dec [h, deg]", "unit"),
         ("ra [hour]", "unit"),
+        ("Positions are B1950 and must be precessed to FK5", "frame"),
+        ("Positions were not precessed from B1950 to FK5", "frame"),
         ("Units: hours for ra, degrees for dec", "unit"),
         ("radians for the positions", "unit"),
         ("deg deg h deg", "unit"),
@@ -239,3 +241,15 @@ def test_a_list_of_the_units_that_occur_only_casts_doubts(tmp_path):
 def test_a_copy_of_the_header_or_the_hours_of_a_time_leave_the_positions_alone(tmp_path, comment):
     (path := tmp_path / "a.csv").write_text(f"# {comment}\nid,ra,dec,rad,mag\n1,1.5,0.5,2,9\n")
     assert skyweave.match(path, {"ra": [1.5], "dec": [0.5]}, 1).count() == 1
+
+
+def test_the_units_under_a_commented_header_hold_if_they_fit_its_position(tmp_path):
+    names, row = "# star ra dec kT nH flux rate", "a 1.5 0.5 1 2 3 4"
+    star = {"ra": [22.5], "dec": [0.5]}
+    (path := tmp_path / "a.txt").write_text(
+        f"{names}\n# -  hours  deg  keV cm-2  erg/s  ct/s\n{row}\n"
+    )
+    assert skyweave.match(path, star, 1).count() == 1
+    path.write_text(f"{names}\n# hours deg keV cm-2 erg/s ct s-1\n{row}\n")
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+        skyweave.match(path, star, 1).count()

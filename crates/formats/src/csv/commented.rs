@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::iter::zip;
 
 use super::layout::{DELIMITERS, Layout};
-use super::listed_units::are_placed;
+use super::listed_units::{fit_their_columns, loosened};
 use super::records::Records;
 use super::subheading::{is_number, is_usual, is_word, unit_in};
 use crate::positions::names_a_position;
@@ -21,6 +21,8 @@ const ARRAYS: &str = "APER RADIUS GROWTH VIGNET VECTOR MATRIX IMAFLAGS PSF";
 pub(super) struct Commented {
     pub(super) names: Vec<String>,
     pub(super) units: Vec<String>,
+    /// Those that stand under the names, but do not fit them.
+    pub(super) loose_units: Vec<String>,
     /// There are none unless the columns are numbered.
     pub(super) descriptions: Vec<String>,
     pub(super) delimiter: u8,
@@ -55,12 +57,13 @@ impl Commented {
         let below = split(header + 1).unwrap_or_default();
         let mut units = Vec::from_iter(below.iter().map(|unit| unit_in(unit, false).to_owned()));
         let names = Vec::from_iter(split(header)?.into_iter().map(Cow::into_owned));
-        if !units.iter().any(|unit| is_usual(unit))
-            || !are_placed(&below, lines[header + 1], &names)
-        {
+        let mut loose_units = Vec::new();
+        if !units.iter().any(|unit| is_usual(unit)) || units.iter().any(|unit| unit == "/") {
             units.clear();
+        } else if !fit_their_columns(&below, &names) {
+            loose_units = loosened(std::mem::take(&mut units));
         }
-        Some(Self { names, units, descriptions: Vec::new(), delimiter })
+        Some(Self { names, units, loose_units, descriptions: Vec::new(), delimiter })
     }
 
     /// SExtractor numbers its columns, and skips the numbers of an array's further elements.

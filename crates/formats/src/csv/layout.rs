@@ -110,7 +110,7 @@ impl Layout {
         let text = &*as_text(rest);
         let declared = ecsv_header(&comments, file)?;
         if declared.is_none()
-            && let Some(Commented { names, units, descriptions, delimiter }) =
+            && let Some(Commented { names, units, loose_units, descriptions, delimiter }) =
                 Commented::find(&comments, text)
             && names.len() <= most_columns
         {
@@ -119,7 +119,7 @@ impl Layout {
                 comments,
                 names,
                 units,
-                loose_units: Vec::new(),
+                loose_units,
                 descriptions,
                 are_names_in_comments: true,
                 declared,
@@ -229,11 +229,8 @@ impl Layout {
             let doubt = || {
                 unit.map_or_else(|| noted_units::doubt_about(name, &self.names, &remarks), |_| None)
             };
-            let hours = || {
-                listed_units::may_be_hours(position, &self.names, &self.loose_units)
-                    .then(|| "in hours".to_owned())
-            };
-            let description = description.cloned().or_else(doubt).or_else(hours);
+            let loose = || listed_units::doubt_about(position, &self.names, &self.loose_units);
+            let description = description.cloned().or_else(doubt).or_else(loose);
             let unit = unit.map(|unit| ("unit".to_owned(), unit.to_owned()));
             let description = description.map(|text| ("description".to_owned(), text));
             let labels = unit.into_iter().chain(description).chain(other).collect();

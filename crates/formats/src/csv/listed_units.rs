@@ -84,19 +84,28 @@ fn without_hours_of_times(mut units: Vec<String>) -> Vec<String> {
 }
 
 /// Whether the `fields` of a comment's `text` can be the units of the columns of these `names`, in order.
-pub(super) fn are_placed(fields: &[Cow<str>], text: &str, names: &[String]) -> bool {
+fn are_placed(fields: &[Cow<str>], text: &str, names: &[String]) -> bool {
+    fit_their_columns(fields, names) && !has_split_unit(fields, text.trim())
+}
+
+/// The same for a line that is known to be meant for the columns, as one under their names is.
+pub(super) fn fit_their_columns(fields: &[Cow<str>], names: &[String]) -> bool {
     let is_half = |field: &Cow<str>| {
         field == "/" || field.matches(['(', '[']).count() != field.matches([')', ']']).count()
     };
-    if fields.len() != names.len()
-        || fields.iter().any(is_half)
-        || has_split_unit(fields, text.trim())
-    {
+    if fields.len() != names.len() || fields.iter().any(is_half) {
         return false;
     }
     let units = Vec::from_iter(fields.iter().map(|field| unit_in(field, false).to_lowercase()));
     let fit_a_position = |[ra_at, dec_at]: [usize; 2]| match (&*units[ra_at], &*units[dec_at]) {
-        (ra, "") => ra.starts_with('h') || !is_unit(ra),
+        (ra, "") => {
+            ra.starts_with('h')
+                || !is_unit(ra)
+                || (ra.starts_with("deg") && !units[..ra_at].iter().any(|unit| is_unit(unit)))
+        }
+        (ra, dec) if ra.starts_with("deg") && !is_unit(dec) => {
+            !units[..ra_at].iter().any(|unit| unit.starts_with('h') && is_unit(unit))
+        }
         (_, dec) if !is_unit(dec) => true,
         (ra, dec) if dec.starts_with("deg") => {
             ra.starts_with(['d', 'h']) || !(ra.is_empty() || is_unit(ra))
@@ -116,8 +125,15 @@ pub(super) fn of_error<'a>(name: &str, loose: &'a [String]) -> Option<&'a str> {
     unit.filter(|_| is_named_as_error(name) && !is_named_as_motion(name))
 }
 
-/// Whether the column at `position` is an RA that may be in hours, for they are among the `loose` units.
-pub(super) fn may_be_hours(position: usize, names: &[String], loose: &[String]) -> bool {
-    loose.iter().any(|unit| unit.starts_with(['h', 'H']))
-        && position_among(names).is_some_and(|[ra, _]| ra == position)
+/// A description for the column at `position`, if it is an RA that may be in one of the `loose` units.
+pub(super) fn doubt_about(position: usize, names: &[String], loose: &[String]) -> Option<String> {
+    let unit = loose.iter().find(|unit| unit.starts_with(['h', 'H', 'r', 'R']))?;
+    let description = if unit.starts_with(['h', 'H']) { "in hours" } else { "in radians" };
+    position_among(names).filter(|[ra, _]| *ra == position).map(|_| description.to_owned())
+}
+
+/// What is left of a line of `units` that cannot be handed out.
+pub(super) fn loosened(mut units: Vec<String>) -> Vec<String> {
+    units.retain(|unit| is_unit(unit));
+    without_hours_of_times(units)
 }

@@ -156,6 +156,10 @@ pub(super) fn doubt_about(name: &str, names: &[String], remarks: &[Vec<&str>]) -
         });
         let newest =
             rest.array_windows().position(|[to, frame]| *to == "to" && is_in("fk5", frame));
+        let is_done =
+            rest.array_windows().any(|[from, frame]| *from == "from" && is_in(OLD_FRAMES, frame))
+                && !clause.iter().any(|word| is_in("not never be yet need needs t", word));
+        let newest = newest.filter(|_| is_done);
         let is_old = rest[newest.unwrap_or(1)..].iter().any(|word| is_in(OLD_FRAMES, word))
             && !clause.iter().any(|word| says_icrs(word));
         let leading = match start.strip_suffix(&["the"]).unwrap_or(start) {
