@@ -27,6 +27,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [A DISTINCT with a star cannot be sorted by its count](bug-distinct_star_cannot_sort_by_a_count.md)
 - [A child can hang if it is forked just as the first store is opened](bug-child_forked_as_the_first_store_opens_hangs.md)
 - [A receipt says nothing of a table that was unshared as its batch was stored](bug-receipt_is_silent_on_an_unshared_table.md)
+- [A later dataset gives all its rows its first file's epoch](bug-later_dataset_lends_its_first_epoch.md)
 
 ### Fixed, and checked independently
 

@@ -136,6 +136,7 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
         ("ra [h], dec [deg]", "unit"),
         ("ra, dec [h, deg]", "unit"),
         ("ra [hour]", "unit"),
+        ("RA in hours, Per OB2 members", "unit"),
         ("Positions are B1950 and must be precessed to FK5", "frame"),
         ("Positions were not precessed from B1950 to FK5", "frame"),
         ("Units: hours for ra, degrees for dec", "unit"),

@@ -191,7 +191,7 @@ fn is_no_hours_of_ra(words: &[&str], at: usize) -> bool {
         && (is_number || is_in("of the from for near around", words[at - 1]))
         && !before.contains(&"units"))
         || (is_in("h hr", words[at]) && is_in("persei catalog catalogue diagram band", next))
-        || next == "Per";
+        || (words[at] == "h" && next == "Per");
     let owner = before.iter().rfind(|word| **word != "in").copied().unwrap_or_default();
     let is_of_a_time = words[at].starts_with(['h', 'H'])
         && is_in("ha lst ut utc time times exposure exposures exptime period periods", owner)
