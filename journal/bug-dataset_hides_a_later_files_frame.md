@@ -10,4 +10,4 @@
 
 **Test.** [`test_datasets.py`](../tests/files/test_datasets.py).
 
-**Cost.** A dataset is refused too if only a later file describes some other column as being in hours, for that column might be a catalog's position. The folder's path is read.
+**Cost.** A dataset is refused too if only a later file describes some other column as being in hours, for that column might be a catalog's position. The folder's path is read. A dataset with motions and several epochs is refused even in a statement that uses no epoch.
