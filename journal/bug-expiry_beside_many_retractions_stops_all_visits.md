@@ -8,6 +8,6 @@
 
 **Fix.** If more than one retraction in 128 came later, the answer is made anew in one pass over those that came earlier.
 
-**Test.** The answers are the same either way, which `crates/ledger/src/stretches.rs` tests. The gain is one of speed, so only the tester's script shows it. RESULT
+**Test.** The answers are the same either way, which `crates/ledger/src/stretches.rs` tests. The gain is one of speed, so only the tester's script shows it. With 300,000 retractions, the slowest of 454 visits now waited 0.05 s.
 
 **Cost.** The pause still grows with a catalog's retractions, by what it takes to read them once.

@@ -3,7 +3,7 @@
 import numpy as np
 
 import skyweave
-from tests.backup.commands import CONFLICT, INVALID, files_of, refusal, run
+from tests.backup.commands import CONFLICT, INVALID, files_of, refusal, run, start
 from tests.local_cluster import Cluster
 
 
@@ -31,3 +31,22 @@ def test_cells_that_it_has_left_refuse_a_wide_margin_but_not_a_second_try(tmp_pa
         aside.rename(file)
         run(cluster, "restore", vault)
         assert sky.search("crowd").count() == 2000
+
+
+def test_a_restore_says_that_it_passes_over_a_damaged_back_up(tmp_path):
+    store, vault = tmp_path / "store", tmp_path / "vault"
+    with skyweave.open(store) as sky:
+        sky.ingest("stars", crowd(10))
+        last = sky.ingest("stars", crowd(20)).version
+    run(store, "backup", vault)
+    [longer] = vault.glob("version-*")
+    with skyweave.open(store) as sky:
+        sky.expire(last)
+    run(store, "backup", vault)
+    longer.write_bytes(longer.read_bytes().replace(b"stars", b"stare", 1))
+
+    restore = start(tmp_path / "restored", "restore", vault)
+    _, said = restore.communicate()
+    assert restore.returncode == 0
+    assert "passing over a damaged back-up" in said
+    assert longer.name in said

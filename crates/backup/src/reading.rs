@@ -19,19 +19,24 @@ impl Backup {
     /// The back-up at `place` that was taken at `version`, or else the newest.
     ///
     /// If several were taken at that version, this is the whole one that reaches furthest back.
-    pub async fn open(place: Place, version: Option<Version>) -> Result<Self> {
+    /// `warn` is told what is wrong with each that is passed over.
+    pub async fn open(
+        place: Place,
+        version: Option<Version>,
+        warn: &impl Fn(&str),
+    ) -> Result<Self> {
         let (place, manifests) = locate(place, version).await?;
         let mut ranked = Vec::new();
         if manifests.len() > 1 {
             for listed in &manifests {
-                let horizon = sound(listed.read(&place).await)?.map(|of| of.contents.horizon);
+                let horizon = sound(listed.read(&place).await, warn)?.map(|of| of.contents.horizon);
                 ranked.extend(horizon.map(|horizon| (horizon, listed)));
             }
             ranked.sort_by_key(|(horizon, _)| *horizon);
         }
         for (_, listed) in &ranked {
             let backup = Self { manifest: listed.read(&place).await?, place: place.clone() };
-            if sound(backup.segments().try_for_each(|_| ready(Ok(()))).await)?.is_some() {
+            if sound(backup.segments().try_for_each(|_| ready(Ok(()))).await, warn)?.is_some() {
                 return Ok(backup);
             }
         }
@@ -102,10 +107,10 @@ async fn manifests_of(place: &Place, version: Option<Version>) -> Result<Vec<Lis
 }
 
 /// What was read, unless it is damaged. A failure that may pass is no reason to choose another.
-fn sound<T>(read: Result<T>) -> Result<Option<T>> {
+fn sound<T>(read: Result<T>, warn: &impl Fn(&str)) -> Result<Option<T>> {
     match read {
         Err(Error::InvalidInput(problem)) => {
-            tracing::warn!(problem, "passing over a damaged back-up of this version");
+            warn(&format!("passing over a damaged back-up of this version: {problem}"));
             Ok(None)
         }
         read => read.map(Some),

@@ -64,9 +64,11 @@ impl Sky {
         &self,
         source: &str,
         version: Option<Version>,
+        warn: impl Fn(&str) + Sync,
         mut call: Call,
     ) -> Result<Version> {
-        let backup = &self.0.runtime.wait(&mut call, Backup::open(Place::new(source)?, version))?;
+        let opened = Backup::open(Place::new(source)?, version, &warn);
+        let backup = &self.0.runtime.wait(&mut call, opened)?;
         let (doubt, progress) = (Doubt::default(), call.progress.clone());
         let all_rows = backup.contents().rows();
         let attempt = |gateway: GatewayPeer| {

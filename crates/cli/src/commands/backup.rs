@@ -72,7 +72,9 @@ impl Restore {
         let sky = store.open_to_restore(source, at.map(Version))?;
         // An interrupted restore must live to say whether it is in doubt.
         signals::defer();
-        let version = sky.restore(source, at.map(Version), watch.call_with_bar("restoring"))?;
+        let warn = |problem: &str| terminal::note(problem);
+        let version =
+            sky.restore(source, at.map(Version), warn, watch.call_with_bar("restoring"))?;
         if *json {
             terminal::print_done(json!({"version": version.0}))?;
         }
