@@ -543,6 +543,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 ### Fixed or looked into, and not yet checked independently
 
 - [Files that began with the same numbers held each other up](bug-files_with_one_common_row_starve_each_other.md)
+- [A child can hang if it is forked just as the first store is opened](bug-child_forked_as_the_first_store_opens_hangs.md)
 - [Small batches to a large private table held up everybody's visits](bug-small_batches_of_a_private_table_hold_up_all_visits.md)
 - [`submit` of a file without a key waited for the gateway](bug-submit_of_a_keyless_file_waits_for_the_gateway.md)
 - [A partial match with no radius outlived its call](bug-partial_match_with_no_radius_outlives_its_call.md)

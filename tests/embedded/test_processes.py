@@ -129,6 +129,34 @@ def test_a_child_that_is_forked_during_its_parents_first_match_can_match():
     assert child.run(program).split() == ["0"]
 
 
+def test_a_child_can_open_a_store_though_its_fork_began_before_the_first_was_opened(tmp_path):
+    program = """
+        import ctypes, os, signal, threading, time
+
+        has_begun, is_over = threading.Event(), threading.Event()
+
+        def keep_opening():
+            while not is_over.is_set():
+                skyweave.open(f"{arguments[0]}/parent").close()
+                has_begun.set()
+
+        @ctypes.CFUNCTYPE(None)
+        def begin_during_the_fork():
+            threading.Thread(target=keep_opening).start()
+            has_begun.wait(0.3)
+            time.sleep(0.002)
+
+        getattr(ctypes.CDLL(None), "__register_atfork")(begin_during_the_fork, None, None, None)
+        if (forked := os.fork()) == 0:
+            signal.alarm(50)
+            skyweave.open(f"{arguments[0]}/child")
+            os._exit(0)
+        is_over.set()
+        print(os.waitpid(forked, 0)[1])
+    """
+    assert child.run(program, tmp_path).split() == ["0"]
+
+
 def test_a_forked_child_neither_keeps_its_parents_store_in_use_nor_lets_go_of_it(tmp_path):
     program = """
         import multiprocessing, os, pathlib

@@ -24,7 +24,6 @@ BUGS = sorted(
 )
 HEAVY = {
     "gateway_with_a_stale_name_undoes_a_replacement",
-    "child_forked_as_the_first_store_opens_hangs",
     "old_pack_with_anothers_bytes_is_signed",
     "paused_reader_on_a_slow_line_keeps_its_place",
     "queries_time_out_under_a_flood",

@@ -22,6 +22,8 @@ pub(crate) fn make_first_uses(
     _names: Names,
     _questions: Vec<Asked<'_>>,
 ) -> PyResult<()> {
+    // The first of these begins to listen for forks, and would miss one that had begun already.
+    drop(skyweave_store::NoFork::begin());
     let schema = Schema::empty();
     Schema::from_pyarrow_bound(&schema.to_pyarrow(python)?)?;
     export_batch(python, RecordBatch::new_empty(schema.into()))?.extract::<Batch>()?;
