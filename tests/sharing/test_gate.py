@@ -36,7 +36,7 @@ MORE_ROWS = b"\1"
 
 def ingest_note(key, schema=None):
     schema = schema or STAR.schema.serialize().to_pybytes()
-    ingest = sized(b"stars") + sized(key.encode()) + b"\0\0\1" + bytes(10)
+    ingest = sized(b"stars") + sized(key.encode()) + b"\0\0\1" + bytes(11)
     return b"\1" + ingest + sized(schema) + bytes(4)
 
 

@@ -33,7 +33,7 @@ def cluster(shared_folder):
 def prepare_note(region=b"\0", columns=b"\0", conditions=b"\0", uploads=b"\0"):
     """The note that asks a gateway to check a search of `stars`."""
     query = b"\0" + sized(b"stars") + bytes(5) + region + columns + conditions + b"\0"
-    return b"\6\0" + query + bytes(9) + uploads
+    return b"\6\0" + query + bytes(11) + uploads
 
 
 def polygon(ra, dec, middle):
