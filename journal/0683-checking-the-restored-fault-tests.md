@@ -50,3 +50,12 @@ An independent tester compared those three with their form in 5727d02d, and also
 | `mod.rs`, `no_seed_breaks_a_promise` | It demands five more kinds of event. The list is checked for runs of 600 seeds or more, and no longer from 300. | Stricter in CI. A run of 300 to 599 seeds that someone chooses no longer checks that the faults were reached. |
 | `test_every_entrance.py`, `test_no_process_passes_4_gib_and_no_visit_fails` | Small latecomers bring the gateway to the mark. One large reader always follows, and then another visit. | As strict or stricter. The mark and the limit are the same, and the old test sent no large latecomer if the mark had been passed already. Neither form asserts that the budget was reached. |
 | `simulation/src/links/gateway.rs` | [One handover in six is late](0626-late-handovers-in-the-simulation.md). New calls pass through the same faulty link, and a lost answer to a change or a drain is still an unknown outcome. | Stricter for the real code, which meets that race more often. No assertion changed, and runs that measure waits have no delay. The planted bug's floor of 120 is met more easily, so it would no longer notice the drift that it had just shown. |
+
+## Two later changes
+
+Another independent tester read these, and compared them with 5727d02d's.
+
+| test | what changed | verdict |
+|---|---|---|
+| `debt::lost_copies_are_made_again_while_a_merge_is_stuck` | The disk is full until the loss has been counted. | As strict, with the same counts and the same wait. |
+| `a_store_that_stays_open_is_under_80_files_again_after_each_long_query` | It is new, and has the old test's 750 batches and limits. The second user holds an unread query, for an idle one no longer keeps files. | As strict in its limits. It does not check that closing a user frees files. |

@@ -11,3 +11,5 @@
 **Test.** `test_going_back_does_not_undo_a_sign_out` in `tests/web/console/test_privacy.py`.
 
 **Cost.** Each sign-out leaves about 25 characters in the browser. It also signs out the tabs that were duplicated from that one.
+
+**Independent check.** The tester only ran the finder's script, and after Back the page had no token.

@@ -15,3 +15,5 @@ To send the pings by the doubted connection would fail the queries of a gateway 
 **Test.** `tests/cluster/test_dead_connections.py`, and `a_link_is_in_doubt_from_a_missed_ping_until_that_socket_hears_again_or_ends` in `crates/wire/src/socket.rs`.
 
 **Cost.** A comparison whenever a socket has to wait. A client that knows only one gateway still waits the 25 s.
+
+**Independent check.** The old script passes, and no call failed with a timeout in 150 s of cut connections and killed processes.

@@ -11,3 +11,5 @@
 **Test.** `test_a_child_that_is_forked_during_its_parents_first_match_can_match`, in [`test_processes.py`](../tests/embedded/test_processes.py), fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** The tester ran the finder's script, and none of 36 children hung.

@@ -13,3 +13,5 @@ Our first version dropped the units under a commented header without a doubt, ev
 **Test.** `test_a_list_of_units_is_not_handed_out_for_its_length_alone` in [`test_remarks.py`](../tests/files/test_remarks.py).
 
 **Cost.** None is known.
+
+**Independent check.** Both reported comments now leave dec at 30, but the fix drops a sound line of units under a commented header that has `keV cm-2`, so hours and radians were stored as degrees. That has been mended since.

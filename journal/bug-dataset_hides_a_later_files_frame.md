@@ -11,3 +11,7 @@
 **Test.** [`test_datasets.py`](../tests/files/test_datasets.py).
 
 **Cost.** A dataset is refused too if only a later file describes some other column as being in hours, for that column might be a catalog's position. The folder's path is read. A dataset with motions and several epochs is refused even in a statement that uses no epoch.
+
+**Independent check.** A later file's B1950, hours or other epoch is refused for datasets and scanners, but a later batch whose motions only the catalog names still gets its first file's epoch.
+
+**A later check.** Sound datasets and scanners were stored and a later file's column in hours was refused, but a dataset with two epochs is now refused even for count(*) in SQL.

@@ -14,3 +14,5 @@ We could not make that happen, and while the file is in place it cannot. A colle
 **Test.** `test_a_query_keeps_its_files_though_the_file_of_leases_is_deleted`, in `tests/embedded/test_freeing.py`.
 
 **Cost.** Up to two more system calls for each call to an embedded store.
+
+**Independent check.** Five queries that were left unread for 18 s each, on dropped and expired catalogs, returned all 700,000 rows beside three writers that replaced and expired while lock.users was deleted every second.

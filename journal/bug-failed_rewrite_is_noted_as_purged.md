@@ -11,3 +11,5 @@
 **Test.** `test_nor_one_that_follows_an_opening_which_could_not_rewrite_its_pack`, in `tests/embedded/test_freeing.py`.
 
 **Cost.** While such a pack stays, each opening looks up again where the retracted batches lay.
+
+**Independent check.** After one or three openings that could not write a large file, the next ordinary opening removed the expired bytes and kept all other rows, where the build before the fix kept those bytes.

@@ -11,3 +11,5 @@
 **Test.** `test_astropy_reads_a_null_in_an_array_of_long_ids` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **Cost.** Other readers see one more column.
+
+**Independent check.** Six kinds of integer array with nulls, one of them nested, were written to FITS, and astropy read every null and value rightly.

@@ -11,3 +11,5 @@
 **Test.** The last two statements under "A subquery that uses the row is a key" in `tests/test_forms.sql`, which failed first.
 
 **Cost.** The first step of planning is done twice for such a statement.
+
+**Independent check.** A subquery of the row as the only key beside a `GROUP BY 1` of a constant is now answered, and seven groupings of all by constants are still refused.

@@ -13,3 +13,5 @@ The tester's leads showed three more. A copy of the header in capitals, with `RA
 **Test.** `test_a_remark_on_something_else_leaves_the_positions_alone` and `test_a_list_of_the_units_that_occur_only_casts_doubts` in [`test_remarks.py`](../tests/files/test_remarks.py).
 
 **Cost.** `# Positions and position angles (rad)` still needs `unit`, for it has two readings.
+
+**Independent check.** `HR 8799`, `FK4 to FK5` and a loose list of units are now read, but `B1950 and must be precessed to FK5` and `RA in hours, Per OB2 members` wrongly lost their refusals. That has been mended since.

@@ -11,3 +11,5 @@
 **Test.** `test_a_word_among_numbers_joins_a_column_of_text_and_only_once`, in [`test_files_stored_once.py`](../tests/test_files_stored_once.py), fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** A keyless CSV with `<20` joined its catalog's text column, and its rerun and a grown copy were refused.

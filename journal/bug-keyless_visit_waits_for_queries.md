@@ -11,3 +11,5 @@
 **Test.** `test_a_file_without_a_key_waits_for_no_place`, in [`test_planning.py`](../tests/sharing/test_planning.py), fails without the fix.
 
 **Cost.** A writer's searches can now run at a visit's priority, as the matches of its batches always could. The look makes one call fewer.
+
+**Independent check.** The finder's script passes, and twelve keyless files sent at once into a dense catalog each took under a second.

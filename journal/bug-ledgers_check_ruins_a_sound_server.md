@@ -11,3 +11,5 @@
 **Test.** `test_a_served_store_mends_the_number_of_its_last_entry`, in `tests/embedded/test_mending.py`.
 
 **Cost.** None.
+
+**Independent check.** The finder's script now passes, and a served ledger with each of its six pages zeroed in turn was mended by the check and went on with every row.

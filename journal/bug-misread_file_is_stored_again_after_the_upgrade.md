@@ -14,3 +14,5 @@ We gave 15 kinds of misread CSV to 5727d02d and then to this build. Four were st
 **Test.** `test_a_rerun_is_refused_though_an_earlier_release_misread_it`, in [`test_files_stored_once.py`](../tests/test_files_stored_once.py), fails without the fix.
 
 **Cost.** Such a file is read once more for each reading that differs. A file that was sent without its `unit`, and is sent again with it, must now name that batch in `replaces`, or have a key.
+
+**Independent check.** The tester only ran the old script, and the rerun was refused.

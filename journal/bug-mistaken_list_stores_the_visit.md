@@ -13,3 +13,5 @@ Trying the condition on a made-up row would have refused sound ones, such as `10
 
 **Cost.** A little more work when a condition is compiled, which a night's batches share. `n > 5 AND n % 0 = 1` is refused even if no row has such an `n`.
 A term that fails on all rows because of their values, as `n % (n - n)` does, is still found only when they are tested.
+
+**Independent check.** Visits whose Match had `n % 0 = 1` or a mistaken list were refused and not stored, and no sound condition of a visit or a search was newly refused.

@@ -11,3 +11,5 @@
 **Test.** `test_a_name_from_python_is_not_cut_at_a_nul`, in [`test_bad_input.py`](../tests/test_bad_input.py), fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** A name with a NUL inside was refused, and one that only ends in a NUL was accepted.

@@ -17,3 +17,5 @@
 **Test.** [`test_rare_layouts.py`](../tests/files/test_rare_layouts.py).
 
 **Cost.** A table that has no numbers and only unusual headings is refused under a title of as many words. An array of a name that SExtractor lacks needs a numbered comment for its last element.
+
+**Independent check.** `ra,ra_mm,ra_ss` and `rad_target_ra` are refused and SExtractor's usual last arrays are still read, but a sound `tile,camera` table under `# observed tiles` is newly refused.

@@ -11,3 +11,5 @@
 **Test.** `test_a_later_file_without_numbers_leaves_words_in_order` in [`test_mixed_columns.py`](../tests/files/test_mixed_columns.py).
 
 **Cost.** None is known.
+
+**Independent check.** A later file of only `nan`, `NaN` or `INDEF` gave nulls and the words still sorted, and `nan` did so in a catalog that the release had made too.

@@ -11,3 +11,5 @@
 **Test.** `test_the_null_option_reaches_the_values_of_a_map_but_not_its_keys` in [`test_stated_values.py`](../tests/files/test_stated_values.py).
 
 **Cost.** None is known.
+
+**Independent check.** `null=-999` made nulls of a map's values, in a whole Arrow table and in a slice of one.

@@ -13,3 +13,5 @@ Blank lines at the very end are still left out. An editor leaves them in any ord
 **Test.** `test_the_null_rows_of_a_single_column_are_not_dropped` in [`test_rare_layouts.py`](../tests/files/test_rare_layouts.py).
 
 **Cost.** A typed list with gaps must lose them, or be called `.txt`. A file of one column is parsed once more.
+
+**Independent check.** A blank line before a row is refused, while blank lines at the end, `""`, CRLF and a blank line inside quotes are read as before.

@@ -11,3 +11,5 @@
 **Test.** `test_random_runs_store_each_row_once_and_refuse_no_new_ones`, in [`test_files_stored_once.py`](../tests/test_files_stored_once.py), fails without the fix.
 
 **Cost.** None of its own.
+
+**Independent check.** One file submitted at once with and without `replaces` was stored once, embedded and on a cluster, and the old script passes.

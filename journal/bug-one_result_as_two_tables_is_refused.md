@@ -11,3 +11,5 @@
 **Test.** `test_a_result_that_is_two_tables_of_one_call_has_the_same_rows_in_both`, in [`test_results_again.py`](../tests/test_results_again.py), fails without the fix.
 
 **Cost.** None, for the statement now runs once and not twice.
+
+**Independent check.** One unread LIMIT result joined with itself under two names gave its 10 rows.

@@ -13,4 +13,4 @@
 **Cost.** A process keeps two numbers for each of its last 100,000 such batches. An empty relation is refused if that process has sent rows as the same batch, even to another store.
 
 **Independent check.** A tester retried a failed call with a relation that still gave some rows from its used stream, through a `LIMIT`, a union or a full join. Those rows were stored as the batch, as they are by 5727d02d.
-A plan does not say which stream it reads, and a user who has mended the table sends other rows under the same key too. The two calls cannot be told apart, so the manual states this as a limit.
+A plan does not say which stream it reads, and a user who has mended the table sends other rows under the same key too. The two calls cannot be told apart, so [that is open](bug-retry_over_a_used_duckdb_stream_loses_rows.md).

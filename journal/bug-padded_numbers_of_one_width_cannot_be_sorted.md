@@ -21,3 +21,5 @@ Refusing that later file would lose a batch and bring no zero back. The manual n
 Catalogs of 5727d02d were tried by hand.
 
 **Cost.** Six more values of the byte that says what a column has held now stand for widths.
+
+**Independent check.** Codes with `NA` and codes of 20 digits now sort, and 700 random sequences of batches gave no numbers out of order.

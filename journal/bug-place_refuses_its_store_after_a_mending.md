@@ -12,3 +12,5 @@ Both needed a change that back-ups cannot compare, such as a new quota.
 **Test.** `test_a_ledger_that_has_lost_its_writers_keeps_its_place_and_takes_no_copys`, in `tests/embedded/test_mending.py`.
 
 **Cost.** For that one back-up, the place has [only the weaker check](bug-place_with_no_mark_goes_by_names.md).
+
+**Independent check.** After each of a served ledger's six pages was zeroed in turn, with quotas changed since the last back-up, the place took the mended store and refused a diverged copy.

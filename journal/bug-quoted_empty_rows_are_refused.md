@@ -11,3 +11,5 @@
 **Test.** `test_the_empty_rows_at_the_end_of_a_spreadsheet_are_no_rows` in [`test_every_byte.py`](../tests/files/test_every_byte.py).
 
 **Cost.** None is known.
+
+**Independent check.** A CSV that ends in `"","","",""` is now stored, and a last `""` in a table of one column is still a null.

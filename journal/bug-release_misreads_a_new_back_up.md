@@ -11,3 +11,5 @@
 **Test.** `tests/backup/test_files.py` pins the number, in its test of a newer format.
 
 **Cost.** To go back, an operator gives `restore --at` the version of the old build's last back-up.
+
+**Independent check.** The release refused a new back-up by its format and still restored its own from a place that had both, and this build restored the release's and the previous build's back-ups with the right rows and went on in their places.

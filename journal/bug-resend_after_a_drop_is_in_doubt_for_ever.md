@@ -11,3 +11,5 @@
 **Test.** `test_a_resend_is_told_that_a_reloaded_catalog_lacks_what_it_replaces`, in [`test_lost_answers.py`](../tests/cluster/test_lost_answers.py), fails without the fix.
 
 **Cost.** One more call, in that case only.
+
+**Independent check.** The tester only ran the finder's script, and the resend was told NotFound.

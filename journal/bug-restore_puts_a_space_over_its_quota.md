@@ -12,3 +12,5 @@ An entry that ends before them is read as having none. A back-up of 5727d02d has
 **Test.** `test_a_restore_keeps_what_each_batch_was_charged`, in `tests/backup/test_quotas.py`.
 
 **Cost.** About 40 bytes of a manifest for each batch of a private catalog.
+
+**Independent check.** A cluster's private space, after about 4,700 batches and replacements under kills, counted for the same bytes as its restored back-up, before and after further retractions.

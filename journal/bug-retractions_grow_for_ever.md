@@ -17,3 +17,5 @@ A call that outlasts 16,384 drops is sent again, and may be left in doubt if its
 
 **Independent check.** An independent tester made 10,997 retractions in random order on a real cluster, and expired half of the versions. Searches at 80 old versions and 600 resent keys agreed with a model, before and after the gateway was restarted. So did a restored back-up.
 A batch was then held in a proxy, its catalog was dropped, and 33,500 more names were made and dropped. When the batch was let through, the catalog did not come back. Memory was not measured, and the limit of 16 million was not reached.
+
+**A later check.** Searches at hundreds of old versions, among thousands of retractions and replacements and after expiry, agreed with a model in stores and clusters that were upgraded from the release and in their restored back-ups.

@@ -19,3 +19,5 @@ A second table of writers was the other choice. It could go stale by itself, and
 **Test.** `test_a_store_goes_on_though_its_writers_name_rots_before_its_next_entry`, in `tests/embedded/test_evidence.py`. The test of mending a writer's name now also spoils all eight bytes, since one no longer needs mending.
 
 **Cost.** None.
+
+**Independent check.** With one or two bytes of the last writer's name flipped in 36 closed stores, each opened, took batches and kept its place, and a diverged copy's ledger and back-up were still refused.

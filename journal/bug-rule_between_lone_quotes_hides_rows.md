@@ -11,3 +11,5 @@
 **Test.** `test_no_line_that_is_left_out_lets_lone_quotes_swallow_rows` in [`test_rare_layouts.py`](../tests/files/test_rare_layouts.py).
 
 **Cost.** None is known.
+
+**Independent check.** Lone quotes round a rule were refused (the tester's case was by the earlier builds too), and sound quoted values with a rule or a `#` line inside were read whole.

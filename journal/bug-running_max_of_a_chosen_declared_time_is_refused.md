@@ -12,3 +12,5 @@ Tracing it showed a wrong answer too: `max(t) OVER (PARTITION BY f)` put 0.0 and
 **Test.** The statements with `max(t) OVER` in `test_declared_times_keep_any_year_and_every_digit`, in `tests/web/test_uploaded_times.py`. Those with a `CASE` and with zeros failed first.
 
 **Cost.** None.
+
+**Independent check.** A running max over a CASE of a VOTable's times was right, and 0.0 and -0.0 are now one partition.

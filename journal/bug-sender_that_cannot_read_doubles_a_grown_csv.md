@@ -13,3 +13,5 @@ Nor would the values, for `30.0` is whole.
 **Test.** `test_nor_a_grown_csv_whose_new_rows_change_a_type`, in [`test_narrow_tokens.py`](../tests/cluster/test_narrow_tokens.py), fails without the fix.
 
 **Cost.** If the catalog has a smaller batch without a key, such a sender reads its CSV once more, and once for each other set of types, up to eight.
+
+**Independent check.** The tester only ran the old script, and the grown folder was refused.

@@ -13,3 +13,5 @@ At first a gateway that was a moment behind still let the third batch in, which 
 **Test.** `test_a_catalog_remembers_the_sexagesimal_degrees_of_any_batch` in [`test_other_positions.py`](../tests/files/test_other_positions.py).
 
 **Cost.** That batch changes the catalog's columns once, so it takes the relayed route. So does every sexagesimal batch with no stated unit, and it costs one more call to the ledger.
+
+**Independent check.** In seven orders of decimal and sexagesimal batches in an embedded store, a batch with no unit was refused just when an earlier one had sexagesimal degrees.

@@ -11,3 +11,5 @@
 **Test.** `a_batch_is_not_ended_while_the_bytes_of_its_next_message_still_come`, in [`stalls.rs`](../crates/cluster/tests/mishaps/stalls.rs).
 
 **Cost.** One small allocation for each message that a gateway receives.
+
+**Independent check.** The tester only ran the old script, and the slow batch was stored.

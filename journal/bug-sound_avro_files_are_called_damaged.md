@@ -11,3 +11,5 @@
 **Test.** `test_an_empty_field_or_block_is_no_damage` in [`test_alerts.py`](../tests/files/test_alerts.py).
 
 **Cost.** None is known.
+
+**Independent check.** A field of the type `null`, first or in the middle, is read with the other columns in their places, and so are files with empty blocks at the start, middle or end.

@@ -11,3 +11,5 @@
 **Test.** `test_its_submit_of_a_file_waits_for_no_gateway`, in [`test_narrow_tokens.py`](../tests/cluster/test_narrow_tokens.py), fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** The finder's script passes, 250 submits with 50 repeats stored each file once, and pending submits were all stored at close, at exit and across a fork.

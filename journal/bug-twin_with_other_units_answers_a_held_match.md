@@ -12,3 +12,5 @@
 
 **Cost.** In a store whose columns have notes, a result or a cursor that is kept across the upgrade is refused once. Clients are upgraded with their servers, so few are.
 The digests that a store of `5aa71dc` keeps in `segments/old-digests` have a new suffix, and are noted again at its next opening.
+
+**Independent check.** A held search was refused by a served twin with another unit, no unit, or the unit on another column, and was answered by an identical twin and by its own store after later batches with other notes.

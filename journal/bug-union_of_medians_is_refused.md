@@ -11,3 +11,5 @@
 **Test.** Two more cases of `test_the_sides_of_a_union_need_not_fit_in_memory_together` in `tests/sharing/test_spilling.py`, which failed first.
 
 **Cost.** Such sides run one after another, even if they would have fitted together.
+
+**Independent check.** A union of 20 sides with a median and a distinct count over 200,000 rows gave its 20 rows, but the tester set no limit on memory, so the earlier builds did too.

@@ -11,3 +11,5 @@
 **Test.** The remarks that start with `Units:` in [`test_remarks.py`](../tests/files/test_remarks.py).
 
 **Cost.** `# ra [deg], err [mas]` now needs `error="err:mas"`. `# arcsec (err), mas (parallax)` needs `error="err:arcsec"`, which the last release did not ask for.
+
+**Independent check.** Of twelve remarks on an error's unit and four on motions, each gave the right match or asked for the unit, and `error="err:mas"` lifted every doubt on an error.

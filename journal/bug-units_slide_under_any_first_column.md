@@ -13,3 +13,5 @@ A short line that gives no such sign has the same bytes as one whose last blanks
 **Test.** `test_units_do_not_slide_under_a_first_column_of_any_name` in [`test_rare_layouts.py`](../tests/files/test_rare_layouts.py).
 
 **Cost.** A column in `s-1` that follows one in `km` needs two spaces before its unit.
+
+**Independent check.** `deg deg mas km s-1` under `HIP ra dec plx rv` is now refused, and so are sound lines with `arcsec cm-2` or `mas kms-1`, which the release read rightly.

@@ -11,3 +11,5 @@
 **Test.** `test_what_stands_for_a_double_does_so_after_it_has_been_in_a_list` and the test after it, in `tests/test_whole_values.py`. Both failed first.
 
 **Cost.** None.
+
+**Independent check.** `x / 2` after `array_agg` and `unnest` gives 1.5, plain lists still divide as integers, and negatives and differences of `floor(uint64)` have the right values.
