@@ -1052,6 +1052,7 @@ These are the [known issues](../docs/known-issues.md) that have a test, worst fi
 - [The last leads on files and clients](0651-the-last-leads-on-files.md)
 - [What the third fixes cost a visit](0685-what-the-third-fixes-cost.md)
 - [The audit of thirty machines, played to its end on one](0686-the-audit-of-thirty-on-one-machine.md)
+- [The last check of every promise](0687-the-last-check.md)
 - [A fourth search, and trying its fixes](0688-a-fourth-search-and-its-fixes.md)
 - [A look for a file's rows holds until its commit](0690-a-look-holds-until-the-commit.md)
 - [A result that has been saved is read from its table](0691-a-saved-result-is-read-from-its-table.md)
