@@ -13,3 +13,5 @@ A token with just `read` was not enough, because that right can still save, shar
 **Test.** The last two in [`test_narrow_tokens.py`](../tests/cluster/test_narrow_tokens.py), and `a_narrowed_token_serves_one_purpose_and_cannot_be_altered` in `crates/security/tests/tokens.rs`.
 
 **Cost.** A partition's call hashes its question once.
+
+**Independent check.** A tester of the cluster's core [tried the partitions' tokens](0684-a-third-search-and-its-fixes.md), and they held.

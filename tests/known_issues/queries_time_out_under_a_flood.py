@@ -1,6 +1,7 @@
 """Queries time out while a flood of visits fills two gateways that share one core."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from tests.known_issues._scene import play
 from tests.local_cluster import BINARY, Cluster
 
 FLOOD = """bench camera --scale=0.05 --detection-scale=0.3 --seed=211 --timeout=10 --seconds=25
-    --batches-per-second=2000 --light-curves-per-second=10 --queries-per-second=2"""
+    --batches-per-second=2000 --light-curves-per-second=100 --queries-per-second=10"""
 
 
 def stands(folder):
@@ -20,8 +21,8 @@ def stands(folder):
         place = [f"--{name}={cluster.description[name]}" for name in ("url", "token")]
         report = subprocess.run([BINARY, *FLOOD.split(), *place], capture_output=True, text=True)
     print(report.stdout, report.stderr)
-    assert "first failed visit" in report.stdout, "the gateways were never full"
-    return "first failed query" in report.stdout
+    assert re.search(r"\nbatches.* failed [1-9]", report.stdout), "the gateways were never full"
+    return bool(re.search(r"^(queries|light curves).* failed [1-9]", report.stdout, re.MULTILINE))
 
 
 if __name__ == "__main__":
