@@ -18,7 +18,7 @@ CHECKED := $(foreach check,debug-assertions overflow-checks,\
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
 COMPILE := cargo build $(CARGO_FLAGS) --lib --bin skyweave --examples
 
-.PHONY: build wheel test simulate audit lint fuzz references demo cluster-demo clean tools
+.PHONY: build quick wheel test simulate audit lint fuzz references demo cluster-demo clean tools
 .PHONY: test-tools test-builds test-installs test-seeds test-rust-docs
 
 # Two targets may install the same thing, so only `test` says which can run side by side.
@@ -30,6 +30,17 @@ build: tools .venv/installed
 	$(COMPILE)
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
+
+# For daily work. `make quick` is `make build` with less optimisation, and compiles only what an edit touched.
+# `make quick CRATE=ledger` runs that crate's tests instead, and `ONLY=objects` those with that in their names.
+quick: tools .venv/installed
+ifdef CRATE
+	cargo test --profile quick --package skyweave-$(CRATE) --package skyweave-python --tests -- $(ONLY)
+else
+	cargo build --profile quick --workspace --lib --bin skyweave --bin simulate --examples
+	install $(TARGET)/quick/lib_native.so python/skyweave/_native.abi3.so
+	install $(TARGET)/quick/skyweave .venv/bin/skyweave
+endif
 
 # The wheel in dist/ has the package and the command. On Linux it is linked by zig against glibc 2.17,
 # so that it runs on systems much older than the one that built it.
