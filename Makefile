@@ -110,6 +110,7 @@ fuzz: tools
 
 references: build
 	$(PYTHON) scripts/references.py
+	$(PYTHON) scripts/journal_index.py
 
 demo: build
 	$(PYTHON) examples/night.py

@@ -1,6 +1,7 @@
 """Draws the visits' waits from the records of `skyweave bench night`, which may be gzipped.
 
-    python -m bench.plots --out docs/performance bench/results/whole-sky/night-[3579]-*.json.gz
+    python -m bench.plots --out docs/concepts/performance \\
+        bench/results/whole-sky/night-[3579]-*.json.gz
 
 It writes three files: waits through each night, waits against size, and their distribution.
 """

@@ -42,7 +42,7 @@ def summarize(night: dict) -> None:
     print(f"  the telescope's visits: {waits(visits)}")
     print(f"  astronomers' queries:   {waits(night['queries'])}")
     print("No detection was lost or stored twice, and a second matcher agrees with every answer.")
-    print("docs/benchmark.md says how to get the full report.")
+    print("docs/concepts/benchmark.md says how to get the full report.")
 
 
 def main(record: Path) -> None:

@@ -81,7 +81,7 @@ etcd's 2 GB. Both now take thirty blobs at once, and the same test takes 5 s.
 ## What remains
 
 - Once etcd has raised its alarm for space, a fold cannot help, since it writes. An operator must
-  compact, defragment and disarm. (Members [now run without a quota](bug-alarm_for_space_is_permanent.md).)
+  compact, defragment and disarm. (Members [now run without a quota](bugs/alarm_for_space_is_permanent.md).)
 - Two folds at nearly the same position leave almost no entries behind them, so followers then need
   the checkpoint.
 - In SQLite a reader holds its lock for the whole of a checkpoint, and commits wait that long.

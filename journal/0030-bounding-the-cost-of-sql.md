@@ -65,4 +65,4 @@ of 21, taken alternately on a busy machine.
   grew by 1,072 MiB before that was put right.
 
 `lead(...) IGNORE NULLS` is quadratic, and neither that clause nor a window's `FILTER` can be seen in the
-physical plan. Both are refused. What is still open is in [Security](../docs/security.md#not-covered).
+physical plan. Both are refused. What is still open is in [Security](../docs/operating/security.md#not-covered).

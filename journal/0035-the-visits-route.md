@@ -44,7 +44,7 @@ nodes, and any visit whose direct attempt fails. So the direct route never has t
 - **Orders are by set of nodes, not by first node.** So the sender can take an order to any of the three with no new word
   from a gateway. The price is a file and a sync for each order, which is why a thin, scattered batch is relayed.
 
-The cost is in trust: a sender now reaches the nodes' port, and cuts its own margins. [Security](../docs/security.md) says
+The cost is in trust: a sender now reaches the nodes' port, and cuts its own margins. [Security](../docs/operating/security.md) says
 what a dishonest one can do. A review found eight faults in the first version, the worst by simulation: a node took an order
 for whichever stop had its disk's name, so on a cloned disk a voucher could name a holder that had nothing.
 

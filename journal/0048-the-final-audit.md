@@ -1,6 +1,6 @@
 # The final audit
 
-It was of commit `21dc8f1`, from the documents alone. [The guarantees](../docs/guarantees.md#how-it-is-checked) have the counts for each promise.
+It was of commit `21dc8f1`, from the documents alone. [The guarantees](../docs/concepts/guarantees.md#how-it-is-checked) have the counts for each promise.
 
 ## What the audit lacked
 
@@ -37,9 +37,9 @@ Then, with the cluster healthy and over 450,000 segments, a rack and a node were
 
 The two fullest nodes, which had not been struck, stopped saying what their disks held. One had 64 `background` threads that were all
 runnable, and 2.4 GB of memory. A profile showed them in `statx` and in our own code. The watches were asking for `health` about
-three times a second, where [Operations](../docs/operations.md#alarms) says once a minute. My guess is that each asking began a look
+three times a second, where [Operations](../docs/operating/operations.md#alarms) says once a minute. My guess is that each asking began a look
 at every segment, and that those piled up. That is not all of it: calls began to time out at the wipe itself, and repair alone
-[starves a core's queries](../docs/sharing.md#visits-come-first). I did not separate the two.
+[starves a core's queries](../docs/operating/sharing.md#visits-come-first). I did not separate the two.
 
 **The second cluster** took the other 21 faults, with `--rows-per-cell 100000`, and had up to 216,000 segments. It is an easier case,
 and clears the first of nothing. Six wipes and six roll-backs each healed within 16 s. Then came one-way cuts, the death of 12 nodes,

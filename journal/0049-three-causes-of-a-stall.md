@@ -3,7 +3,7 @@
 ## The problem
 
 On a new machine, with sixteen nodes on one virtual disk, [half of the crowded nights](0045-the-crowded-nights-stalls.md) had a stall of
-seconds. I played [those nights](../docs/benchmark.md#a-crowded-night) again, and read the disk's counters ten times a second. In some runs I also
+seconds. I played [those nights](../docs/concepts/benchmark.md#a-crowded-night) again, and read the disk's counters ten times a second. In some runs I also
 sampled the stack of every thread that waited for it. Each run and each probe below had a new machine.
 
 The visits and the ledger wrote only about 80 MB/s, and the disk takes 1,400. But they make 6,000 writes a second, and a sync is several

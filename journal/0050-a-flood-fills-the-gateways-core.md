@@ -41,7 +41,7 @@ Each row is a new cluster, a quiet night and then a crowded one. The first three
 | all three changes | 218 | 221 | 1.01 | 1.07 |
 
 A gateway then used 1.2 to 1.9 cores, and the flood got 58 to 77 answers in place of 0 to 21. The changes to the links are within the
-noise here too, so they went. [The sizing guide](../docs/operations.md#sizing) now asks for four cores where there may be a flood.
+noise here too, so they went. [The sizing guide](../docs/operating/operations.md#sizing) now asks for four cores where there may be a flood.
 
 The quiet night is the first on its cluster's links, which flatters the ratio. On other machines, quiet nights that were not first had
 120 to 143 ms, and against those it would be 1.5 to 2. The medians went from 85 to 89 ms to 112 to 122, or 1.3 to 1.4 times. All the rows play the same two nights.

@@ -19,7 +19,7 @@ where no generator went.
 
 For SQL there were three ways: mend each fault in the parser or the planner, state it as a difference, or refuse the statement.
 Where the right answer took a few lines, it is given. Most of the rest are refused, with a remedy.
-What other databases also do, such as comparing a 32-bit float with a constant, is [stated](../docs/sql.md).
+What other databases also do, such as comparing a 32-bit float with a constant, is [stated](../docs/reference/sql.md).
 
 That was a list of what is known to be wrong, and the parser takes far more than we had tried. The first 730 statements written
 against it found a dozen faults, and there were more. It is now [a list of the forms that are allowed](0052-only-known-sql-is-allowed.md).

@@ -25,7 +25,7 @@ and a variant that it gains is refused. Of the 55 answers that were put right, 2
 The price is 17 statements that were right and are refused, such as `sum(n ORDER BY id)` and a `RANGE` on a `SMALLINT`.
 
 The 14 that still differ are conventions, or orders that SQL leaves open. Four are a null where DuckDB's `corr` or `regr_slope`
-has a NaN, and the rest are [stated](../docs/sql.md). The 12 are forms such as `VALUES ROW(1, 2)`. The cases are in `tests/test_forms.sql` and beside it.
+has a NaN, and the rest are [stated](../docs/reference/sql.md). The 12 are forms such as `VALUES ROW(1, 2)`. The cases are in `tests/test_forms.sql` and beside it.
 
 ## Wrong guesses
 

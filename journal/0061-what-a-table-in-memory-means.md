@@ -36,4 +36,4 @@ refused until they are left out.
 A null structure was hashed like any other null, and so like a structure whose one member is null. I first thought that only
 structures of one member were affected. But two neighbouring columns of wider ones could exchange their nulls unnoticed, so a
 null structure is now hashed with the number of its column. Only batches that have a null structure change their fingerprint.
-Sending one again that was stored before this change gives `Conflict`, and adds nothing. (That was [later fixed](bug-null_structure_is_a_false_conflict.md).)
+Sending one again that was stored before this change gives `Conflict`, and adds nothing. (That was [later fixed](bugs/null_structure_is_a_false_conflict.md).)

@@ -12,7 +12,7 @@ message and one request are small, and nothing made that so. A few calls by one 
 
 ## Limits first
 
-[The limits](../docs/security.md#hostile-input) are 8 MiB for a row, 32 MiB for a message, 2 MiB for a table's names and descriptions,
+[The limits](../docs/operating/security.md#hostile-input) are 8 MiB for a row, 32 MiB for a message, 2 MiB for a table's names and descriptions,
 and a million ranges for a MOC. I chose to refuse a long description, and not to cut it short, so that nothing is lost without a word.
 Names are checked only where a table is first seen, so the catalogs that exist are untouched.
 

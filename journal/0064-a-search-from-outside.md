@@ -45,4 +45,4 @@ metadata calls, or large results of TAP's jobs.
 - A VOTable from VizieR that warns of a truncated result only in an `INFO` of its own is read without a word.
 - If only `ra` is named, and no declination has a matching name, the table's only other declination is used.
 - TAP writes an infinity as null in JSON, and uses the first of two uploads that have one name.
-- Reading a statement with `LIMIT` and no full order twice may give different rows. [The page on SQL](../docs/sql.md) says so.
+- Reading a statement with `LIMIT` and no full order twice may give different rows. [The page on SQL](../docs/reference/sql.md) says so.

@@ -9,7 +9,7 @@ But the largest possible answer is about 4 MiB and the usual one a few hundred b
 
 Instead a call takes 8 KiB and twice its request before the request is read. A larger answer takes its exact size when it is ready. If there is no room, it is
 replaced by "lost", which a client already knows how to handle. A connection that stalls for ten seconds in the middle of a frame is closed, for it would otherwise keep its share for ever.
-[The manual](../docs/security.md#what-a-gateway-may-take-from-a-member) has the limits. With 24 gateways that asked for 2 GB and read nothing, a member's memory peaked at 321 MiB.
+[The manual](../docs/operating/security.md#what-a-gateway-may-take-from-a-member) has the limits. With 24 gateways that asked for 2 GB and read nothing, a member's memory peaked at 321 MiB.
 Eight such gateways can still deny the others large answers from one member, ten seconds at a time.
 
 ## A slow or stuck disk

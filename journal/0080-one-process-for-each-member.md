@@ -1,7 +1,7 @@
 # How only one process at a time speaks for each member of the ledger
 
 **The problem.** Call the members a to e. The host name of e is given to a new machine while the old one still runs. Member a keeps the old address, and the new machine cannot reach it.
-Then a, b and the old e are one quorum, and c, d and the new e are another. [A script](bug-member_keeps_an_old_address.md) lost an acknowledged batch that way.
+Then a, b and the old e are one quorum, and c, d and the new e are another. [A script](bugs/member_keeps_an_old_address.md) lost an acknowledged batch that way.
 Three earlier fixes all went by addresses, and each left a case, because an address is only one member's opinion.
 
 The fix had to add no work to a commit, and a machine had to stay replaceable while a second member is down.

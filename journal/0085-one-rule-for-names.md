@@ -3,8 +3,8 @@
 ## The problem
 
 DataFusion's planner finds a column, an aggregate or a group by the text of its name, and several different things can have one text. About 2,800 lines in
-`crates/sql/src/exact` each keep one pair of them apart. Three more confusions were open: [a sort key and a group](bug-sort_by_an_aggregate_takes_the_group.md),
-[an upload and a catalog](bug-short_name_means_the_upload.md), and [the two columns of a USING](bug-shared_column_in_rare_places.md).
+`crates/sql/src/exact` each keep one pair of them apart. Three more confusions were open: [a sort key and a group](bugs/sort_by_an_aggregate_takes_the_group.md),
+[an upload and a catalog](bugs/short_name_means_the_upload.md), and [the two columns of a USING](bugs/shared_column_in_rare_places.md).
 
 ## The decision
 
@@ -36,7 +36,7 @@ One pass binds the syntax, in the place of `spell_names`. After it no name that 
 | `sort_by_places`, `places_of_keys` and `shield_right_sides` in `rephrase.rs` | about 100 | 3 and 5 |
 | `spelling.rs` | about 840 | it becomes the binder, of perhaps the same size |
 
-Step 4 would also close [the sort key after a `*`](bug-sort_key_beside_a_place_after_a_star.md), which stays open as a refusal.
+Step 4 would also close [the sort key after a `*`](bugs/sort_key_beside_a_place_after_a_star.md), which stays open as a refusal.
 
 ## What to watch
 

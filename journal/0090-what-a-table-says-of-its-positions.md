@@ -39,7 +39,7 @@ has the honest unit `h` and is still not the RA. Each has a test.
 **SQL** names its columns itself, so nothing is guessed and ranges are not judged: `WHERE ra < 24` is an honest slice. The rows that SQL feeds to a join had their positions
 *found* again by the gateway, which would now have preferred a main UCD among the other columns. They are named instead. Galactic columns
 may be compared with each other, since the geometry is the same. The limit on RA was tried in the sky functions too, and taken out: the random statements rely on
-those wrapping any RA, which is reasonable for a computed one. That left an RA of -999 wrapped there, so it was [put back](bug-placeholder_ra_in_a_sky_function.md).
+those wrapping any RA, which is reasonable for a computed one. That left an RA of -999 wrapped there, so it was [put back](bugs/placeholder_ra_in_a_sky_function.md).
 
 **`#Coosys`** does not say which columns it is for, and VizieR gives one for each frame in the table. A frame is taken to be accounted for if some column is labelled as
 being in it. Otherwise it is the table's, and spares only the columns whose names or descriptions say J2000 or ICRS.
@@ -61,7 +61,7 @@ descriptions and partial UCDs. The tester also opened a store that 9d90355 had w
 - **An old catalog with degrees in `RArad`** was refused by the sky functions, which the console's map uses too. They now follow a column back to its table,
   for trusting the name would vouch for an upload's `RArad` too. A first attempt panicked on catalogs that have no position, which the random statements caught.
 - **An old batch with a main-UCD pair in radians beside its `ra` and `dec`** lost its receipt, because that pair was now converted. Before a resend is refused, it is also compared with the columns converted that the names alone choose.
-- **An RA of -999 in a table for SQL or TAP** was joined at 81 degrees. It is [now refused](bug-placeholder_ra_in_a_sky_function.md).
+- **An RA of -999 in a table for SQL or TAP** was joined at 81 degrees. It is [now refused](bugs/placeholder_ra_in_a_sky_function.md).
 
 These were left as they are. Columns that the caller names are still taken for ICRS degrees if they are called `rad_ra`, `hours_ra`, `ra50`, `lambda` or `az`. A description
 such as "precessed from B1950" is refused, with its remedy. The changelog did not say that descriptions count, or that a main UCD on an RA alone is refused, and now does.

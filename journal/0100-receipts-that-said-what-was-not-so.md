@@ -18,8 +18,8 @@ The simulation's atomicity checker now holds every receipt to this.
 
 ## A later catalog
 
-The rule was "a later catalog had no rows at the time, so there are no pairs". It came from [an earlier fix](bug-unread_pairs_cannot_be_read.md), and needed two
-more ([one](bug-later_catalog_changes_a_result.md), [two](bug-later_catalog_is_not_found.md)) to decide which later catalog was meant and to make sure that the gateway had heard of it.
+The rule was "a later catalog had no rows at the time, so there are no pairs". It came from [an earlier fix](bugs/unread_pairs_cannot_be_read.md), and needed two
+more ([one](bugs/later_catalog_changes_a_result.md), [two](bugs/later_catalog_is_not_found.md)) to decide which later catalog was meant and to make sure that the gateway had heard of it.
 With `keep="unmatched"` it is a wrong answer that looks like a discovery. Now a name means what it meant at the batch's version, or is `NotFound`, and both of those fixes are deleted with their tests.
 A resend that names a later catalog is `NotFound` too, as one that names no catalog at all always was. Its message says that the batch is stored.
 An honest retry never meets this, for its first attempt could only commit if its catalogs existed.

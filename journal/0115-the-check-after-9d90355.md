@@ -37,7 +37,7 @@ The machine was shared with several builds, and its load average was between 55 
 
 **The direct night failed on healing,** and was not played again. After `restart everything with an old rack`, health did not come within 120 s, so its remaining faults were not played. The ledger's members were all back within 11 s.
 The steward then had 25,894 endangered segments. It had 15,507 after 103 s, and none after 158 s. Meanwhile the load average was between 470 and 760, tasks waited for the disk nine tenths of the time, and the gateways reported slow disks 245 times.
-So this looks like [healing on a crowded machine](bug-crowded_machine_heals_too_slowly.md), but nothing proves that. Every answer and receipt of that night was right.
+So this looks like [healing on a crowded machine](bugs/crowded_machine_heals_too_slowly.md), but nothing proves that. Every answer and receipt of that night was right.
 
 **`damage and change` failed on a drain,** under much the same load, and was not played again either. The node had not left after 120 s. The steward's repairs were still shrinking, from 2,665 segments after a minute to 164 near the end, and none was endangered.
 Every answer of that night was right too. Night 4513 held, but one of its waits for health took 114 s. Its logs were not kept, so the cause is unknown. All three should be played on an idle machine.
@@ -45,11 +45,11 @@ Every answer of that night was right too. Night 4513 held, but one of its waits 
 The four nights of seed 4501 checked 3,633 batches, 7,967 receipts, 3,650 answers and 989 statements. 2,918 of their ingests ended in doubt.
 Night 4512 had 109 replacements, 75 that were refused, 29 direct visits and 955 changes that were followed.
 
-The trials of single changes are in their own entries: [the ledger's members](0080-one-process-for-each-member.md#independent-check), [the replaced machine](bug-member_keeps_an_old_address.md),
-[drains](bug-confirmed_drain_is_undone.md) and [empty disks](bug-old_gateway_claims_new_nodes.md).
+The trials of single changes are in their own entries: [the ledger's members](0080-one-process-for-each-member.md#independent-check), [the replaced machine](bugs/member_keeps_an_old_address.md),
+[drains](bugs/confirmed_drain_is_undone.md) and [empty disks](bugs/old_gateway_claims_new_nodes.md).
 
 **Not played:** `old disks`, which was stopped for lack of time, the rough nights, the web's night, full and failing disks, expiry, back-ups, floods and an upgrade. The new night has no partitions, no drops and no loads in parts.
-[The list of promises](../docs/promises.md) marks what rests on those as held earlier, or as resting on its tests.
+[The list of promises](../tests/promises.md) marks what rests on those as held earlier, or as resting on its tests.
 
 ## The list of promises
 

@@ -1,6 +1,6 @@
 # The audits and nights that were played before 9d90355
 
-These accounts used to stand in [the list of promises](../docs/promises.md) and in [the guarantees](../docs/guarantees.md).
+These accounts used to stand in [the list of promises](../tests/promises.md) and in [the guarantees](../docs/concepts/guarantees.md).
 Those pages now give only the latest result, so the accounts were moved here as they were written.
 The list's own history in git names the bugs that once broke each promise.
 
@@ -19,12 +19,12 @@ but they rested one and a half times as long in 901, 906, 908, 909, 911, 951 and
 In the nights marked \*, all processes were scheduled as one group, so that one node's visits could starve another node's queries. In the others each had a group of its own.
 Those from 700 on that are so marked were played by the very check that was used at `5aa71dc`, unchanged.
 
-The check is not in this repository, but [the project's own audit](../docs/guarantees.md#how-it-is-checked) now has its checks, requests and faults, in [the rough nights](#the-rough-nights).
+The check is not in this repository, but [the project's own audit](../docs/concepts/guarantees.md#how-it-is-checked) now has its checks, requests and faults, in [the rough nights](#the-rough-nights).
 Its [upgrade](../tests/audit/rough/upgrade.py) needs an earlier build, and is played by itself. It lacks the rounds `clocks`, `flapping`, `moved` and `rejoin`, a reading after the losses of `beyond` by the usual clients, and three of the attacks of `hostile`, which have tests of their own.
 It reads every version only of the names that its clients contest.
 
-Every night that it played to check this list is here, including those that failed. [Two more](bug-the_audit_of_thirty_machines.md#two-other-nights-which-failed-too), of `flood` and `slow`, were played beside the audit of 30 machines, and both failed.
-Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md), and is told of there.
+Every night that it played to check this list is here, including those that failed. [Two more](bugs/the_audit_of_thirty_machines.md#two-other-nights-which-failed-too), of `flood` and `slow`, were played beside the audit of 30 machines, and both failed.
+Night 840 was played to check [one fix](bugs/large_saves_are_slow_beside_a_cut.md), and is told of there.
 
 | seed | commit | rounds | calls | faults | verdict |
 |---|---|---|--:|--:|---|
@@ -32,7 +32,7 @@ Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md
 | 601\* | `098faf9` | `disks`, `power`, `blackouts`, `disk_riots` | 2,670 | 11 | Held |
 | 602\* | `098faf9` | `old_disks` | 3,034 | 3 | Held |
 | 603\* | `098faf9` | `proxy`, `hostile`, `rolling`, `replaced` | 4,906 | 10 | Held |
-| 604\* | `098faf9` | `rebuilt`, `drops` | 2,602 | 4 | **Failed.** Two ingests that began after a drop were [left in doubt](bug-ingest_after_a_drop_is_left_in_doubt.md), which has been mended. A retraction was ended by a drop, as is documented |
+| 604\* | `098faf9` | `rebuilt`, `drops` | 2,602 | 4 | **Failed.** Two ingests that began after a drop were [left in doubt](bugs/ingest_after_a_drop_is_left_in_doubt.md), which has been mended. A retraction was ended by a drop, as is documented |
 | 605\* | `098faf9` | `frozen`, `failed`, `rot`, `power` | 4,458 | 4 | Held |
 | 606\* | `098faf9` | `upgrade`, `disks`, `blackouts` | 1,976 | 4 | Held |
 | 607\* | `098faf9` | `slow`, `half_cut`, `full`, `one_way` | 5,586 | 4 | Held |
@@ -41,7 +41,7 @@ Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md
 | 611\* | `b6aef62` | `read_only`, `stuck`, `stuck_syncs`, `stuck_reads` | 4,214 | 4 | Held |
 | 612\* | `3f2539a` | `flood` | 3,456 | 1 | **Failed.** 6 patient queries and saves timed out, on cores that were never idle. No answer was wrong |
 | 613 | `3f2539a` | `flood` | 4,433 | 3 | Held |
-| 614 | `72b86a3` | `proxy`, `wipes`, `hostile`, `drops`, `power`, `old_ledger`, `swapped` | 10,050 | 10 | **Failed.** Four drops were [acknowledged beside a catalog that stayed](bug-drop_beside_a_new_catalog_drops_nothing.md), which has been mended. The load was stopped before the last two rounds |
+| 614 | `72b86a3` | `proxy`, `wipes`, `hostile`, `drops`, `power`, `old_ledger`, `swapped` | 10,050 | 10 | **Failed.** Four drops were [acknowledged beside a catalog that stayed](bugs/drop_beside_a_new_catalog_drops_nothing.md), which has been mended. The load was stopped before the last two rounds |
 | 620 | `0d4d4a4` | `proxy`, `wipes`, `hostile`, `power`, `old_ledger`, `swapped` | 3,687 | 10 | Held |
 | 621 | `0d4d4a4` | `read_only`, `stuck`, `frozen`, `failed`, `slow_syncs`, `rot` | 4,329 | 6 | Held |
 | 622 | `0d4d4a4` | `slow`, `half_cut`, `full`, `one_way` | 3,479 | 4 | Held |
@@ -51,9 +51,9 @@ Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md
 | 632 | `0d4d4a4` | `upgrade`, `wipes`, `rebuilt` | 2,156 | 5 | Held |
 | 633 | `0d4d4a4` | `expiries` | 625 | 2 | Held |
 | 634 | `0d4d4a4` | `beyond` | 917 | 4 | Held |
-| 700 | `0969a38` | `drops` | 7,372 | 11 | **Failed.** A retraction of a load was [left in doubt](bug-retraction_is_left_in_doubt.md), which has been mended. No drop was acknowledged falsely. A drop ended 26 writes |
+| 700 | `0969a38` | `drops` | 7,372 | 11 | **Failed.** A retraction of a load was [left in doubt](bugs/retraction_is_left_in_doubt.md), which has been mended. No drop was acknowledged falsely. A drop ended 26 writes |
 | 701\* | `0969a38` | `flood` | 11,281 | 4 | Held. A drop ended 1 write |
-| 702\* | `0969a38` | `slow` | 8,115 | 4 | **Failed.** Four parts of loads [waited for a gateway that hardly ran](bug-parts_wait_for_a_gateway_that_hardly_runs.md) until their timeouts, which has been mended. A drop ended 13 writes |
+| 702\* | `0969a38` | `slow` | 8,115 | 4 | **Failed.** Four parts of loads [waited for a gateway that hardly ran](bugs/parts_wait_for_a_gateway_that_hardly_runs.md) until their timeouts, which has been mended. A drop ended 13 writes |
 | 703 | `0969a38` | `frozen_ledger`, `frozen_all`, `frozen`, `failed`, `rot`, `power` | 15,039 | 7 | Held. A drop ended 7 writes |
 | 705 | `0969a38` | `read_only`, `stuck`, `stuck_syncs`, `stuck_reads`, `slow_syncs` | 14,215 | 5 | Held. A drop ended 6 writes |
 | 706 | `0969a38` | `proxy`, `wipes`, `hostile`, `old_ledger`, `swapped` | 9,030 | 8 | Held |
@@ -64,7 +64,7 @@ Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md
 | 721 | `6aa31af` | `old_disks` | 3,210 | 2 | Held. A drop ended 1 write |
 | 722 | `6aa31af` | `riots`, `disk_riots`, `blackouts`, `crashes`, `stalls`, `reshape`, `replaced`, `rolling` | 32,038 | 30 | Held. A drop ended 12 writes |
 | 730 | `7b937b2` | `drops`, `wipes`, `proxy`, `swapped`, `power`, `old_ledger`, `hostile` | 12,398 | 11 | Held. A drop ended 26 writes |
-| 800\* | `32c4edf` | `flood` | 4,878 | 3 | **Failed.** 55 patient calls failed, and health did not come within 150 s of the last fault. The machine's load average rose to over 1,000, so [starvation is the likely cause](bug-crowded_machine_heals_too_slowly.md), but that is not proved. No answer was wrong, and no row was lost. A drop ended 4 writes |
+| 800\* | `32c4edf` | `flood` | 4,878 | 3 | **Failed.** 55 patient calls failed, and health did not come within 150 s of the last fault. The machine's load average rose to over 1,000, so [starvation is the likely cause](bugs/crowded_machine_heals_too_slowly.md), but that is not proved. No answer was wrong, and no row was lost. A drop ended 4 writes |
 | 801 | `32c4edf` | `slow`, `half_cut`, `one_way`, `full` | 8,929 | 5 | Held. A drop ended 5 writes |
 | 802 | `32c4edf` | `read_only`, `stuck`, `stuck_syncs`, `stuck_reads`, `slow_syncs` | 12,563 | 5 | Held. A drop ended 6 writes |
 | 804 | `32c4edf` | `frozen_ledger`, `frozen_all`, `frozen`, `failed`, `rot` | 11,382 | 5 | Held. A drop ended 4 writes |
@@ -75,7 +75,7 @@ Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md
 | 821 | `f921c0d` | `old_disks` | 2,654 | 1 | Held |
 | 822 | `f921c0d` | `flood` | 7,313 | 2 | Held |
 | 830 | `18965ba` | `drops`, `wipes`, `proxy`, `swapped`, `power`, `old_ledger`, `hostile` | 12,785 | 10 | Held. A drop ended 31 writes |
-| 831 | `18965ba` | `disk_riots`, `blackouts`, `slow`, `half_cut` | 6,050 | 9 | **Failed.** One small match, wider than the margin, timed out at 30 s beside a rack that was cut off from the other nodes. That [has since been mended](bug-large_saves_are_slow_beside_a_cut.md). No answer was wrong. A drop ended 6 writes |
+| 831 | `18965ba` | `disk_riots`, `blackouts`, `slow`, `half_cut` | 6,050 | 9 | **Failed.** One small match, wider than the margin, timed out at 30 s beside a rack that was cut off from the other nodes. That [has since been mended](bugs/large_saves_are_slow_beside_a_cut.md). No answer was wrong. A drop ended 6 writes |
 | 900 | `c0fdcb5` | `drops`, `clocks`, `wipes`, `proxy`, `swapped`, `power`, `old_ledger`, `hostile` | 13,745 | 11 | Held. A drop ended 27 writes |
 | 901 | `c0fdcb5` | `read_only`, `stuck`, `stuck_syncs`, `stuck_reads`, `slow_syncs` | 9,852 | 5 | Held. A drop ended 2 writes |
 | 902 | `c0fdcb5` | `old_disks` | 1,353 | 1 | Held |
@@ -85,7 +85,7 @@ Night 840 was played to check [one fix](bug-large_saves_are_slow_beside_a_cut.md
 | 906 | `c0fdcb5` | `flapping`, `moved`, `rejoin`, `stalls`, `reshape`, `replaced` | 22,065 | 8 | **Failed.** A drain did not end within 150 s, and one statement over millions of rows timed out at 30 s with no fault under way. Its cells were of 3,000 rows, and its cores were hardly ever idle. So starvation is the likely cause, but that is not proved. Seven crashes were the check's mistake, for it started a node where it could not listen. The last round was not reached. No answer was wrong. A drop ended 9 writes |
 | 907 | `c0fdcb5` | `beyond` | 2,870 | 3 | Held |
 | 908 | `c0fdcb5` | `frozen_ledger`, `frozen_all`, `failed`, `rot` | 5,946 | 4 | Held. A drop ended 1 write |
-| 909 | `c0fdcb5` | `slow`, `half_cut`, `one_way`, `full` | 5,353 | 4 | **Failed.** Two parts that a drop had overtaken [waited for a slow gateway](bug-part_beside_a_drop_waits_for_a_slow_gateway.md) until their timeouts, which has been mended. No answer was wrong. A drop ended 1 write |
+| 909 | `c0fdcb5` | `slow`, `half_cut`, `one_way`, `full` | 5,353 | 4 | **Failed.** Two parts that a drop had overtaken [waited for a slow gateway](bugs/part_beside_a_drop_waits_for_a_slow_gateway.md) until their timeouts, which has been mended. No answer was wrong. A drop ended 1 write |
 | 910 | `c0fdcb5` | `disk_riots`, `blackouts`, `rolling`, `crashes` | 4,858 | 20 | Held. A drop ended 1 write |
 | 911 | `c0fdcb5` | `moved`, `rejoin`, `replaced`, `moved` | 3,334 | 8 | Held. A drop ended 2 writes |
 | 912 | `c0fdcb5` | `flapping`, `riots`, `reshape`, `stalls` | 9,964 | 18 | Held |
@@ -119,7 +119,7 @@ and found that floods and drops made patient calls fail.
 
 These 31 came last, and had 114,707 calls under 214 faults. None gave a wrong answer or lost a row. They shared a few cores, so their clients rested longer than at `5aa71dc`, by the factor that is shown.
 The record of night 1002 was spoiled in 25 ways. The check missed one, a late batch after a drop, and was made stricter. It then caught all 25, and no earlier verdict changed.
-They did not move clocks, or repeat or reorder messages. Beside them, the same tester found [a blocked log that hung queries](bug-blocked_log_hangs_queries.md), which has been mended.
+They did not move clocks, or repeat or reorder messages. Beside them, the same tester found [a blocked log that hung queries](bugs/blocked_log_hangs_queries.md), which has been mended.
 
 | seed | commit | rounds | nodes | rests | calls | faults | verdict |
 |---|---|---|--:|--:|--:|--:|---|
@@ -172,7 +172,7 @@ The same check made three other kinds of trial on `c0fdcb5`. None of them was tr
 
 - 3,197 answers and 2,423 receipts of an embedded store equalled brute force, at ties, piles and edges. So did 378 answers and 293 receipts of a cluster under ten kills. Some hundreds of other questions were too close to call.
 - Sixteen single checks on that cluster held. The results above name most of them.
-- Trials that were aimed at the code found two bugs that no night had shown: [wide rows killed nodes](bug-wide_rows_fetched_together_kill_nodes.md), and [a half cut-off steward stopped healing](bug-half_cut_steward_stops_healing.md). Both have been mended, which rests on their entries in the journal.
+- Trials that were aimed at the code found two bugs that no night had shown: [wide rows killed nodes](bugs/wide_rows_fetched_together_kill_nodes.md), and [a half cut-off steward stopped healing](bugs/half_cut_steward_stops_healing.md). Both have been mended, which rests on their entries in the journal.
 
 ### The rough nights
 
@@ -180,25 +180,25 @@ These are [the project's own](../tests/audit/rough), and were written by someone
 
 | seed | commit | night | calls | verdict |
 |---|---|---|--:|---|
-| 710 | `0969a38` | mishaps | 3,215 | **Failed.** Two nodes [changed each other's disks](bug-staging_settled_on_a_strangers_disk.md), which has been mended |
+| 710 | `0969a38` | mishaps | 3,215 | **Failed.** Two nodes [changed each other's disks](bugs/staging_settled_on_a_strangers_disk.md), which has been mended |
 | 711 | `0969a38` | slowness | 6,006 | Held |
 | 712 | `0969a38` | mishaps, only the swapped disks | 1,224 | Held. It was played to find out what 710 had changed, and that did not happen again |
 | 713 | `0969a38` | stalled senders | 2,261 | Held |
 | 714 | `0969a38` | bad disks | 12,332 | Held |
 | 715 | `0969a38` | small visits | 4,651 | Held |
-| 716 | `0969a38` | links | 12,776 | **Failed.** Nine large saves [timed out](bug-saves_fail_when_nodes_cannot_reach_each_other.md) beside nodes that could not reach the others. Two queries that allowed it got a partial answer within the promised faults. No answer was wrong |
+| 716 | `0969a38` | links | 12,776 | **Failed.** Nine large saves [timed out](bugs/saves_fail_when_nodes_cannot_reach_each_other.md) beside nodes that could not reach the others. Two queries that allowed it got a partial answer within the promised faults. No answer was wrong |
 | 717 | `0969a38` | riots | 9,798 | **Failed.** One patient match timed out while racks were restarted in turn. The machine's load average was about 200, and a like match took under a second without faults. So starvation is the likely cause, but that is not proved |
 | 731 | before `390bf33` | links, only the two cuts that had failed in 716 | 2,578 | Held, on a slower build that had the fix for saves and was not yet committed as it stands |
-| 716 | `32c4edf` | links, again, unchanged | 10,367 | **Failed.** One large save [timed out](bug-saves_queue_behind_fetches_that_must_fail.md), which has been mended. One more report was the check's mistake: a denial that follows a lost attempt is rightly in doubt |
+| 716 | `32c4edf` | links, again, unchanged | 10,367 | **Failed.** One large save [timed out](bugs/saves_queue_behind_fetches_that_must_fail.md), which has been mended. One more report was the check's mistake: a denial that follows a lost attempt is rightly in doubt |
 | 803 | `32c4edf` | stalled senders, and mishaps, by the command of `make audit` | 7,994 | Held. A first run of four nights on this seed was stopped after two minutes, to free memory, before any had a verdict |
 | 810 | `32c4edf` | [upgrade](../tests/audit/rough/upgrade.py), from `5aa71dc` | 5,107 | Held |
-| 716 | `f79db1c` | links, a third time, unchanged | 13,854 | **Failed.** One large save timed out twice in a row, which [has since been mended](bug-large_saves_are_slow_beside_a_cut.md). No answer was wrong |
+| 716 | `f79db1c` | links, a third time, unchanged | 13,854 | **Failed.** One large save timed out twice in a row, which [has since been mended](bugs/large_saves_are_slow_beside_a_cut.md). No answer was wrong |
 | 823 | `f921c0d` | links, only the cut from the other nodes | 1,579 | Held. It was played to learn more of that issue, on a less crowded machine, and did not show it |
-| 716 | `f3c529f` | links, a fourth time, unchanged, after [the fix](bug-large_saves_are_slow_beside_a_cut.md) | 13,556 | Held, on a machine that was less busy than when it failed |
+| 716 | `f3c529f` | links, a fourth time, unchanged, after [the fix](bugs/large_saves_are_slow_beside_a_cut.md) | 13,556 | Held, on a machine that was less busy than when it failed |
 
 ### A hundredth of the reference night
 
-P64 and P106 need 400 machines or more, and [those figures](../docs/performance.md) are of an earlier build. This was run on `32c4edf`, on six busy cores of one machine:
+P64 and P106 need 400 machines or more, and [those figures](../docs/concepts/performance.md) are of an earlier build. This was run on `32c4edf`, on six busy cores of one machine:
 `skyweave bench night --local-nodes 20 --scale 0.01 --seed 811 --kill-rack-at 18`.
 
 It loaded 27 million rows, and sent 1,000 visits with 398,940 detections in 36 s, beside 360 queries. Half-way, the rack of the ledger's leader was killed.
@@ -217,9 +217,9 @@ Beyond the seeds of `make test`, the 10,000 from 20000 on all passed on `dca29ad
 
 On 30 real one-core machines it was of commit `8f72033`, and found no wrong answer and no lost or split batch. **It found that queries do not always go on,
 and that healing can be slow.** Many small batches on a few patches of sky make segments faster than such machines merge them: 2.25 million in 26 minutes.
-Such senders are now [slowed and refused](../docs/operations.md#small-segments), but **the audit has not been run on real machines since**.
+Such senders are now [slowed and refused](../docs/operating/operations.md#small-segments), but **the audit has not been run on real machines since**.
 
-It has been [played twice on one machine](bug-the_audit_of_thirty_machines.md). **On idle cores, commit `717706a` passed it:** 167,111 calls under 37 faults, with no violation.
+It has been [played twice on one machine](bugs/the_audit_of_thirty_machines.md). **On idle cores, commit `717706a` passed it:** 167,111 calls under 37 faults, with no violation.
 The first time, on an earlier build, the machine was so busy with other work that members of the ledger had a tenth of a core.
 That play failed. The ledger was twice without a steady leader for a minute or two, and 74 patient calls failed, all in those spells.
 No answer was wrong, segments stayed under 630,000, and a wiped rack and node healed in 59 s. On the real machines:
@@ -256,10 +256,10 @@ Of two counts, the first is from one machine and the second from the real ones.
 | **5. Atomic**, and each error means what it says | `refused`, `settled`, `explicit` | 6,388 + 7,361 ingests in doubt. 1,192 + 796 refused. 718 + 681 senders killed or paused | Messages are repeated only in the simulation. [Late ones](../tests/audit/test_late_attempts.py) are in `make test`. No audit retracts an unfinished load |
 | a key has one set of rows and one receipt, by either route | `keys` | 46,696 + 35,565 receipts. 4,176 + 3,531 conflicts | A sender who lies |
 | retractions, drops and expiry | `retracted`, `dropped`, `expired` | 10,441 + 8,393 retractions. 1,324 + 1,120 drops. 153 + 0 expiries | That 30 days are kept: only `expire` ends a version here |
-| [SQL](../docs/sql.md) and [Flight SQL](../docs/flight-sql.md) answer from one snapshot | `selected` | 3,642 + 3,855 statements | Nine shapes of statement. [Random ones](../tests/random_sql) are in `make test` |
-| a [saved result](../docs/saving.md) is whole or absent, and lasts | `saved`, `kept` | 2,204 + 1,655 saves. 853 + 562 attempts in doubt | |
+| [SQL](../docs/reference/sql.md) and [Flight SQL](../docs/guides/flight-sql.md) answer from one snapshot | `selected` | 3,642 + 3,855 statements | Nine shapes of statement. [Random ones](../tests/random_sql) are in `make test` |
+| a [saved result](../docs/guides/saving.md) is whole or absent, and lasts | `saved`, `kept` | 2,204 + 1,655 saves. 853 + 562 attempts in doubt | |
 | ingest and queries go on without a rack and a machine | `available`, `live` | 20,906 + 37,667 patient calls, of which 111 timed out. **Not shown to hold** under that load, as said above | One-way cuts are owed no progress. Slow disks are only in the simulation |
 | the cluster heals by itself, and upkeep changes no answer | `heals`, and all the above | health within 49 s on one machine, and 94 s on real ones, but for **one of 636 s**. **Not shown to hold** under that load, as said above | Rot that only the scrub finds. A ledger of years |
-| a [back-up](../docs/backup.md) is one version | `exact`, `kept` | taken and restored through 2 faults, on one machine | It is restored to an embedded store. Clusters and S3 are in [`tests/backup`](../tests/backup) |
-| users are [kept apart](../docs/sharing.md), and a flood refuses nobody else | `private`, `fair`, `secret` | 690 + 612 cancels. On one machine, 2 floods and 918 attempts on others' jobs | That shares are equal |
-| a table over [HTTP](../docs/web.md), a [file](../docs/files.md) or a [HATS collection](../docs/hats.md) is whole, or says that it is not | `whole`, `absent`, `laid out`, `served` | on one machine, 657 fetches. A fault struck 103 midway, and 39 of those failed | TLS, proxies, STILTS, JSON, TSV, gzip, partitions and full disks |
+| a [back-up](../docs/operating/backup.md) is one version | `exact`, `kept` | taken and restored through 2 faults, on one machine | It is restored to an embedded store. Clusters and S3 are in [`tests/backup`](../tests/backup) |
+| users are [kept apart](../docs/operating/sharing.md), and a flood refuses nobody else | `private`, `fair`, `secret` | 690 + 612 cancels. On one machine, 2 floods and 918 attempts on others' jobs | That shares are equal |
+| a table over [HTTP](../docs/guides/web.md), a [file](../docs/reference/files.md) or a [HATS collection](../docs/guides/hats.md) is whole, or says that it is not | `whole`, `absent`, `laid out`, `served` | on one machine, 657 fetches. A fault struck 103 midway, and 39 of those failed | TLS, proxies, STILTS, JSON, TSV, gzip, partitions and full disks |

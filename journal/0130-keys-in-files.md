@@ -3,7 +3,7 @@
 ## The problem
 
 Every batch left a record of about 500 bytes in each gateway's memory, and of about 100 in each checkpoint. At 1 GiB of them, ingest was refused for good.
-That was some three million batches, or two weeks of one camera. [A trial](bug-millions_of_keys.md) near the limit had taken a gateway to 2.1 GiB.
+That was some three million batches, or two weeks of one camera. [A trial](bugs/millions_of_keys.md) near the limit had taken a gateway to 2.1 GiB.
 
 Many things also went through every record: each expiry, each query with a filter on ids, the planning of each SQL join, the list of catalogs, the console's summary and each ingest without a key.
 

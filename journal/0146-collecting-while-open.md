@@ -28,4 +28,4 @@ The test sends 150 one-row batches at a time, a second apart on a paused clock. 
 
 ## What remains
 
-Two processes that both kept the store open still deleted nothing. [That has since been fixed](bug-shared_store_frees_nothing.md), and no process asks any more whether it is alone.
+Two processes that both kept the store open still deleted nothing. [That has since been fixed](bugs/shared_store_frees_nothing.md), and no process asks any more whether it is alone.

@@ -23,7 +23,7 @@ These were weighed by reasoning. Only the last was built.
 So a log segment is translated as it is read: by `WithObjectIds` for queries, and by `run_of_logs` for a flush. Block bounds and
 id tables of that column must be translated too, or a search by `object_id` would skip the newest rows. Every batch with objects
 is therefore a log segment, however large, which is where the limit of 64 MiB comes from. The new objects take a version of
-their own, just before their group's. That [was wrong](bug-objects_run_ahead_of_their_batches.md), and each batch's now take one.
+their own, just before their group's. That [was wrong](bugs/objects_run_ahead_of_their_batches.md), and each batch's now take one.
 
 A group is committed whole or not at all, because later batches may use the objects of earlier ones. If one is at fault, the
 gateway tries the two halves apart.

@@ -40,7 +40,7 @@ The load average passed 2,000 during the last two nights, and gateways warned hu
 of a drain, so the night ended after 3 of its 12 faults. It also failed on a drain in [the check before](0115-the-check-after-9d90355.md), and still needs a trial on a quiet machine.
 `partitions 2` was stopped for lack of time, and its record was not checked.
 
-A first trial of `crowds` on `bfb49ff` ended early, because [`submit` raised a timeout itself](bug-submit_raises_a_timeout.md). The senders now record such an error as the batch's answer.
+A first trial of `crowds` on `bfb49ff` ended early, because [`submit` raised a timeout itself](bugs/submit_raises_a_timeout.md). The senders now record such an error as the batch's answer.
 
 ## What reading found
 

@@ -23,7 +23,7 @@ and builds the same extremes from those. From there on it is a match by errors, 
 A thousand rows against 100,000, with radii of 1.5" to 6", take 0.05 s, which is what a constant radius takes. Trying every pair of the same tables took 17 s in the same build, whose SQL was not optimised.
 Our first version missed the form that astronomers write most, `separation / error < 3`. Dividing by a negative error lets every pair pass, so such a row's radius is infinite.
 
-One corner differs from trying every pair. If a sum of both sides under a root is negative, as with a variance of −999, the root is NaN, and SQL would pair that row with every row on the sky. Here it was paired only within the bound, until [that was fixed](bug-negative_variance_loses_far_pairs.md).
+One corner differs from trying every pair. If a sum of both sides under a root is negative, as with a variance of −999, the root is NaN, and SQL would pair that row with every row on the sky. Here it was paired only within the bound, until [that was fixed](bugs/negative_variance_loses_far_pairs.md).
 
 ## What it costs
 

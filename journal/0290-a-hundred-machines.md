@@ -59,7 +59,7 @@ Thirty more gateways shared cores with nodes. Then no role was full on average, 
 
 ### The saved join took 61 s
 
-The release takes 10. The nodes were nearly idle, and one gateway sent 50 MB a second throughout, which is about a third of the table's copies. A gateway only does that [when nodes cannot reach each other](bug-saves_fail_when_nodes_cannot_reach_each_other.md).
+The release takes 10. The nodes were nearly idle, and one gateway sent 50 MB a second throughout, which is about a third of the table's copies. A gateway only does that [when nodes cannot reach each other](bugs/saves_fail_when_nodes_cannot_reach_each_other.md).
 
 The join came 17 s after the partition had healed. A node that remembers another as silent gives it 200 ms to answer a ping, which then needs a new connection, just as the join fills every core. That is the likely cause of the first failed fetches; the logs do not record them.
 The fault is in what followed: one failed fetch sent both nodes' pieces through the gateway for the rest of the save. Now they are tried again after half a second, and four times later after each further failure.

@@ -1,11 +1,11 @@
 # What earlier builds did on 10 to 400 machines
 
-These figures stood in [the manual](../docs/performance.md) until the rebuilt engine had been measured on many machines.
+These figures stood in [the manual](../docs/concepts/performance.md) until the rebuilt engine had been measured on many machines.
 
 ## On 100 machines
 
 These are of commit `9d90355`, on 100 machines of one core and 4 GiB in 10 racks, with a sky of 2.7 billion rows.
-[The benchmark's night](../docs/benchmark.md) was played in 36 s, by senders of 4 cores, whose links were a large part of the slowest waits.
+[The benchmark's night](../docs/concepts/benchmark.md) was played in 36 s, by senders of 4 cores, whose links were a large part of the slowest waits.
 No later build has been measured on many machines.
 
 | | target | measured | |
@@ -28,7 +28,7 @@ On 400 one-core machines that hold 2.7 billion rows, a night of 1,000 visits and
 a thousand times faster than real. **99% of the visits are stored and matched within 191 ms,** while astronomers query.
 If a rack dies or falls silent at the peak, that is 550 ms, and none fails.
 
-[The benchmark](../docs/benchmark.md) says what is sent, how it is timed and how it is checked. Every night here was checked in full
+[The benchmark](../docs/concepts/benchmark.md) says what is sent, how it is timed and how it is checked. Every night here was checked in full
 against a second matcher, and nothing was wrong, except where it says that one was not checked.
 
 ## The targets

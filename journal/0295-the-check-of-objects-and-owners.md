@@ -1,6 +1,6 @@
 # An independent check of objects, owners, motion and the nodes' flush
 
-Someone who wrote none of this work added its promises to [the list](../docs/promises.md), from the documents, and then recorded what clients sent and got while processes failed.
+Someone who wrote none of this work added its promises to [the list](../tests/promises.md), from the documents, and then recorded what clients sent and got while processes failed.
 **No row was lost. The nights found one wrong answer, which is fixed in `74587b0d`. Every night that was then played on that commit held, but there was time for only a few.**
 The later change to folding the ledger's log, `24d6a6a3`, was in no night. One silently short receipt, which a reviewer found, is still open and breaks P169.
 
@@ -36,7 +36,7 @@ A reviewer found four more faults by reading, which no night would have met. The
 | A self-match at the left row's epoch lost pairs that are near only one way round | fixed |
 | A prior's density was wrong for a HATS catalog in a region | fixed |
 | A saved result was not moved by `at_epoch` | refused, with a remedy |
-| `epoch=` names a column that the catalog's first batch had but did not declare. The batch is accepted, but its receipt moves nothing | **open:** 0 pairs for 1. [The documents were then changed](bug-late_epoch_moves_nothing.md) to say so, but P169 keeps its wording, because no promise is softened |
+| `epoch=` names a column that the catalog's first batch had but did not declare. The batch is accepted, but its receipt moves nothing | **open:** 0 pairs for 1. [The documents were then changed](bugs/late_epoch_moves_nothing.md) to say so, but P169 keeps its wording, because no promise is softened |
 
 ## Results
 

@@ -1,7 +1,7 @@
 # The last check of every promise, on `bbd2c46b`
 
-Someone who wrote none of the code recorded what clients sent and got while processes failed, with new seeds, and checked the records against [the promises](../docs/promises.md).
-**No row was lost. Eight of the nine nights on `bbd2c46b` held, and one failed on a single answer.** That answer shows [a bug that is still open](bug-objects_come_a_version_early.md).
+Someone who wrote none of the code recorded what clients sent and got while processes failed, with new seeds, and checked the records against [the promises](../tests/promises.md).
+**No row was lost. Eight of the nine nights on `bbd2c46b` held, and one failed on a single answer.** That answer shows [a bug that is still open](bugs/objects_come_a_version_early.md).
 [The reading of the last changes](0381-the-last-changes-and-their-tests.md) has the trials of the late epoch and of teams.
 
 ## Results

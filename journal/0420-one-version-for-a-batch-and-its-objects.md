@@ -1,6 +1,6 @@
 # One version for a batch and its objects
 
-A batch that founded objects made two versions, and [the first had the objects without their detections](bug-objects_come_a_version_early.md).
+A batch that founded objects made two versions, and [the first had the objects without their detections](bugs/objects_come_a_version_early.md).
 
 ## What stood in the way
 

@@ -33,7 +33,7 @@ To let the test accept either measure would make it less strict about the 4 GiB,
 | `test_the_ledger_is_whole...` | `cluster status` asks during an election | It was healthy 6 times of 6, straight after three members had been paused for 4 s |
 | | A starved member misses the roll call | It was healthy 65 times of 65, with one member at a low priority beside 14 busy loops |
 | `test_hats`'s fixture hung | Dask's threads deadlock, for it runs none of our code | Eight runs ended, with threads switching every 10 microseconds |
-| An example of `docs/night.md` | It prints version numbers, which were out of date until `4b472544` | It passed once, at a load of over 200 |
+| An example of `docs/guides/night.md` | It prints version numbers, which were out of date until `4b472544` | It passed once, at a load of over 200 |
 
 The branch `unproven-cures` counts a node that is passed over as a failover, and lets `cluster status` repeat a roll call. Neither is in use, since no test fails without it.
 

@@ -38,7 +38,7 @@ The second step made one change for each of the first three statements.
 - **The join.** At first, a left side that fitted kept its one table, and all threads looked rows up in it. That needs no disk, but building the table left five cores idle for a second, and look-ups took 28% of the processor time.
   Rounds of buckets replaced it. It is kept on the branch `design/shared-join-table`.
 - **The count.** A third of the time went to the nodes' dropping repeats from each piece, which had none. A stage without aggregates now stops trying if 99% of its first 16,384 rows differ.
-  The price, not measured, is more rows on the network if a piece repeats itself only after that. Stages with aggregates [cannot do this yet](bug-grouped_percentile_panics.md).
+  The price, not measured, is more rows on the network if a piece repeats itself only after that. Stages with aggregates [cannot do this yet](bugs/grouped_percentile_panics.md).
 - **The sort.** We expected the sorting itself to lead the profile. It took 11%, and finding each row's bucket took 23%, because the compiler made a branch of the binary search. Each step of the search is now taken for 512 rows at once.
 
 In three more runs, in turns with DuckDB, the waits were 1.1 to 1.3, 1.4 to 1.5, 1.1 to 1.3 and 1.6 to 1.8 times DuckDB's.

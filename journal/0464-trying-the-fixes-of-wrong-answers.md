@@ -5,7 +5,7 @@ Most of those fixes end with an independent check. Four did not, or had a part l
 ## A header that starts with `#`
 
 Twelve tables of three rows were written in 128 ways each, with other marks, separators, line ends and comments. **In 256 of the 1,536 files the first row was lost.**
-It had a limit such as `<0.1`, or a word such as `sat`, in a column of numbers. [The fix](bug-commented_header_looks_like_a_comment.md) took any word above numbers for proof of a header.
+It had a limit such as `<0.1`, or a word such as `sat`, in a column of numbers. [The fix](bugs/commented_header_looks_like_a_comment.md) took any word above numbers for proof of a header.
 
 | option | verdict |
 |---|---|
@@ -20,6 +20,6 @@ One more table was saved in 63 ways, as people and spreadsheets do. None gave a 
 
 ## The others held
 
-- **[A column takes its first unit](bug-column_without_a_unit_takes_any.md).** Nine series of units were sent in eight ways, to an embedded store and to a cluster: as tables, in four formats, in races, and with a retraction between. No column took two units.
+- **[A column takes its first unit](bugs/column_without_a_unit_takes_any.md).** Nine series of units were sent in eight ways, to an embedded store and to a cluster: as tables, in four formats, in races, and with a retraction between. No column took two units.
 - **[Receipts](0100-receipts-that-said-what-was-not-so.md), on a cluster.** Eight commands raced to load the same rows with no key, in four formats and orders, and the rows were stored once. Ten resends of a retracted batch each said so or failed, and stored nothing. A later catalog was `NotFound`. Each was tried with 5 rows and with 5,000.
-- **[The console's Download and count](bug-console_runs_another_match.md),** in Chromium. Download gave exactly the pairs of the match that was run, after an edit that was undone, the same radius in other units, a new batch and a retraction. Sixteen counts, read while some 650 versions were made, were each that of the version beside it.
+- **[The console's Download and count](bugs/console_runs_another_match.md),** in Chromium. Download gave exactly the pairs of the match that was run, after an edit that was undone, the same radius in other units, a new batch and a retraction. Sixteen counts, read while some 650 versions were made, were each that of the version beside it.

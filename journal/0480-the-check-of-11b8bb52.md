@@ -1,8 +1,8 @@
 # The check of every promise, on `5cef2920` and `11b8bb52`
 
-Someone who wrote none of the code read the changes to the ledger, the write path and the store since `3bea1808`. They recorded what clients sent and got while processes failed, and checked that against [the promises](../docs/promises.md).
+Someone who wrote none of the code read the changes to the ledger, the write path and the store since `3bea1808`. They recorded what clients sent and got while processes failed, and checked that against [the promises](../tests/promises.md).
 **No stored row was lost, and no night showed a wrong answer.** Of 45 nights, 44 held, and one broke down for a reason outside Skyweave.
-The trials found one bug, which was fixed afterwards: [a CSV can lose its first row](bug-first_row_taken_for_a_header.md).
+The trials found one bug, which was fixed afterwards: [a CSV can lose its first row](bugs/first_row_taken_for_a_header.md).
 
 ## The nights
 

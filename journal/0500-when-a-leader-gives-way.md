@@ -3,7 +3,7 @@
 ## The problem
 
 A leader kept its office for as long as it exchanged heartbeats. Testers stopped every write with one machine that was alive and useless:
-[a stuck disk](bug-stuck_disk_of_the_leader_stops_all_writes.md), [two cut links and a bad disk](bug-leader_that_cannot_commit_never_gives_way.md), or [a late link](bug-leader_behind_a_late_link_never_gives_way.md).
+[a stuck disk](bugs/stuck_disk_of_the_leader_stops_all_writes.md), [two cut links and a bad disk](bugs/leader_that_cannot_commit_never_gives_way.md), or [a late link](bugs/leader_behind_a_late_link_never_gives_way.md).
 The opposite mistake is as bad: [members that are all slow](0151-the-members-tests-under-load.md) must not lose their leader again and again.
 
 ## The options

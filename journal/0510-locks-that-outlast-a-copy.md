@@ -1,6 +1,6 @@
 # Locks that outlast a copy of the ledger's file
 
-**The problem.** [A program that copied its own store](bug-copying_the_folder_while_ingesting_ruins_the_ledger.md) lost SQLite's locks in the middle of a commit.
+**The problem.** [A program that copied its own store](bugs/copying_the_folder_while_ingesting_ruins_the_ledger.md) lost SQLite's locks in the middle of a commit.
 
 **The options.** Only the last was built. The others were ruled out by reading SQLite's source and our tests.
 

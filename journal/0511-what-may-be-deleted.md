@@ -1,7 +1,7 @@
 # What a store and a back-up may delete
 
-**The problem.** Three losses had one cause: something was deleted because nothing was known against it. [A listing had failed](bug-older_copy_deletes_batches_if_a_listing_fails.md),
-[a replacement had not been read](bug-originals_are_deleted_though_their_merge_is_damaged.md), or [the ledger was a copy's](bug-reading_a_linked_copy_ruins_the_store.md).
+**The problem.** Three losses had one cause: something was deleted because nothing was known against it. [A listing had failed](bugs/older_copy_deletes_batches_if_a_listing_fails.md),
+[a replacement had not been read](bugs/originals_are_deleted_though_their_merge_is_damaged.md), or [the ledger was a copy's](bugs/reading_a_linked_copy_ruins_the_store.md).
 
 **The rule.** Rows go only on proof that they are not needed, or that a sound replacement exists. These are the calls in `store`, `cluster`, `backup` and the embedded log that remove, empty or replace something.
 They were found by searching the source.
@@ -33,8 +33,8 @@ These are the calls in `consensus` and `launcher`, which have the files of the l
 | The contents of a file that is made again | `Spares::take` | Its number is above that of every file with a record, all of which were read at the start |
 | The end of a closed file | `shorten` | The next file is synced, and says where this one ends |
 | The label, and `probe` | `relabel`, `probe` | The new label is synced first. The probe holds no data |
-| etcd's folders | `ledger_member/etcd_files/mod.rs` | There is none, so [they are now only moved](bug-move_trusts_damage_that_two_members_share.md) |
-| The folders of a local cluster | `discard` in `local_cluster/mod.rs` | `up` made them, it never saw them ready, and [no node has a pack](bug-cluster_up_discards_a_cluster_with_rows.md) |
+| etcd's folders | `ledger_member/etcd_files/mod.rs` | There is none, so [they are now only moved](bugs/move_trusts_damage_that_two_members_share.md) |
+| The folders of a local cluster | `discard` in `local_cluster/mod.rs` | `up` made them, it never saw them ready, and [no node has a pack](bugs/cluster_up_discards_a_cluster_with_rows.md) |
 
 **A lead that is left.** SQLite finds a journal by its path. If two stores' folders are swapped while one process waits for its ledger's lock and the other is in the middle of a commit, the first might undo that commit into its own file. We did not try to bring that about.
 

@@ -26,5 +26,5 @@ We first looked a change up only after a refusal. The test showed that a share w
 ## What is left
 `outdated` and `overtaken` are still marks at the start of a message. For a batch, `outdated` still clears a doubt without an entry, because the drop or the new catalog behind it has already voided every attempt.
 
-**Independent check.** A tester who did not write these changes found six faults in them, which are mended: [a conflict that could not be settled](bug-unsettled_conflict_still_lands.md), [an idle sender left in doubt](bug-idle_senders_refusal_becomes_outcome_unknown.md),
-[a starved drop](bug-drop_starves_beside_loads_in_parts.md), [a group's share of a quota](bug-small_batches_pass_the_quota_manyfold.md), [advice to a follower](bug-follower_is_advised_to_skip_a_batch.md) and [a refused stream](bug-embedded_stream_fails_beside_a_first_epoch.md). Nobody has yet tried to break those mends.
+**Independent check.** A tester who did not write these changes found six faults in them, which are mended: [a conflict that could not be settled](bugs/unsettled_conflict_still_lands.md), [an idle sender left in doubt](bugs/idle_senders_refusal_becomes_outcome_unknown.md),
+[a starved drop](bugs/drop_starves_beside_loads_in_parts.md), [a group's share of a quota](bugs/small_batches_pass_the_quota_manyfold.md), [advice to a follower](bugs/follower_is_advised_to_skip_a_batch.md) and [a refused stream](bugs/embedded_stream_fails_beside_a_first_epoch.md). Nobody has yet tried to break those mends.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[A steward whose errands all failed](bug-steward_whose_errands_all_fail_never_gives_way.md) kept its office, because its greetings still arrived. But errands also fail because of nodes, and then no other steward would do better.
+[A steward whose errands all failed](bugs/steward_whose_errands_all_fail_never_gives_way.md) kept its office, because its greetings still arrived. But errands also fail because of nodes, and then no other steward would do better.
 A change of steward loses its unfinished work and its census. Each beat that is left out slows the clock by which garbage is collected.
 
 ## The options

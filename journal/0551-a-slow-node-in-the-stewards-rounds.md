@@ -2,7 +2,7 @@
 
 ## The problem
 
-[One slow disk](bug-one_slow_disk_stops_merging_until_ingest_is_refused.md) nearly stopped merging everywhere. A merge needs all three of its nodes, so the cells of a slow node fall behind even if no other node waits for it.
+[One slow disk](bugs/one_slow_disk_stops_merging_until_ingest_is_refused.md) nearly stopped merging everywhere. A merge needs all three of its nodes, so the cells of a slow node fall behind even if no other node waits for it.
 
 ## The options
 

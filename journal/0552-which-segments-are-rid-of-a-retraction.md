@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Retracted rows outlived their expiry](bug-expired_retraction_is_in_new_back_ups.md). To rewrite a segment for them is easy. But the ledger knows only a range of versions for each segment, and that is the same
+[Retracted rows outlived their expiry](bugs/expired_retraction_is_in_new_back_ups.md). To rewrite a segment for them is easy. But the ledger knows only a range of versions for each segment, and that is the same
 afterwards. So the steward would rewrite it again for ever.
 
 ## The options

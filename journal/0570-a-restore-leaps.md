@@ -2,7 +2,7 @@
 
 ## The problem
 
-A store goes on after its back-up. If it is then restored, it used to give the lost versions' numbers to new batches, so [a saved `since` or a published `at` silently meant other data](bug-follower_skips_batches_after_a_restore.md).
+A store goes on after its back-up. If it is then restored, it used to give the lost versions' numbers to new batches, so [a saved `since` or a published `at` silently meant other data](bugs/follower_skips_batches_after_a_restore.md).
 A stale number and a sound one were the same bytes. Either the number or the interface had to change.
 
 ## When to leap

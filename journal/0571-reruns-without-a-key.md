@@ -2,7 +2,7 @@
 
 ## The problem
 
-A file that had grown [was stored again whole](bug-grown_file_is_stored_twice.md). So was a grown folder, [if its sender may not read](bug-sender_that_cannot_read_loses_words.md), and [a table in memory](bug-table_in_memory_is_stored_twice.md).
+A file that had grown [was stored again whole](bugs/grown_file_is_stored_twice.md). So was a grown folder, [if its sender may not read](bugs/sender_that_cannot_read_loses_words.md), and [a table in memory](bugs/table_in_memory_is_stored_twice.md).
 
 ## The rule
 

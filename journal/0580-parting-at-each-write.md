@@ -1,6 +1,6 @@
 # A store parts from its snapshots at each write
 
-**The problem.** SQLite writes in place, so a hard link to the ledger gets every later entry. Parting when the store is opened had needed three further guards, and [still left two holes](bug-batch_spoils_a_hard_linked_snapshot.md).
+**The problem.** SQLite writes in place, so a hard link to the ledger gets every later entry. Parting when the store is opened had needed three further guards, and [still left two holes](bugs/batch_spoils_a_hard_linked_snapshot.md).
 
 | option | verdict |
 |---|---|

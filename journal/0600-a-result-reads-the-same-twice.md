@@ -1,7 +1,7 @@
 # A result reads the same twice
 
 **The problem.** The order in which the nodes answer decides which rows a bare `LIMIT` takes, how ties are broken, and the last bits of a sum. Each such answer is right. But a `Result` was computed
-for each reading, so the sample that someone plotted was not the one that they then wrote or saved. [The bug's entry](bug-result_differs_when_read_again.md) has the test.
+for each reading, so the sample that someone plotted was not the one that they then wrote or saved. [The bug's entry](bugs/result_differs_when_read_again.md) has the test.
 
 Only the last option was built.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A batch with `associate` commits only if nobody has founded an object nearby since it was matched. So beside a busy rival, a slow attempt succeeds only if the rival waits for it.
-With no bound on that wait, [a slow or dead gateway held up everyone](bug-slow_gateway_holds_up_everyones_objects.md). With a bound of a few seconds, [its own batch was never stored](bug-slow_gateways_visit_is_never_stored.md).
+With no bound on that wait, [a slow or dead gateway held up everyone](bugs/slow_gateway_holds_up_everyones_objects.md). With a bound of a few seconds, [its own batch was never stored](bugs/slow_gateways_visit_is_never_stored.md).
 
 ## The options
 

@@ -1,8 +1,8 @@
 # A damaged ledger is mended into a new file
 
 **The problem.** A store mended its ledger by writing a checkpoint into the damaged SQLite file. That was tested with flipped bits in values, and it works for those.
-When a whole page was lost, it either [failed and took the process's last sound pages with it](bug-failed_mending_stops_the_rescuing_back_up.md),
-or [passed and left the dead page in the way of every later checkpoint](bug-mended_ledger_never_folds_again.md).
+When a whole page was lost, it either [failed and took the process's last sound pages with it](bugs/failed_mending_stops_the_rescuing_back_up.md),
+or [passed and left the dead page in the way of every later checkpoint](bugs/mended_ledger_never_folds_again.md).
 
 **The options.** Only the last was built.
 

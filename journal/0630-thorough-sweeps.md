@@ -2,7 +2,7 @@
 
 ## The problem
 
-A pack is rewritten once an eighth of it is dead. So [a retracted row could stay on a disk for ever](bug-expired_retraction_stays_on_the_disk.md), in dead segments of several generations. The ledger knows nothing of those any more.
+A pack is rewritten once an eighth of it is dead. So [a retracted row could stay on a disk for ever](bugs/expired_retraction_stays_on_the_disk.md), in dead segments of several generations. The ledger knows nothing of those any more.
 
 ## The options
 

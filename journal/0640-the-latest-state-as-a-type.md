@@ -20,4 +20,4 @@ Nothing else can make a `Latest`. Clippy refuses `Catalogs::check_use` and `Cata
 | planning a direct visit | After a refusal, the client has the batch relayed |
 | a repeat, a verdict, a page of history, a save | The same call has just read the latest state, or had an entry applied |
 | a result's origin and digest | They never change, and a mismatch is judged again |
-| the overview, a receipt's tables, the room for records | [These were wrong](bug-three_more_decisions_on_a_stale_state.md) |
+| the overview, a receipt's tables, the room for records | [These were wrong](bugs/three_more_decisions_on_a_stale_state.md) |

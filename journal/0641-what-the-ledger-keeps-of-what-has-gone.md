@@ -1,7 +1,7 @@
 # What the ledger keeps of what has gone
 
 ## The problem
-[Retractions, dropped names and the keys of retracted loads](bug-retractions_grow_for_ever.md) grew without a limit in every gateway.
+[Retractions, dropped names and the keys of retracted loads](bugs/retractions_grow_for_ever.md) grew without a limit in every gateway.
 
 ## Retractions
 An expired retraction is still needed. A batch that is sent again is told when it was retracted, `batches` lists it, a group's id counts its rows, and a query must hide those rows until every segment has been rid of them.

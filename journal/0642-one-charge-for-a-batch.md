@@ -1,7 +1,7 @@
 # One charge for a batch
 
 ## The problem
-[Three bugs](bug-margins_of_small_batches_pass_the_quota.md) came from weighing a batch in one way when it came, in another while it was stored, and in a third when it was retracted.
+[Three bugs](bugs/margins_of_small_batches_pass_the_quota.md) came from weighing a batch in one way when it came, in another while it was stored, and in a third when it was retracted.
 
 ## The options
 | option | why not |

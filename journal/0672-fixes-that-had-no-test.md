@@ -29,5 +29,5 @@ These had no such trial:
 
 - **The queue for objects** is now reached by 21 of 60 seeds, in which entries that found objects are up to 0.9 s late. All kept every promise. The queue's own effect is tested in `mishaps/objects.rs`.
 - **Going on from two disks** has a test of its plan, one with real processes, and since `3a47209b` a simulated one. No seed reaches it, nor a broken pledge.
-- **A padded message in a statement** got its test from [that bug's independent check](bug-small_batches_keep_their_messages.md).
+- **A padded message in a statement** got its test from [that bug's independent check](bugs/small_batches_keep_their_messages.md).
 - **The metrics** (P126). `tests/cluster/test_metrics.py` checks that each one in the manual is in the code, and the values of six that small batches move. Many values are still unchecked.

@@ -10,7 +10,7 @@ Load alone made few fail. What found causes was to stall their disks on purpose.
 | `damage::`, and the two members' tests that failed in an append | 53 runs of all nine passed | **Reproduced.** See below | Nothing: they still fail on such a machine |
 | `test_the_ledger_is_whole...` | 132 passed | **Likely.** A member whose sync hangs through the roll call's two seconds is rightly called absent, and five of five such trials said so | Nothing, for that answer is true |
 | `test_hats`'s fixture | 29 passed | Not found | A test that has run for 15 minutes now prints the stack of each thread |
-| the examples of `docs/night.md` | 31 passed, and 5 more with syncs that stalled for 6 s | Not reproduced. The stale version numbers that 0421 names would explain it | Nothing |
+| the examples of `docs/guides/night.md` | 31 passed, and 5 more with syncs that stalled for 6 s | Not reproduced. The stale version numbers that 0421 names would explain it | Nothing |
 | `debt::lost_copies_are_made_again_while_a_merge_is_stuck` | about one in a hundred failed | **Likely.** It deletes five copies and asks `health` at the same simulated instant as a round of repair may run, which can mend them first | The test was wrong. The disk now takes nothing until the loss has been counted, and the counts and limits are the same. It passed 300 runs under load |
 
 ## Filling the gateway

@@ -33,7 +33,7 @@ A reader who wrote none of them read the changes, and ran nothing. **Four are we
 
 ## What became of the four
 
-The last three were restored as the reader advised. [The bug's own entry](bug-shared_store_frees_nothing.md) tells of the first.
+The last three were restored as the reader advised. [The bug's own entry](bugs/shared_store_frees_nothing.md) tells of the first.
 It now has 5727d02d's form beside it, `a_store_that_stays_open_is_under_80_files_again_after_each_long_query`, with the same 750 batches and the same limits at the same points.
 The one difference is that the other user has an unread query, since an idle user no longer keeps files.
 The count of files is a sawtooth about 28 high, which rises by one at each flush until those files are merged. So the peak passes 80 after some 400 batches, which 5727d02d's test never looked at.

@@ -3,10 +3,10 @@
 ## The search
 
 Three independent testers had an hour each on `63fd3307`, for the core, the clients and the operator's tools. They showed 43 bugs, of which five were regressions of earlier fixes.
-Five could lose data: [a node replaced under its host name](bug-join_by_host_name_greets_the_old_machine.md), and four holes in the mending of an embedded ledger.
+Five could lose data: [a node replaced under its host name](bugs/join_by_host_name_greets_the_old_machine.md), and four holes in the mending of an embedded ledger.
 
 One of them recorded 16 nights, with seeds 990301 to 990316, about 1,100 faults and 170,000 acknowledged ingests, and checked that record with a checker of their own. It caught 56 of 57 planted lies, and missed a `p_match` with a measured density.
-No row was lost and no answer was wrong. Three of 19,226 patient calls timed out, which fits [two](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md) [stalls](bug-calls_wait_on_a_dead_connection.md) that they then showed.
+No row was lost and no answer was wrong. Three of 19,226 patient calls timed out, which fits [two](bugs/one_refusal_leaves_a_batch_at_a_useless_gateway.md) [stalls](bugs/calls_wait_on_a_dead_connection.md) that they then showed.
 Partitions' tokens, 30,000 calls that raced grants, and 17,000 batches with objects also held. About 9,000 large statements agreed with DuckDB.
 
 ## Trying the fixes
@@ -32,15 +32,15 @@ Further testers then read the first fixes and tried to break them, for under hal
 | declared times | 1,600 statements against plain text | One hole and one regression |
 | priors and thin covariances | small fields, and axes in a ratio of 10⁹ | Retracted rows hid a tiny field |
 | verifying groups | chains of borderline pairs | One regression |
-| packed retractions, charges and forgotten names | three stores and three clusters of the release, upgraded and backed up, and 33,000 drops | Held, but [a restore can put a space over its quota](bug-restore_puts_a_space_over_its_quota.md) |
-| sorted unions | 740 against DuckDB | No wrong answer, and [one refusal](bug-union_of_medians_is_refused.md) is left |
+| packed retractions, charges and forgotten names | three stores and three clusters of the release, upgraded and backed up, and 33,000 drops | Held, but [a restore can put a space over its quota](bugs/restore_puts_a_space_over_its_quota.md) |
+| sorted unions | 740 against DuckDB | No wrong answer, and [one refusal](bugs/union_of_medians_is_refused.md) is left |
 | host names and racks | all five nodes replaced under a live sender | Senders did not follow the name |
 | 61 earlier fixes that nobody had tried | a neighbouring case of each | 46 held, and 15 had a hole that the release has too |
 
 ## Leads that have been followed
 
-- A pack whose rewriting failed was noted as rid of its expired rows. That [was real, and is fixed](bug-failed_rewrite_is_noted_as_purged.md).
-- Deleting `lock.users` during a query let a writer collect that query's files. That [was real too, and is fixed](bug-deleted_lease_file_fails_a_query.md).
+- A pack whose rewriting failed was noted as rid of its expired rows. That [was real, and is fixed](bugs/failed_rewrite_is_noted_as_purged.md).
+- Deleting `lock.users` during a query let a writer collect that query's files. That [was real too, and is fixed](bugs/deleted_lease_file_fails_a_query.md).
 - Two collectors could share a term only after that file had been deleted. We did not reproduce it, and the same entry says why it can no longer happen.
 
 ## Leads that nobody has followed

@@ -1,7 +1,7 @@
 # The last check of every promise, on `ea8c941e`
 
-A tester who wrote none of the fixes checked [the promises](../docs/promises.md) on the real programs, first on `4a5c075d` and then on `ea8c941e`.
-**No stored row was lost, and no answer was wrong.** The check found one bug in the first build: [a restore passed over a damaged back-up without a warning](bug-restore_passes_over_damage_in_silence.md). The second build gives the warning.
+A tester who wrote none of the fixes checked [the promises](../tests/promises.md) on the real programs, first on `4a5c075d` and then on `ea8c941e`.
+**No stored row was lost, and no answer was wrong.** The check found one bug in the first build: [a restore passed over a damaged back-up without a warning](bugs/restore_passes_over_damage_in_silence.md). The second build gives the warning.
 
 All disks were in memory. Other work kept the load average of the 32 cores at about 100 or more for much of the time.
 
@@ -71,4 +71,4 @@ Many cover only a part of their promise, and the list of promises says so where 
 - Nothing was measured for speed or size, so the targets from P335 on and the brief's figures were not checked. No cluster was large, and none ran on real machines.
 - [The audit of thirty machines](0686-the-audit-of-thirty-on-one-machine.md) was not played again on `ea8c941e`. Nor were the other nights of the audit, the simulation, an upgrade, or the replacement of a member of the ledger.
 - We did not try the limits on memory and fair shares, hostile senders, the console, buckets or installing.
-- The tests of the known issues were not run again. Each promise that one of them breaks is marked as broken, even where our own cases passed. One of them, [a dataset that SQL refuses](bug-dataset_with_two_epochs_is_refused_in_sql.md), breaks no numbered promise.
+- The tests of the known issues were not run again. Each promise that one of them breaks is marked as broken, even where our own cases passed. One of them, [a dataset that SQL refuses](bugs/dataset_with_two_epochs_is_refused_in_sql.md), breaks no numbered promise.

@@ -3,13 +3,13 @@
 ## The problem
 
 A sender of files without a key [looks for their rows](0571-reruns-without-a-key.md), and then sends them. It cannot see a batch that is still on its way.
-Two runs with the very same key were stored once, but [a grown folder](bug-overlapping_runs_store_a_folder_twice.md) or [a call with `replaces`](bug-one_file_at_once_with_and_without_replaces.md) has another key.
+Two runs with the very same key were stored once, but [a grown folder](bugs/overlapping_runs_store_a_folder_twice.md) or [a call with `replaces`](bugs/one_file_at_once_with_and_without_replaces.md) has another key.
 
 ## The rule
 
 Runs that overlap in time end as they would one after the other. The commit carries the version of its look, and the hashes of three rows of each file, or of each block of a large one.
 Those are the first, the last, and the one with the least hash. The ledger keeps them for the latest such batches, and voids a commit that shares one with a batch that came after its look.
-The sender then looks again, and either refuses the files or sends them again. So the look is still the only judge of what is a repeat, and a shared row costs only [more sendings](bug-files_with_one_common_row_starve_each_other.md).
+The sender then looks again, and either refuses the files or sends them again. So the look is still the only judge of what is a repeat, and a shared row costs only [more sendings](bugs/files_with_one_common_row_starve_each_other.md).
 
 The hashes leave out nulls and types, because a folder that has grown may have more columns or wider types.
 

@@ -1,6 +1,6 @@
 # A result that has been saved is read from its table
 
-**The problem.** A result [keeps its first reading](0650-a-large-result-reads-the-same-twice.md). The rows of a save that comes first never reach the client, so [a later reading differed](bug-result_differs_from_its_earlier_save.md).
+**The problem.** A result [keeps its first reading](0650-a-large-result-reads-the-same-twice.md). The rows of a save that comes first never reach the client, so [a later reading differed](bugs/result_differs_from_its_earlier_save.md).
 
 | option | verdict |
 |---|---|

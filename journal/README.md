@@ -3,1056 +3,9 @@
 Each numbered file here records one key decision: the problem and how we knew, the options with their numbers, the choice,
 and what we guessed wrong. They are numbered in the order in which they were written.
 
-Entries 0032 to 0054, and [the performance figures](../docs/performance.md), name commits such as `e035480` and `15276e8`.
+Entries 0032 to 0054, and [the performance figures](../docs/concepts/performance.md), name commits such as `e035480` and `15276e8`.
 Those commits are not in this repository. The work of that period arrived as one commit, `6eade04`, and its separate
 steps were lost. So the figures are of earlier states of that code, and the designs that lost there cannot be checked out.
 The exception is relaying every visit, which `--relay-visits` still does.
 
-## The bugs
-
-Each bug has a file, which says how it showed, what caused it, how it was fixed, which test shows it and what the fix cost. Many are named
-after the script that first showed them. A paragraph headed "Independent check" says what someone else did to try to break the fix.
-A fix that has no such paragraph has been checked only by its author and its test.
-
-### Open
-
-These are the [known issues](../docs/known-issues.md) that have a test, worst first. That page also links to the entries that admit a bug with no test.
-
-- [A server that is behind cannot mend its ledger](bug-server_that_is_behind_cannot_mend_its_ledger.md)
-- [A retry over a used DuckDB stream can lose rows](bug-retry_over_a_used_duckdb_stream_loses_rows.md)
-- [A restore gives a lost object's id to another star](bug-restore_gives_an_objects_id_to_another_star.md)
-- [A count can differ from a later reading of its result](bug-count_differs_from_a_later_reading.md)
-- [An old pack that had another's bytes was signed as sound](bug-old_pack_with_anothers_bytes_is_signed.md)
-- [A receipt says nothing of a table that was unshared as its batch was stored](bug-receipt_is_silent_on_an_unshared_table.md)
-- [A later dataset gives all its rows its first file's epoch](bug-later_dataset_lends_its_first_epoch.md)
-- [A gateway with a stale name undoes a node's replacement](bug-gateway_with_a_stale_name_undoes_a_replacement.md)
-- [Queries time out under a flood of visits](bug-queries_time_out_under_a_flood.md)
-- [Replacing many batches at once holds up all visits](bug-replacing_many_batches_holds_up_all_visits.md)
-- [A paused reader on a slow line keeps its place for too long](bug-paused_reader_on_a_slow_line_keeps_its_place.md)
-- [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [A dataset with two epochs is refused in SQL](bug-dataset_with_two_epochs_is_refused_in_sql.md)
-- [A DISTINCT with a star cannot be sorted by its count](bug-distinct_star_cannot_sort_by_a_count.md)
-
-### Fixed, and checked independently
-
-- [A copy of a store was let into the store's place for back-ups, and a restore then gave the other's rows](bug-a_copy_backs_up_beside_a_store_that_forgot.md)
-- [A copy of a store could back up to the store's place, if the store had forgotten the catalog in which they differed](bug-a_copy_backs_up_where_its_catalog_expired.md)
-- [A crowd of appends could bury a ledger that was only slow](bug-a_crowd_of_appends_buries_the_ledger.md)
-- [A test's first visit was relayed on a busy machine, where the test expects it to go directly](bug-a_first_visit_was_relayed_by_chance.md)
-- [A long list that a statement named many times took a gateway past 4 GiB](bug-a_list_is_copied_into_every_clause.md)
-- [A file with another pack's bytes passed every checksum](bug-a_pack_with_anothers_bytes_passes.md)
-- [A bulk load that was refused after a long upload was not tried again](bug-a_refused_load_gives_up_at_once.md)
-- [A place that had the back-up of a store's copy accepted the store's too, if the store had forgotten the catalog in which they differed](bug-a_store_backs_up_after_its_copy.md)
-- [A window in SQL went on for some seconds after its call had ended](bug-a_window_outlives_its_call.md)
-- [A query at an old version denied a key that had been acknowledged](bug-acknowledged_key_is_unknown_at_an_old_version.md)
-- [A node that took the address of a drained one was taken for dead](bug-address_of_a_drained_node_is_never_greeted.md)
-- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
-- [Two aggregates that differed only in their subqueries were refused](bug-aggregates_with_different_subqueries_refused.md)
-- [A ledger whose database had once passed its quota never served again](bug-alarm_for_space_is_permanent.md)
-- [An alert was matched at its neighbour](bug-alert_is_matched_at_its_neighbour.md)
-- [An ORDER BY was refused if an alias had the name of a table's column](bug-alias_in_order_by_refused.md)
-- [An ORDER BY took an alias for the aggregate that it was spelled like](bug-alias_is_taken_for_an_aggregate.md)
-- [pyarrow's table of an astropy file was a `Conflict` when it was sent again after the upgrade](bug-arrow_repeat_conflicts_after_the_upgrade.md)
-- [A pyarrow table lost the ids, units and masks that its Parquet file kept](bug-arrow_table_ignores_its_metadata.md)
-- [Arrow's own Flight client could not run a query](bug-arrows_own_flight_client_cannot_run_a_query.md)
-- [Associating in a crowd never ended](bug-associate_in_a_crowd_never_ends.md)
-- [Batches with `associate` filled every gateway with columns](bug-associate_passes_the_limit_on_columns.md)
-- [A batch with `associate` passed its quota](bug-associate_passes_the_quota.md)
-- [`associate` refuses a batch that is within its limits](bug-associate_refuses_a_batch_within_its_limits.md)
-- [The manual's advice gave rounded ids in astropy](bug-astropy_misreads_written_parquet.md)
-- [astropy took a TAP answer that had failed for the whole table](bug-astropy_reads_a_failed_tap_answer_as_whole.md)
-- [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
-- [An astropy table differed from its file](bug-astropy_table_differs_from_its_file.md)
-- [An astropy table that declared FK4 was taken for ICRS](bug-astropy_table_in_fk4_taken_for_icrs.md)
-- [A TAP query with an upload from astroquery never returned](bug-astroquery_tap_upload_hangs.md)
-- [The Back button undid a sign-out from the console](bug-back_button_undoes_a_sign_out.md)
-- [Root's back-up of a user's store locked its owner out](bug-back_up_by_root_locks_the_owner_out.md)
-- [A cluster's back-up failed if a table was dropped while it ran](bug-back_up_fails_beside_a_drop.md)
-- [A back-up was written under another S3 prefix than the one that was named](bug-back_up_goes_to_another_s3_prefix.md)
-- [A back-up could be read by every user of its machine](bug-back_up_opens_private_tables_to_local_users.md)
-- [A back-up after `expire` destroyed the one before it](bug-back_up_overwrites_the_last.md)
-- [`mag - right.mag` was always zero](bug-bare_name_beside_right_dot_name_means_the_right_side.md)
-- [A batch was refused for a dropped catalog's types](bug-batch_judged_by_a_dropped_catalog.md)
-- [A batch that an exit handler submitted was dropped](bug-batch_submitted_at_exit_is_dropped.md)
-- [A batch of 2 MB took a gateway past 4 GiB](bug-batch_without_a_nested_field_fills_a_gateway.md)
-- [A gateway whose log nobody read hung every query, while `health` passed](bug-blocked_log_hangs_queries.md)
-- [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
-- [The budget of memory overlooked a container's limit, and back-ups that began together](bug-budget_overlooks_containers_and_back_ups.md)
-- [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
-- [Calls waited on a dead connection beside sound gateways](bug-calls_wait_on_a_dead_connection.md)
-- [A camera's visits wait behind one slow disk](bug-camera_stalls_behind_one_slow_disk.md)
-- [`2^35` was 33](bug-caret_between_integers_is_not_a_power.md)
-- [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
-- [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
-- [Some hundreds of wide, empty catalogs killed every gateway, and again at each restart](bug-catalogs_kill_gateways_for_good.md)
-- [Periods of different frequencies were mixed if they were categories](bug-categories_of_periods_are_mixed.md)
-- [A CDS table dropped what was outside its columns](bug-cds_drops_what_is_outside_its_columns.md)
-- [128 INTERSECTs of VALUES spun a core until the timeout](bug-chain_of_values_never_ends.md)
-- [After the `margin` setting was changed, each row of a catalog was copied into dozens of cells](bug-changed_margin_multiplies_rows.md)
-- [A child that was forked during its parent's first ingest hung](bug-child_forked_in_the_first_ingest_hangs.md)
-- [A child that was forked during the first `skyweave.match` hung](bug-child_forked_in_the_first_match_hangs.md)
-- [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
-- [`cluster up` on a copy of a folder handed out the original](bug-cluster_up_on_a_copy_gives_the_original.md)
-- [A member that was cloned from its neighbour stopped the ledger's cold start for ever](bug-cold_start_believes_another_members_disk.md)
-- [A cold start never ended while the first name server was down](bug-cold_start_never_ends_with_a_dead_name_server.md)
-- [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
-- [A column of nulls refused long ids](bug-column_of_nulls_refuses_long_ids.md)
-- [`skyweave ingest --key` said that a batch was not stored, without having looked for its key](bug-command_calls_a_used_key_unavailable.md)
-- [`skyweave ingest` wrote no table after one that failed](bug-command_drops_tables_after_a_failed_one.md)
-- [`skyweave ingest --objects` needed the right to read](bug-command_needs_read_right_for_objects.md)
-- [A command that waited for a pipe ignored its timeout](bug-command_waits_for_a_pipe_past_its_timeout.md)
-- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
-- [A CSV whose header started with `#` lost its first row](bug-commented_header_loses_a_row.md)
-- [Radians in a comment were ignored](bug-commented_radians_are_ignored.md)
-- [A comment's units slid onto the declination](bug-commented_units_slide_onto_the_declination.md)
-- [A column of text such as 20210101 could not be compared with a date](bug-compact_dates_in_text_refused.md)
-- [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
-- [The compiling of a very long condition went on for some seconds after its call had ended](bug-compiling_outlives_its_call.md)
-- [A cone search beside a change of columns cut new values to the old type](bug-cone_search_beside_evolve_cuts_values.md)
-- [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
-- [The console showed no saved table, and had three small flaws](bug-console_lacks_saved_tables.md)
-- [The console's list of visits did not follow shares](bug-console_lists_unshared_visits.md)
-- [The console read a southern declination as a northern one](bug-console_reads_south_as_north.md)
-- [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
-- [The console showed one user's private table to the next](bug-console_shows_the_last_users_tables.md)
-- [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
-- [Two copies of a store that had parted under commit 5aa71dc were not told apart](bug-copies_of_an_old_store_look_alike.md)
-- [Several gateways together could bury a slow ledger in copies of their requests](bug-copies_of_requests_bury_a_slow_ledger.md)
-- [Copying a store's folder from the program that wrote to it ruined the ledger](bug-copying_the_folder_while_ingesting_ruins_the_ledger.md)
-- [One reader's costly condition kept a node's core from everybody else for minutes](bug-costly_condition_blocks_other_users.md)
-- [`count(DISTINCT)` beside `count(*)` was refused for memory](bug-count_distinct_beside_a_count_is_refused.md)
-- [A statement was told that it was too large when other queries held the memory](bug-crowded_statement_is_refused_for_good.md)
-- [Ids in a CSV became floats](bug-csv_ids_become_floats.md)
-- [A CSV whose lines end in CR alone was taken for a table of no rows](bug-csv_with_cr_has_no_rows.md)
-- [A CSV was refused if a column of floats happened to be whole or empty](bug-csv_with_whole_or_empty_column_refused.md)
-- [Ctrl-C in an ingest without a key threw away the key that had been made](bug-ctrl_c_hides_the_key.md)
-- [A gateway that was cut off from the nodes gave a partial answer, though the others could give it all](bug-cut_off_gateway_marks_sky_missing.md)
-- [Cutting a large table read as much of it back from the disk as there were cores](bug-cutting_reads_back_every_run_at_once.md)
-- [A damaged Avro file was read for ever](bug-damaged_avro_spins_for_ever.md)
-- [A pyarrow dataset hides a later file's frame](bug-dataset_hides_a_later_files_frame.md)
-- [A pyarrow dataset lost its files' units, masks and scales of time](bug-dataset_loses_its_notes.md)
-- [Beside a date, text lost its time of day, and a number counted days since 1970](bug-date_against_text_or_a_number.md)
-- [In a CASE or a UNION with a date, text lost its time of day, and a number became a day of 1970](bug-date_and_text_in_one_column.md)
-- [A day could not be added to times that meet a change of clocks](bug-day_added_to_chilean_time_is_refused.md)
-- [A constant that was cast to DECIMAL gained or lost digits](bug-decimal_constant_passes_through_a_double.md)
-- [Where a decimal met a float, the float was forced into a decimal of 15 places](bug-decimals_against_doubles.md)
-- [Times that are declared in text lost their nanoseconds in SQL](bug-declared_times_lose_their_nanoseconds.md)
-- [The default of lag or lead was changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
-- [Deleting `lock.users` let a writer collect a query's files](bug-deleted_lease_file_fails_a_query.md)
-- [Positions described as of 1950 were taken for ICRS](bug-described_1950_is_taken_for_icrs.md)
-- [astropy's file was refused if a description ended in a dash](bug-description_ending_in_a_dash.md)
-- [A column that was a dict was stored by its keys](bug-dict_of_dicts_stores_the_keys.md)
-- [The direct route stored a row without an epoch](bug-direct_visit_with_a_null_epoch_is_stored.md)
-- [A disk that failed every sync passed for healthy between visits](bug-disk_that_fails_every_sync_passes_health.md)
-- [Some DISTINCT aggregates failed beside others](bug-distinct_aggregates_fail_in_company.md)
-- [The pattern `survey/**` left out the files that lay directly in `survey`](bug-double_star_pattern_drops_files.md)
-- [A drop was acknowledged, though the catalog was still there](bug-drop_beside_a_new_catalog_drops_nothing.md)
-- [An ECSV with a null inner array could not be read back](bug-ecsv_null_inner_array.md)
-- [Text from an ECSV file was stored with the quotes of its JSON](bug-ecsv_of_object_strings_keeps_json_quotes.md)
-- [One flipped bit in a checkpoint's position hid batches from an embedded store, which then deleted them](bug-embedded_checkpoint_position_is_unchecked.md)
-- [`skyweave health` called every embedded store unhealthy, and saw no damage in one](bug-embedded_health_says_nothing.md)
-- [An embedded store acknowledged a commit that a loss of power could still undo](bug-embedded_receipt_for_an_unsynced_commit.md)
-- [Opening an embedded store with the wrong ledger deleted all its rows](bug-embedded_store_deletes_a_strangers_segments.md)
-- [An emptied alert was left out of its folder](bug-emptied_alert_is_skipped_in_a_folder.md)
-- [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
-- [A column of empty lists was refused if its items were an empty slice of text](bug-empty_lists_over_a_slice_refused.md)
-- [A query that listed millions of empty names took three times the memory that it was charged](bug-empty_names_fill_a_gateway.md)
-- [The empty rows of a spreadsheet were refused](bug-empty_rows_of_a_spreadsheet_are_refused.md)
-- [A stream with an empty slice of text in it was refused](bug-empty_slice_of_text_refused.md)
-- [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
-- [A program could crash as it ended, just after its ingest of a dataset had been refused](bug-exit_after_a_refused_dataset_crashes.md)
-- [Retracted rows outlived their expiry](bug-expired_retraction_is_in_new_back_ups.md)
-- [EXTRACT(DAY ...) of a difference of times was 0 once it had become an interval](bug-extract_from_a_shifted_difference.md)
-- [A pack that could not be rewritten kept its expired rows for good](bug-failed_rewrite_is_noted_as_purged.md)
-- [A field of a null struct was read as 0](bug-field_of_a_null_struct.md)
-- [A file that was overwritten while it was read gave a mix of old and new rows](bug-file_overwritten_while_read_is_mixed.md)
-- [A pyarrow dataset with a filter was refused](bug-filtered_dataset_refused.md)
-- [A filtered match with no radius froze a gateway](bug-filtered_nearest_with_no_radius_freezes_a_gateway.md)
-- [A first row of words became the header](bug-first_row_of_words_becomes_the_header.md)
-- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
-- [Only the first table of a FITS file was read](bug-fits_further_tables_dropped.md)
-- [A null id in FITS was a number to astropy](bug-fits_null_id_is_a_number_to_astropy.md)
-- [A null in a FITS array of unsigned integers is a number to astropy](bug-fits_null_in_unsigned_array_is_a_number.md)
-- [astropy misread or refused some FITS files that we wrote](bug-fits_output_misread_by_astropy.md)
-- [A table of FITS-plus lost its frame when an image was put before it](bug-fits_plus_frame_goes_by_number.md)
-- [A FITS file of STILTS or TOPCAT in FK4 was taken for ICRS](bug-fits_plus_loses_its_frame.md)
-- [The records of `fits.getdata` lost their nulls and units](bug-fits_record_array_loses_nulls_and_units.md)
-- [A coordinate in FK5 with a distance of 0 was stored at (0, 0)](bug-fk5_coordinate_of_zero_distance_moves.md)
-- [A `SkyCoord` in FK5 lay 25 mas from its own file](bug-fk5_file_is_not_converted.md)
-- [One reader's unfinished messages of Flight SQL could fill a gateway](bug-flight_sql_messages_uncharged.md)
-- [A Flight SQL parameter with a time zone lost its time of day beside a date](bug-flight_time_with_a_zone_becomes_text.md)
-- [A damaged member of the ledger acknowledged batches that the other four had refused](bug-flipped_bit_at_cold_start_loses_later_batches.md)
-- [One damaged entry on one member of the ledger stopped every gateway that started later](bug-flipped_entry_stops_every_gateway.md)
-- [One float in an IN or a BETWEEN rounded long ids for all of its comparisons](bug-float_in_a_list_rounds_long_ids.md)
-- [A flood of small visits made segments faster than they were merged, until queries timed out and lost copies did not come back](bug-flood_stops_queries_and_healing.md)
-- [The floor of a coalesce of decimals, in the list of an IN, was refused as having broken the engine](bug-floor_in_a_list_breaks_the_engine.md)
-- [A store that an older copy of itself was copied over forgot its later batches, and deleted their rows](bug-folder_copied_over_a_store_loses_batches.md)
-- [A folder hid a later file's frame](bug-folder_hides_a_later_files_frame.md)
-- [One file's unit was applied to the positions of files that had none](bug-folder_lends_a_unit_to_other_files.md)
-- [Every file of a folder got the first one's epoch](bug-folder_takes_the_first_files_epoch.md)
-- [A member's folder without its log files passed for a sound disk](bug-folder_without_its_log_files_passes_for_sound.md)
-- [A follower missed batches once a saved result had the name](bug-follower_skips_batches_after_a_rename.md)
-- [A consumer that resumed after a restore missed batches](bug-follower_skips_batches_after_a_restore.md)
-- [A forked child was told that a stored batch was not stored](bug-forked_child_calls_a_used_key_unavailable.md)
-- [A forked child's first SQL statement could hang for ever](bug-forked_child_hangs_in_sql.md)
-- [A child that was forked while a thread used an embedded store hung, and could lock everyone else out](bug-forked_child_inherits_ledger_lock.md)
-- [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)
-- [The Gaia archive's ECSV was refused if its query had two lines](bug-gaia_archive_ecsv_refused.md)
-- [Gaia's errors in a CSV were taken for arcseconds](bug-gaia_csv_errors_are_taken_for_arcseconds.md)
-- [A gateway on a slow link never caught up](bug-gateway_on_a_slow_link_never_catches_up.md)
-- [A gateway that outlived its ledger acknowledged rows that no cluster had](bug-gateway_outlives_its_ledger.md)
-- [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
-- [A new private table had a dropped one's grants](bug-grants_outlive_a_drop_beside_a_load.md)
-- [A stranger who began a thousand handshakes at once held up the ledger](bug-greetings_hold_up_the_ledger.md)
-- [A GROUP BY ALL was refused for the constant keys of another GROUP BY](bug-group_by_all_beside_constant_keys_is_refused.md)
-- [GROUP BY ALL took a computed constant for a key, so a count of no rows had no row](bug-group_by_all_takes_a_constant_for_a_key.md)
-- [With GROUP BY, corr of Julian dates was far off](bug-grouped_corr_loses_its_digits.md)
-- [percentile_cont over many small groups panicked](bug-grouped_percentile_panics.md)
-- [A filter failed on the rows that it left out](bug-guarded_filter_fails_on_rows_it_excludes.md)
-- [A guessed id repeated in a large table](bug-guessed_id_repeats_in_a_large_table.md)
-- [A steward that was cut off from most nodes stayed in office](bug-half_cut_steward_stops_healing.md)
-- [On loopback, a ledger whose upgrade was half done did not survive a restart](bug-half_done_upgrade_stops_the_ledger.md)
-- [Members of the ledger that were starting spent half their processor time on handshakes](bug-handshakes_starve_the_ledger.md)
-- [A catalog's own `Npix`, `Dir`, `Norder` or `_healpix_29` was lost in a HATS export](bug-hats_loses_own_columns.md)
-- [Naming only `ra` could take the declination of another pair](bug-hats_ra_alone_mixes_pairs.md)
-- [A batch's match with HATS in a region lost fast stars](bug-hats_region_drops_fast_stars_of_a_batchs_epoch.md)
-- [In a HAVING or a QUALIFY, an alias was taken for a column that a join shares](bug-having_takes_an_alias_for_a_shared_column.md)
-- [`health` passed while a member of the ledger was stuck on its disk](bug-health_misses_a_stuck_member.md)
-- [A disk that went away and came back counted as checked](bug-health_passes_a_disk_that_came_back_unread.md)
-- [`health` passed while two members of the ledger were dead](bug-healthy_with_two_members_dead.md)
-- [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
-- [The name `ra_hmsdms` turned hours into degrees](bug-hmsdms_name_turns_hours_into_degrees.md)
-- [`HR 8799` in a comment was taken for hours](bug-hr_star_in_a_comment_is_taken_for_hours.md)
-- [Idle forked workers kept a store from freeing anything](bug-idle_pool_keeps_expired_space.md)
-- [A look-up missed the rows whose ids had since become text](bug-ids_that_became_text_are_not_found.md)
-- [Machines that were made from one image had one disk id](bug-image_gives_nodes_one_disk_id.md)
-- [On loopback, whoever took a dead member's port could crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
-- [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
-- [An ingest with a long timeout gave up after three seconds](bug-ingest_gives_up_after_three_seconds.md)
-- [A sender who may not read could not send an astropy table with units](bug-ingest_token_denied_astropy_table.md)
-- [IPAC without types changed ids](bug-ipac_without_types_changes_ids.md)
-- [A node that was replaced under its host name was never used](bug-join_by_host_name_greets_the_old_machine.md)
-- [A join with many null keys was refused for memory](bug-join_with_many_null_keys_is_refused.md)
-- [A join on distance was refused as too much for a single row when one row had many partners](bug-join_with_many_partners_refused.md)
-- [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
-- [Joined tables under commented names were read as one](bug-joined_tables_under_commented_names.md)
-- [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
-- [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
-- [The manual's remedy for a lost key file left back-ups refused](bug-key_file_remedy_leaves_back_ups_refused.md)
-- [A CSV without a key was refused for a word, though its catalog had text there](bug-keyless_csv_with_a_word_no_longer_joins_its_text.md)
-- [Files without a key slipped past the look for their rows](bug-keyless_file_slips_past_its_sample.md)
-- [A file without a key waited for its user's queries](bug-keyless_visit_waits_for_queries.md)
-- [A huge default of lag cut its column's quotients to four places](bug-lag_default_makes_four_places.md)
-- [A default of -1.0 made lag round unsigned ids](bug-lag_rounds_unsigned_ids.md)
-- [`lag` with a fractional default rounded long ids](bug-lag_with_a_fraction_rounds_long_ids.md)
-- [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
-- [A sender's first batch after a restore could undo a drop, if it was held up for long enough](bug-late_batch_outwaits_a_restore.md)
-- [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
-- [A batch's match with a later catalog changed when that catalog was dropped and loaded again](bug-later_catalog_changes_a_result.md)
-- [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
-- [A later file made the larger of 9 and 100 be 9](bug-later_csv_turns_numbers_into_text.md)
-- [A later sexagesimal batch became hours](bug-later_sexagesimal_batch_becomes_hours.md)
-- [The frame of a FITS_LDAC catalog was ignored](bug-ldac_frame_is_ignored.md)
-- [A leader behind a late link never gave way](bug-leader_behind_a_late_link_never_gives_way.md)
-- [A member that had been given a replaced machine's new address still voted with the old one](bug-leader_keeps_the_old_machine.md)
-- [A leader that could not commit never gave way](bug-leader_that_cannot_commit_never_gives_way.md)
-- [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
-- [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
-- [A server's own check of its ledger stopped it for good](bug-ledgers_check_ruins_a_sound_server.md)
-- [A mutual match with an uploaded field on the left killed the gateway too](bug-left_upload_for_a_mutual_match.md)
-- [The manual's light curves were refused for memory](bug-light_curves_of_a_deep_field_are_refused.md)
-- [A limited token could neither see nor cancel its own batch's match](bug-limited_token_cannot_see_its_own_batch.md)
-- [A line of totals was read as a row](bug-line_of_totals_is_a_row.md)
-- [A file that links led to was read once for each of its names](bug-links_repeat_rows.md)
-- [Lists of catalogs that nobody read could fill a gateway](bug-listing_catalogs_kills_gateway.md)
-- [A load was told to leave out a batch that it had begun to replace](bug-load_is_told_to_leave_out_what_it_replaces.md)
-- [A load could not finish if a batch created its catalog with another margin at the same moment](bug-load_stranded_by_a_different_margin.md)
-- [Unfinished loads, and the records of empty batches, could fill every gateway for good](bug-loads_and_keys_fill_every_gateway.md)
-- [A lone batch waited beside busy gateways](bug-lone_batch_waits_beside_busy_gateways.md)
-- [Two lone quotes swallowed the rows between them](bug-lone_quotes_swallow_rows.md)
-- [TAP, cone search and xMatch rounded long ids that were decimals](bug-long_ids_are_rounded_over_http.md)
-- [A nearest match among rows with very long ids could take a node past 4 GiB](bug-long_ids_in_ties_fill_a_node.md)
-- [Back-ups of very many batches with long keys could have taken a gateway past 4 GiB](bug-long_keys_multiply_in_a_back_up.md)
-- [One reader's pattern of table names took a gateway a gibibyte and four seconds](bug-long_pattern_fills_a_gateway.md)
-- [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [Stores with tens of thousands of batches used up their process's memory mappings](bug-mapped_packs_use_up_the_process.md)
-- [A server that waited for a page of a mapped file called its disk sound](bug-mapped_pages_are_not_watched.md)
-- [A byte-order mark at the start of `revoked` left its first name admitted](bug-marked_list_admits_the_revoked.md)
-- [A masked radial velocity erased the proper motion of a coordinate in FK5 or galactic](bug-masked_speed_loses_proper_motion.md)
-- [Masked values came back through pandas](bug-masked_values_come_back_through_pandas.md)
-- [A match ignored the epochs and motions that it was given](bug-match_ignores_the_motions_it_is_given.md)
-- [The mean of an upload's radians was taken for degrees](bug-mean_of_radians_passes_for_degrees.md)
-- [Sums and means of durations wrapped round](bug-mean_of_time_differences_wraps_round.md)
-- [A member of the ledger was now and then killed as it started](bug-member_dies_as_it_starts.md)
-- [A member whose disk was full of its own old log stayed stopped](bug-member_full_of_its_own_old_log_never_resumes.md)
-- [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
-- [A member stayed down after its read-only disk was repaired](bug-member_stays_down_after_its_read_only_disk_is_repaired.md)
-- [A merge filled a node once a list's items had gained fields](bug-merge_after_a_nested_field_fills_a_node.md)
-- [A mirror that had only been read was refused after its next copying](bug-merged_mirror_is_refused.md)
-- [The originals of a load's merged parts were deleted though nobody had looked for the merged segment](bug-merged_parts_of_a_load_are_swept_unseen.md)
-- [Merging a few megabytes of a catalog with very many columns took gigabytes](bug-merging_a_wide_catalog_takes_gigabytes.md)
-- [min and max of structs were wrong if a field was null](bug-min_of_structs_depends_on_row_order.md)
-- [A reader silently missed batches after its mirror was refreshed in place](bug-mirror_refreshed_in_place_misses_batches.md)
-- [A file that the last release misread is stored again by a rerun](bug-misread_file_is_stored_again_after_the_upgrade.md)
-- [A star with no magnitude passed `mag > 20`](bug-missing_magnitude_passes_a_faint_cut.md)
-- [A reader's list of missing ranges took a gateway past 4 GiB](bug-missing_ranges_fill_memory.md)
-- [A visit was stored with a condition that could never work](bug-mistaken_filter_stores_the_visit.md)
-- [A mistaken list in a filter stored the visit](bug-mistaken_list_stores_the_visit.md)
-- [Motions that were read as text were ignored](bug-motions_read_as_text_are_ignored.md)
-- [A mutual match with one vague row never ended](bug-mutual_match_with_one_vague_row_never_ends.md)
-- [A column's name from Python was cut at a NUL](bug-name_from_python_is_cut_at_a_nul.md)
-- [A bare name in a subquery meant the outer table's column if the subquery's table had it in another case](bug-name_in_another_case_takes_outer_column.md)
-- [`rad_ra` was taken for degrees](bug-named_radians_are_taken_for_degrees.md)
-- [Names with spaces shifted the position](bug-names_with_spaces_shift_the_position.md)
-- [A NaN among the texts of an ECSV file became the text `NaN`](bug-nan_among_texts_becomes_a_text.md)
-- [A NaN was a number in an astropy table and its Parquet file, but null in its other files](bug-nan_differs_between_table_and_file.md)
-- [`nanvl` and its like rounded a long id](bug-nanvl_rounds_a_long_id.md)
-- [A decimal of 32 or 64 bits was cast to an integer when it met one](bug-narrow_decimals_become_integers.md)
-- [Five rare layouts of names and headers are misread](bug-near_names_are_still_misread.md)
-- [Reading a very wide catalog that was in thousands of small segments took gigabytes](bug-nearest_opens_every_column_of_every_batch.md)
-- [A nearest match with a large k kept a node busy for minutes, or took it past 4 GiB](bug-nearest_with_a_large_k.md)
-- [A negated column of a USING was called ambiguous in a GROUP BY](bug-negated_shared_column_refused.md)
-- [A header of 1 MB with nested anchors took 2.1 GB to read](bug-nested_yaml_anchors_fill_memory.md)
-- [Inside a list or a struct, -0.0 and 0.0 made two groups, and so did two NaNs](bug-nested_zeros_and_nans_differ.md)
-- [A new DuckDB relation stored only what a failed call had left of its stream](bug-new_relation_stores_the_rest_of_a_stream.md)
-- [A file of nothing but `nan` spoiled a catalog's column of words](bug-night_of_nan_spoils_a_column_of_words.md)
-- [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
-- [A node that only the steward could not reach freed nothing](bug-node_cut_from_the_steward_frees_nothing.md)
-- [A query that met a busy node was given up after 3 s, as if its data were unreachable](bug-nodes_overload_passes_for_a_fault.md)
-- [A NUL in a column's name broke everyone's listing](bug-nul_in_a_csv_header_spoils_a_catalog_for_good.md)
-- [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
-- [A message of 304 bytes aborted the gateway or node that read it](bug-null_column_aborts_servers.md)
-- [`null` did not reach an alert's fields](bug-null_option_skips_an_alerts_fields.md)
-- [The `null` option skips the values of a map](bug-null_option_skips_maps.md)
-- [A batch with a null structure was a `Conflict` when it was sent again to a newer build](bug-null_structure_is_a_false_conflict.md)
-- [A number as the default of lag or lead became a day of 1970](bug-number_as_a_default_date.md)
-- [Text in a NumPy column was cut short at its first NUL](bug-numpy_text_is_cut_at_a_nul.md)
-- [ORDER BY with an OFFSET and no LIMIT skipped arbitrary rows](bug-offset_without_limit_loses_order.md)
-- [An old batch stayed `Unavailable` once a saved result had the name](bug-old_batch_unreadable_after_a_rename.md)
-- [A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them](bug-old_chart_corrupts_a_new_cluster.md)
-- [An old cluster that still ran claimed a new one's nodes](bug-old_cluster_takes_a_new_ones_nodes.md)
-- [A gateway that was left running claimed the empty nodes of the next cluster](bug-old_gateway_claims_new_nodes.md)
-- [An old copy of the ledger was believed if a gateway started before the nodes](bug-old_ledger_passes_if_nodes_start_late.md)
-- [A machine that booted again after it had been replaced stopped every gateway](bug-old_machine_returns_and_stops_gateways.md)
-- [A node's old machine, wiped and left on, took its name back when the new one restarted](bug-old_machine_takes_its_name_back.md)
-- [A table that had just become private was read at an old version](bug-old_version_is_read_with_stale_grants.md)
-- [A restored cluster committed its predecessor's vouchers, for rows that none of its disks had](bug-old_vouchers_break_a_restored_cluster.md)
-- [An older build took a store with signed packs for one that had lost its files](bug-older_build_misreads_signed_packs.md)
-- [An older ledger deleted later batches if one listing failed](bug-older_copy_deletes_batches_if_a_listing_fails.md)
-- [One bad inode kept a cluster unhealthy](bug-one_bad_inode_keeps_the_cluster_unhealthy.md)
-- [One segment that could not be merged held up its whole cell, and in the end its catalog](bug-one_bad_segment_holds_up_its_cell.md)
-- [One flipped bit in an embedded ledger undid a retraction](bug-one_bit_in_the_embedded_ledger.md)
-- [One catalog that could not be merged stopped all merging on its nodes, and `health` did not show it](bug-one_catalog_stops_all_merging.md)
-- [A CSV of one column lost its null rows](bug-one_column_loses_its_null_rows.md)
-- [One damaged disk of five stopped the ledger's cold start for ever](bug-one_damaged_disk_stops_a_cold_start.md)
-- [One file that is sent twice at once, once with `replaces`, is stored twice](bug-one_file_at_once_with_and_without_replaces.md)
-- [One flipped bit in a running member of the ledger hid a batch, which was then swept](bug-one_flipped_bit_loses_a_batch.md)
-- [One ingest never returned while other threads sent batches](bug-one_ingest_never_returns_beside_other_senders.md)
-- [One result was refused as two tables of a call](bug-one_result_as_two_tables_is_refused.md)
-- [One sender's idle batches shut out everybody's visits, even once it was revoked](bug-one_sender_shuts_out_visits.md)
-- [One slow disk stopped merging on all nodes](bug-one_slow_disk_stops_merging_until_ingest_is_refused.md)
-- [A process that had a store open did not notice that it had been replaced, and acknowledged a batch that the store lacked](bug-open_store_misses_its_replacement.md)
-- [Opening an embedded store heeded neither `--timeout` nor Ctrl-C, and `verify` ran past its timeout](bug-opening_a_store_ignores_timeout_and_ctrl_c.md)
-- [A call heeded neither its timeout nor Ctrl-C while it opened its files](bug-opening_files_ignores_timeout_and_ctrl_c.md)
-- [An ORDER BY could not name a table's column if an alias had that name](bug-order_by_a_hidden_column_refused.md)
-- [An ORDER BY of a place was refused for a value computed from groups](bug-order_by_position_of_a_grouped_value.md)
-- [`ORDER BY RAND()` gave a sample of the empty parts of the sky](bug-order_by_rand_gives_a_biased_sample.md)
-- [ORDER BY sorted by a subquery's column, and not by the selected column of that name](bug-order_by_takes_a_subquerys_column.md)
-- [An ORDER BY took a subquery that has no AS for the table's column of the same name](bug-order_takes_a_subquery_for_a_column.md)
-- [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
-- [Ordinary spellings were refused](bug-ordinary_spellings_are_refused.md)
-- [The sound originals of a damaged file were deleted](bug-originals_are_deleted_though_their_merge_is_damaged.md)
-- [A file at another epoch was taken for a rerun](bug-other_epoch_is_taken_for_a_rerun.md)
-- [Another part's success hid a DuckDB stream that had been used up](bug-other_part_hides_a_used_up_duckdb_stream.md)
-- [An outage in the middle of a result that was being ingested was called `InvalidInput`](bug-outage_in_a_result_is_invalid_input.md)
-- [A subquery could not use an outer column whose type had been widened](bug-outer_column_of_a_settled_type_refused.md)
-- [A subquery could not use a column that the outer query's join shares](bug-outer_shared_column_refused.md)
-- [FITS, VOTable and ECSV output dropped the mark of another frame](bug-output_drops_other_frame.md)
-- [Two runs that overlap store a growing folder twice](bug-overlapping_runs_store_a_folder_twice.md)
-- [Padded numbers of one width could not always be sorted](bug-padded_numbers_of_one_width_cannot_be_sorted.md)
-- [Padded numbers were compared letter by letter](bug-padded_numbers_sort_by_letters.md)
-- [The footers of all a folder's Parquet files were held at once](bug-parquet_footers_fill_memory.md)
-- [An interval in a Parquet file lost its months](bug-parquet_interval_loses_months.md)
-- [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
-- [A part got the receipt of another load](bug-part_gets_the_receipt_of_other_rows.md)
-- [A partial match of a batch could never be read](bug-partial_match_of_a_batch_fails_for_good.md)
-- [Parts under other names were misread](bug-parts_under_other_names_are_misread.md)
-- [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
-- [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
-- [A pattern panicked beside a file whose name was not UTF-8](bug-pattern_panics_on_latin1_name.md)
-- [A pattern leaves out the files behind a broken link to a folder](bug-pattern_passes_over_a_broken_link.md)
-- [A pattern left out the files behind a link that it was not allowed to follow](bug-pattern_passes_over_a_forbidden_link.md)
-- [A pattern over a HATS collection read the margin's copies too](bug-pattern_reads_hats_margins.md)
-- [A pattern went into hidden folders, such as Spark's `_temporary`](bug-pattern_reads_hidden_folders.md)
-- [A gateway that had been paused answered at an expired version](bug-paused_gateway_answers_at_an_expired_version.md)
-- [A period was a bare count over HTTP](bug-period_over_http_is_a_count.md)
-- [A later batch's periods came back as other dates](bug-periods_of_another_frequency_change.md)
-- [A place refused its store once damage had lost the ledger's writers](bug-place_refuses_its_store_after_a_mending.md)
-- [A place accepted a copy of its cluster that had gone its own way](bug-place_takes_a_diverged_cluster.md)
-- [Writing grpc:// for grpc+tls:// sent the token in the clear](bug-plain_url_leaks_the_token.md)
-- [A wide VALUES was planned for minutes, and nobody else's SQL, uploads or loads ran meanwhile](bug-planning_blocks_everyone.md)
-- [A Polars column of objects was stored as memory addresses](bug-polars_objects_stored_as_addresses.md)
-- [A Polars series of times lost its nanoseconds in a dict of columns](bug-polars_series_loses_nanoseconds.md)
-- [Polars' own to_arrow() handed over the addresses of objects, which were stored](bug-polars_to_arrow_gives_addresses.md)
-- [A polygon of many vertices could not be stopped, and held up other users of a gateway](bug-polygon_outlives_its_call.md)
-- [A prepared statement declared other types than its rows had](bug-prepared_statement_declares_the_wrong_types.md)
-- [Three names that were left in `--presume-lost` lost acknowledged batches at the next loss of power](bug-presume_lost_left_on_loses_writes.md)
-- [A printed catalog could not be sent again](bug-printed_catalog_cannot_be_sent_again.md)
-- [A prior was too sure in a tiny field](bug-prior_of_a_tiny_field_is_too_sure.md)
-- [Python never exited after a pyarrow scanner had read only part of a result](bug-python_never_exits_after_a_scanner.md)
-- [Running `sky.ingest` of a file again doubled the catalog](bug-python_rerun_doubles_every_row.md)
-- [A spreadsheet's empty rows were refused if their cells had quotes](bug-quoted_empty_rows_are_refused.md)
-- [An integer quotient in an angle escaped its refusal by way of a name](bug-quotient_in_an_angle_not_refused.md)
-- [A quotient, a mean or a median of decimals lost digits](bug-quotients_of_decimals_lose_digits.md)
-- [A named RA with no twin went with the declination of another pair](bug-ra_alone_takes_another_pairs_dec.md)
-- [A quota that had been raised still refused a batch](bug-raised_quota_still_refuses.md)
-- [A RANGE frame that ends in n PRECEDING gave equal keys different frames](bug-range_frame_splits_null_keys.md)
-- [A rare sort key beside a GROUP BY was refused, and another disagreed with the reference](bug-rare_sort_keys_beside_groups.md)
-- [A few rare statements got another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
-- [A few honest statements in which two things have one name were refused](bug-rare_sql_forms_refused.md)
-- [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
-- [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
-- [One query on a linked copy ruined the original](bug-reading_a_linked_copy_ruins_the_store.md)
-- [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
-- [Reading one old row took a node past 4 GiB](bug-reading_an_old_long_list_fills_a_node.md)
-- [Whether a receipt could be read depended on how rows were stored](bug-receipt_changes_after_a_flush.md)
-- [A held receipt gave another batch's objects](bug-receipt_gives_objects_of_a_restored_store.md)
-- [A refused relation of DuckDB could keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
-- [A refused batch whose future nobody read left no trace](bug-refused_submit_is_lost_without_a_word.md)
-- [A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again](bug-relation_over_a_stream_is_sent_empty.md)
-- [The last release misread a new back-up](bug-release_misreads_a_new_back_up.md)
-- [Replacing a batch gave other ids to unrelated groups](bug-replaced_batch_renumbers_unrelated_groups.md)
-- [The disk of a replaced clone completed a quorum in a cold start](bug-replaced_clone_completes_a_cold_quorum.md)
-- [A cold start counted a replaced machine, and lost a batch](bug-replaced_machine_votes_again_after_a_catch_up.md)
-- [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
-- [A replaced machine of the ledger could still vote, if its own `/etc/hosts` gave it the member's name](bug-replaced_member_knows_its_own_name.md)
-- [Replacing a node before the first batch stopped a cluster](bug-replaced_node_stops_a_new_cluster.md)
-- [A resend stayed in doubt for ever once its catalog had been loaded anew](bug-resend_after_a_drop_is_in_doubt_for_ever.md)
-- [A resend was told `NotFound`, though its batch was stored](bug-resend_is_told_not_found.md)
-- [A resent visit got no tables if one was hidden](bug-resent_receipt_loses_its_public_tables.md)
-- [One node that kept restarting could stop a bulk load or a restore](bug-restarting_node_stops_a_load.md)
-- [A late part of a retracted load was accepted after a restore](bug-restore_forgets_retracted_loads.md)
-- [A restore could put a space over its quota](bug-restore_puts_a_space_over_its_quota.md)
-- [`restore` said "restored" to a target whose rows were gone](bug-restore_says_restored_and_does_nothing.md)
-- [Restoring a few megabytes of a catalog with very many columns took gigabytes](bug-restoring_a_wide_catalog_takes_gigabytes.md)
-- [A restore into an embedded store read up to 768 MiB ahead of its disk](bug-restoring_reads_far_ahead.md)
-- [A held result changed when a copy with other motions or names was served](bug-result_changes_on_an_older_copy.md)
-- [A result can differ from a save that came before its first reading](bug-result_differs_from_its_earlier_save.md)
-- [A result could differ when it was read again](bug-result_differs_when_read_again.md)
-- [A result gave other rows if the store that was served to it was replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
-- [A result with a very large row could not be saved once it had been read](bug-result_with_a_large_row_cannot_be_saved_once_read.md)
-- [Retracting wide rows freed almost none of their room](bug-retraction_frees_no_room.md)
-- [A retraction that lost a race with a drop was acknowledged with the drop's version](bug-retraction_given_a_drops_version.md)
-- [A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left](bug-retraction_is_left_in_doubt.md)
-- [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
-- [Retractions and dropped names stayed in every gateway's memory without a limit](bug-retractions_grow_for_ever.md)
-- [A stream of Polars that was sent again was acknowledged with only the rows that were left](bug-retry_of_a_polars_stream_stores_the_rest.md)
-- [A returning member deleted its log before it had a copy](bug-returning_member_deletes_its_log_before_it_has_a_copy.md)
-- [On a slow disk, a node that came back kept the cluster unhealthy for many minutes](bug-returning_node_checks_its_files_one_by_one.md)
-- [A match with an uploaded field on the right killed the gateway, or always failed](bug-right_upload_kills_gateways.md)
-- [A rotten record of writers, and then a new entry, stopped a store](bug-rotten_writer_and_a_new_entry_stop_a_store.md)
-- [Planning the route of a visit that was matched with many wide catalogs took gigabytes](bug-routes_for_wide_matches_fill_a_gateway.md)
-- [A first row of words became the header if one of them was a usual name](bug-row_with_a_usual_name_becomes_the_header.md)
-- [Rubin's alerts were refused](bug-rubin_alerts_are_refused.md)
-- [Two lone quotes swallow rows if a rule lies between them](bug-rule_between_lone_quotes_hides_rows.md)
-- [A running maximum of a chosen declared time was refused](bug-running_max_of_a_chosen_declared_time_is_refused.md)
-- [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
-- [One S3 key with two slashes failed a whole listing](bug-s3_key_with_two_slashes_fails_a_listing.md)
-- [A save waited a whole minute for one node whose disk stood still](bug-save_waits_for_one_stuck_disk.md)
-- [A save that made its table said that it had not](bug-saved_table_is_told_it_was_not.md)
-- [Large saves timed out while some nodes could reach the gateways, but not the other nodes](bug-saves_fail_when_nodes_cannot_reach_each_other.md)
-- [While some nodes could not call the others, saves took longer the more of them there were](bug-saves_queue_behind_fetches_that_must_fail.md)
-- [A scanner gave a computed column the old unit](bug-scanner_gives_a_computed_column_the_old_unit.md)
-- [A pyarrow scanner could still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
-- [Positions in radians were stored as degrees if a pyarrow scanner had renamed them](bug-scanner_renames_radians.md)
-- [Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory](bug-scattered_batches_fill_memory.md)
-- [A pack that was written to during its scrub counted as checked](bug-scrub_passes_a_file_that_changed_under_it.md)
-- [Every user of a node's machine could read its segments](bug-segments_readable_by_everyone.md)
-- [A sort key that was also selected had its subquery taken for something else](bug-selected_sort_key_loses_its_subquery.md)
-- [A self-match with a prior had each pair twice](bug-self_match_with_a_prior_has_each_pair_twice.md)
-- [A sender could make the copies of a segment differ, so that other batches lost and repeated pairs for good](bug-sender_corrupts_other_batches.md)
-- [A dishonest sender could make the pairs of its own batch false](bug-sender_makes_its_own_pairs_false.md)
-- [A sender that may not read stores a grown folder of CSV twice](bug-sender_that_cannot_read_doubles_a_grown_csv.md)
-- [`sep_arcsec` in a condition was an earlier match's](bug-sep_arcsec_in_a_condition_is_the_earlier_matchs.md)
-- [`serve` never started again after it had met a full disk](bug-serve_never_starts_after_a_full_disk.md)
-- [A served store with a rotten ledger was healthy, and took batches that were then lost](bug-served_store_is_healthy_with_a_rotten_ledger.md)
-- [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
-- [A catalog forgets that its second batch was in sexagesimal degrees](bug-sexagesimal_degrees_of_a_second_batch_are_forgotten.md)
-- [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
-- [A file with two coordinates in FK5 J2000 was refused](bug-shared_equinox_refused.md)
-- [A store that two processes kept open freed nothing](bug-shared_store_frees_nothing.md)
-- [`1 << 64` was 1](bug-shift_wraps_round.md)
-- [A catalog's name meant an upload of the same name, once the catalog had an AS](bug-short_name_means_the_upload.md)
-- [690 bytes of SQL took a gateway past 4 GiB while they were planned](bug-short_statement_kills_gateway.md)
-- [A short table passed its own count of rows](bug-short_table_passes_its_own_row_count.md)
-- [A short timeout could decide the outcome of some tests](bug-short_timeouts_decide_some_tests.md)
-- [A condition on `right.mag` also filtered a left table with a struct called `right`](bug-side_taken_for_a_struct.md)
-- [An id lost its plus sign](bug-signed_id_loses_its_plus.md)
-- [`skip_invalid` skipped sound rows](bug-skip_invalid_skips_sound_rows.md)
-- [A slow gateway held up everyone's objects](bug-slow_gateway_holds_up_everyones_objects.md)
-- [Slow readers could take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
-- [A few users' slowly read statements took a gateway past 4 GiB](bug-slow_readers_kill_gateway.md)
-- [A very slow upload is ended as idle](bug-slow_upload_is_ended_as_idle.md)
-- [A table in small batches, each with a large dictionary, killed the gateway](bug-small_batches_keep_their_messages.md)
-- [A small batch's matches outlived their call](bug-small_batchs_matches_outlive_their_call.md)
-- [Catalogs of four batches each got round both limits on small segments, and others were refused for their debt](bug-small_catalogs_pass_between_the_limits.md)
-- [A small field got probabilities that were far too high](bug-small_field_inflates_p_match.md)
-- [Small Parquet files took gigabytes of memory](bug-small_parquet_files_fill_memory.md)
-- [A hand-made schema of a few kilobytes decoded to gigabytes](bug-small_schemas_fill_memory.md)
-- [A sort key was refused if a part of it was a group's key with a subquery](bug-sort_beside_group_key_with_subquery.md)
-- [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
-- [One user's sorts and windows, which cannot pause, held up everybody's statements on a gateway](bug-sort_holds_up_other_users.md)
-- [One rare sort key beside a GROUP BY was refused](bug-sort_key_beside_a_place_after_a_star.md)
-- [Two kinds of sound Avro file were called damaged](bug-sound_avro_files_are_called_damaged.md)
-- [Sound web servers were refused](bug-sound_web_servers_are_refused.md)
-- [A southern declination was read as a northern one](bug-southern_declination_is_read_as_north.md)
-- [SQL ignored the unit of a radius](bug-sql_radius_ignores_its_columns_unit.md)
-- [A node that was started on another node's disk could delete packs there](bug-staging_settled_on_a_strangers_disk.md)
-- [A server wrote to a mirror that had been replaced under it](bug-stale_server_spoils_a_refreshed_mirror.md)
-- [Connections that sent one byte took all of a server's files, for ever](bug-stalled_handshakes_never_end.md)
-- [One paused sender held up every other user's receipts](bug-stalled_sender_stops_others_receipts.md)
-- [The place of a shared column in a * depended on the tables' names](bug-star_moves_a_shared_column.md)
-- [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
-- [Stated hours were ignored](bug-stated_hours_are_ignored.md)
-- [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
-- [A call over a slow but steady link was cut off](bug-steady_slow_link_is_cut_off.md)
-- [A steward that was cut off from the last copies of some segments stayed in office](bug-steward_cut_from_half_stays.md)
-- [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
-- [A steward whose errands all failed kept the office](bug-steward_whose_errands_all_fail_never_gives_way.md)
-- [Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole](bug-stopped_gateway_cuts_csv_short_silently.md)
-- [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
-- [A store that was full of its own garbage never took another batch](bug-store_full_of_its_own_garbage_never_resumes.md)
-- [A store on an old copy of its segments took batches](bug-store_on_its_stale_segments_takes_batches.md)
-- [A store took batches while its folder of segments was not mounted](bug-store_without_its_segments_takes_batches.md)
-- [An ingest that stored its batch raised `NotFound`](bug-stored_batch_is_told_not_found.md)
-- [One connection with no credentials could take a node or a gateway past 4 GiB](bug-stranger_fills_memory.md)
-- [One TLS handshake with no credentials killed a member of the ledger](bug-stranger_kills_ledger.md)
-- [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
-- [A stream that filled the same arrays again was stored with the wrong rows](bug-stream_that_refills_its_arrays_loses_rows.md)
-- [An integer inside a struct could not become a float](bug-struct_field_cannot_become_float.md)
-- [One stuck disk, the leader's, stopped every write](bug-stuck_disk_of_the_leader_stops_all_writes.md)
-- [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
-- [`submit` of a file without a key waited for the gateway](bug-submit_of_a_keyless_file_waits_for_the_gateway.md)
-- [A daemon that called `submit` kept Python from exiting](bug-submitting_daemon_keeps_python_alive.md)
-- [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
-- [A sum of decimals wrapped round silently](bug-sum_of_decimals_wraps_round.md)
-- [A process whose embedded store was swapped for another could delete or spoil that other](bug-swapped_store_is_harmed.md)
-- [A table with no header lost its first row](bug-table_with_no_header_loses_its_first_row.md)
-- [The tail's metrics never fell after a drop](bug-tail_metric_never_falls_after_a_drop.md)
-- [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
-- [TAP read the wrong file when two parts had like names](bug-tap_takes_the_wrong_upload.md)
-- [The tests of earlier builds' stores failed on another processor](bug-tests_of_old_stores_depend_on_the_processor.md)
-- [Text that was compared with a decimal was rounded to the decimal's places](bug-text_is_rounded_to_a_decimals_places.md)
-- [With three of the ledger's disks lost, it waited for ever though two current copies ran](bug-three_lost_disks_end_the_ledger.md)
-- [Three rare kinds of statement were refused](bug-three_sql_forms_refused.md)
-- [`to_astropy` cut a time of day inside a structure to microseconds](bug-time_in_a_structure_loses_nanoseconds.md)
-- [Times were changed on their way](bug-times_are_changed_on_their_way.md)
-- [Some times in a list or a NumPy array were changed on their way in](bug-times_in_memory_are_changed.md)
-- [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
-- [`to_astropy` raised pyarrow's error for a time of day](bug-to_astropy_raises_on_a_time_of_day.md)
-- [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
-- [Touching a store's files during a query stopped all collection](bug-touched_file_stops_all_collection.md)
-- [`trunc`, `floor` and `ceil` rounded long ids in SQL](bug-trunc_rounds_a_long_id.md)
-- [A TAP job's TSV result, uploaded again, became one column](bug-tsv_result_uploaded_as_one_column.md)
-- [A copy with other units answered a held match](bug-twin_with_other_units_answers_a_held_match.md)
-- [Two drains at once could leave a cluster with too few racks](bug-two_drains_pass_the_rack_check.md)
-- [Two relations of one DuckDB connection raised DuckDB's own error](bug-two_duckdb_relations_refused.md)
-- [Of two nested subqueries that read alike and had no names, one was left out](bug-two_like_subqueries_count_once.md)
-- [Two Rust tests could hang or fail by chance](bug-two_rust_tests_fail_by_chance.md)
-- [Two stores could make their first back-ups in one place, and then neither could be restored](bug-two_stores_back_up_to_one_place.md)
-- [A union of many medians was refused for want of memory](bug-union_of_medians_is_refused.md)
-- [The columns of a union's side were matched by name, and so exchanged](bug-union_swaps_columns.md)
-- [A unit that stood before its column gave that column the next one](bug-unit_before_its_column_gives_it_the_next_one.md)
-- [The systemd unit never restarted a member of the ledger that had crashed](bug-unit_never_restarts_a_crashed_ledger.md)
-- [The unit of other rows rescaled motions](bug-unit_of_other_rows_rescales_motions.md)
-- [Units slid to other columns](bug-units_slide_to_other_columns.md)
-- [Units slid to other columns if the first was not called `id`](bug-units_slide_under_any_first_column.md)
-- [A table inside a subquery with no name was taken for the outer table of that name](bug-unnamed_subquery_hides_outer_table.md)
-- [The floor of an integer was divided as an integer once it had been in a list](bug-unnested_floor_drops_the_fraction.md)
-- [The pairs of a very large receipt could not always be read afterwards](bug-unread_pairs_cannot_be_read.md)
-- [A disk that gave nothing back was filled again and again, and passed for healthy](bug-unreadable_disk_passes_for_healthy.md)
-- [The null of an unsigned FITS column from astropy was read as a number](bug-unsigned_fits_null_becomes_a_value.md)
-- [A loss of power just after etcd's snapshot could make all five members count as damaged](bug-unsynced_snapshot_name_stops_the_ledger.md)
-- [An upload's format was guessed wrongly](bug-upload_in_the_wrong_format.md)
-- [After the `margin` setting was raised, each row of an upload was copied into every cell nearby](bug-upload_margin_multiplies_rows.md)
-- [A TAP upload with the name of a catalog was confused with it](bug-upload_named_like_a_catalog.md)
-- [TAP compared an upload's times as text](bug-uploaded_times_are_compared_as_text.md)
-- [A USING in a subquery took a column out of another query's *](bug-using_in_a_subquery_drops_a_column.md)
-- [`verify` could call a right answer wrong](bug-verify_calls_right_groups_wrong.md)
-- [`verify` failed right answers on a region's edge, and passed files that it could not read](bug-verify_misjudges.md)
-- [`skyweave verify` rejected our own CSV when an id was `NA`](bug-verify_rejects_an_id_of_na.md)
-- [A commit counted staged copies that their nodes had since lost, so a batch could be acknowledged with no copy left](bug-visit_acknowledged_with_no_copy_left.md)
-- [A visit was refused for a column that had just been added](bug-visit_refused_for_a_column_that_exists.md)
-- [The units of a VOParquet file were ignored](bug-voparquet_units_ignored.md)
-- [A VOTable that reported an error or a truncation was stored as whole](bug-votable_error_or_truncation_ignored.md)
-- [A condition on one side's column also filtered the other side](bug-where_for_one_side_filters_the_other.md)
-- [A condition on a struct's field also filtered the other side](bug-where_on_a_struct_filters_both_sides.md)
-- [A whole sky in hours passed in parts](bug-whole_sky_in_hours_passes_in_parts.md)
-- [Wide rows were turned into XML all at once, so a test of memory failed when it was run alone](bug-wide_rows_are_encoded_all_at_once.md)
-- [Wide rows that were fetched together killed nodes](bug-wide_rows_fetched_together_kill_nodes.md)
-- [Checking a question about a very wide table kept a gateway from everybody else](bug-wide_tables_block_a_gateway.md)
-- [A save or a part that overlapped a drop of its name was tried in vain until its timeout](bug-write_beside_a_drop_spins_until_its_timeout.md)
-- [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
-
-### Fixed or looked into, and not yet checked independently
-
-- [The log stayed long after the state had shrunk](bug-a_shrunken_state_is_folded_late.md)
-- [A statement's text lifted the limits on an upload](bug-a_statements_text_lifts_the_limit_on_a_row.md)
-- [`as_text` did not settle a column that a later file filled with digits](bug-as_text_does_not_settle_a_column_of_two_files.md)
-- [A comment's list of units was ignored if it had `arcsec / yr`](bug-astropys_spelling_of_arcsec_per_year_is_ignored.md)
-- [A back-up lacked a catalog that was dropped and expired while it ran](bug-back_up_loses_a_catalog_dropped_while_it_runs.md)
-- [A back-up began again silently, without what had expired meanwhile](bug-back_up_moves_to_a_later_version_after_a_restart.md)
-- [A batch for a linked copy ruined a store of an earlier release](bug-batch_for_a_linked_copy_ruins_an_old_store.md)
-- [A batch spoiled the store's hard-linked snapshots](bug-batch_spoils_a_hard_linked_snapshot.md)
-- [Booleans that an older astropy wrote became nulls](bug-booleans_as_bytes_become_nulls.md)
-- [A cancelled batch's matches go on beside those of its group](bug-cancelled_match_goes_on_under_its_neighbours_name.md)
-- [A child can hang if it is forked just as the first store is opened](bug-child_forked_as_the_first_store_opens_hangs.md)
-- [A nearest match could have gained rows beyond the nearest](bug-chosen_neighbour_gains_farther_rows.md)
-- [An old disk counted as sound if 5727d02d had written its label](bug-clone_replaced_before_the_upgrade_completes_a_quorum.md)
-- [Closing did not let go of a store after a batch with objects](bug-close_leaves_a_store_open_after_associate.md)
-- [`cluster status` could miss a member's vote](bug-cluster_status_misses_a_vote.md)
-- [`cluster up` deleted a cluster that had taken batches](bug-cluster_up_discards_a_cluster_with_rows.md)
-- [A colleague's query took the ledger from a store's owner](bug-colleagues_query_takes_the_ledger.md)
-- [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
-- [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
-- [A pledge made an old disk count as sound](bug-confirmed_loss_with_an_old_disk_never_starts.md)
-- [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
-- [A copy of a cluster's folder could start members for the original](bug-copy_starts_members_for_the_original.md)
-- [`health` passed though a corrupt file system refused every new file](bug-corrupt_file_system_passes_health.md)
-- [`count(DISTINCT)` beside `count(*)` was still refused for a large join](bug-count_distinct_of_a_large_join_is_refused.md)
-- [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
-- [Two kinds of CSV with no text in their ids were refused](bug-csv_ids_that_are_empty.md)
-- [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](bug-cut_off_steward_stays_after_another_gave_way.md)
-- [A deposed leader kept a backlog that could never be committed](bug-deposed_leader_keeps_a_backlog.md)
-- [`cluster down` left a moved cluster running](bug-down_leaves_a_moved_cluster_running.md)
-- [A drop never succeeded while loads kept beginning](bug-drop_starves_beside_loads_in_parts.md)
-- [An embedded batch was refused beside a drop](bug-embedded_batch_fails_beside_a_drop.md)
-- [A sound stream was refused when another batch declared the epochs](bug-embedded_stream_fails_beside_a_first_epoch.md)
-- [A served store could not mend two kinds of damage to its ledger](bug-emptied_ledger_is_not_mended.md)
-- [The HATS export of an empty catalog was refused](bug-empty_hats_export_is_refused.md)
-- [An empty catalog of SExtractor's stopped its folder](bug-empty_sextractor_catalog_stops_its_folder.md)
-- [An error took a unit that a remark meant for another column](bug-error_takes_the_first_unit_of_a_list.md)
-- [The bytes of an expired retraction could stay in a pack](bug-expired_retraction_stays_on_the_disk.md)
-- [Expiry beside many retractions stopped all visits](bug-expiry_beside_many_retractions_stops_all_visits.md)
-- [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
-- [An export forgot the declared columns](bug-export_forgets_the_declared_columns.md)
-- [An export's mark outlived a statement](bug-exports_mark_outlives_a_statement.md)
-- [A mending that failed stopped the back-up that would have saved the store](bug-failed_mending_stops_the_rescuing_back_up.md)
-- [A failed restore multiplied the next one's copies in margins](bug-failed_restore_blows_up_the_next_ones_margins.md)
-- [A restore with swapped paths turned the place into a store](bug-failed_restore_makes_the_place_a_store.md)
-- [Two messages blamed the wrong thing for a failing disk](bug-failing_disk_is_blamed_on_the_caller.md)
-- [A far date beside a time, and a time with no seconds, were refused](bug-far_date_beside_a_time_is_refused.md)
-- [A far date could not be compared with a column in nanoseconds](bug-far_date_beside_nanoseconds_is_refused.md)
-- [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
-- [A file without a key could not replace its own batch](bug-file_cannot_replace_its_own_batch.md)
-- [Files that began with the same numbers held each other up](bug-files_with_one_common_row_starve_each_other.md)
-- [The first row of a CSV can be taken for its header](bug-first_row_taken_for_a_header.md)
-- [Some comparisons still took a VOTable's times for text](bug-first_time_of_a_votable_is_compared_as_text.md)
-- [A follower was advised to skip a batch](bug-follower_is_advised_to_skip_a_batch.md)
-- [A consumer was sent back to a version that it never had](bug-follower_sent_back_to_a_version_it_never_had.md)
-- [A cold start never ended if its founder's disk failed](bug-founders_disk_fails_and_the_cold_start_never_ends.md)
-- [A renamed store on a full disk could not make room](bug-full_linked_store_cannot_drop.md)
-- [A full store was not freed by retracting its batches](bug-full_store_is_not_freed_by_retracting.md)
-- [One gateway's stuck disk stopped the collection of garbage on every node](bug-gateways_stuck_disk_stops_all_collection.md)
-- [Small batches that fitted their quota were denied if they were sent at once](bug-grouped_batches_that_fit_are_denied.md)
-- [A file that had grown was stored again whole](bug-grown_file_is_stored_twice.md)
-- [A folder that had gained a file was stored twice](bug-grown_folder_is_stored_twice.md)
-- [`join` and `health` vouched for the old machine for five seconds](bug-health_vouches_for_the_old_machine_for_five_seconds.md)
-- [An idle sender's bad batch was `OutcomeUnknown`](bug-idle_senders_refusal_becomes_outcome_unknown.md)
-- [An idle server could not mend another process's entries](bug-idle_server_cannot_mend_anothers_entries.md)
-- [Parquet files with INT96 times clashed as batches of one catalog](bug-int96_files_of_one_writer_clash.md)
-- [A file without a key was told that nothing was added, though it had committed](bug-keyless_file_is_told_nothing_was_added.md)
-- [Killed processes left drafts in a store for good](bug-killed_openings_leave_drafts.md)
-- [A killed `cluster up` left a process that `down` did not stop](bug-killed_up_leaves_an_unknown_process.md)
-- [An epoch that only a later batch declared moved nothing in its receipt](bug-late_epoch_moves_nothing.md)
-- [A late attempt at a join undid a later drain](bug-late_join_undoes_a_confirmed_drain.md)
-- [A later CSV lost the words of a column of text](bug-later_csv_loses_words_of_a_text_column.md)
-- [A later CSV with the name 1.10 was refused](bug-later_csv_with_name_1_10_is_refused.md)
-- [A later folder of files with different epochs was refused](bug-later_folder_loses_its_files_epochs.md)
-- [A line of both sums and means was read as a row](bug-line_of_sums_and_means_becomes_a_star.md)
-- [A linked copy still ruined an original that had been renamed](bug-linked_copy_still_ruins_a_renamed_store.md)
-- [A load that began before epochs were declared was not checked for null epochs](bug-load_is_not_checked_for_null_epochs.md)
-- [A local cluster whose nodes all had new disks never came up](bug-local_cluster_with_new_disks_never_comes_up.md)
-- [The ledger's log was not folded for hours if garbage was kept long](bug-log_is_not_folded_while_garbage_is_kept_long.md)
-- [The console's map by cell counted retracted rows](bug-map_by_cell_counts_retracted_rows.md)
-- [What a batch was charged, what it counted for and what its retraction freed all differed](bug-margins_of_small_batches_pass_the_quota.md)
-- [A column that was converted from hours was still refused in SQL](bug-mark_of_hours_outlives_its_conversion.md)
-- [The masked elements of an array came back through pandas](bug-masked_array_elements_come_back_through_pandas.md)
-- [A member that answered could become overdue](bug-member_is_overdue_though_it_answers.md)
-- [A member's log grew for as long as nobody made a checkpoint](bug-members_log_grows_while_nobody_folds.md)
-- [A mended ledger could never finish a checkpoint](bug-mended_ledger_never_folds_again.md)
-- [A visit whose attempt took most of a turn was never stored](bug-middling_visit_never_wins_its_turn.md)
-- [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](bug-mirror_of_an_old_store_refused.md)
-- [Some misread batches could not be mended as the changelog said](bug-misread_batch_cannot_be_mended_as_the_changelog_says.md)
-- [The move from etcd trusted damage that two members shared, and deleted the sound copies](bug-move_trusts_damage_that_two_members_share.md)
-- [A column of names accounted for VizieR's frame](bug-name_accounts_for_a_frame.md)
-- [The root of a negative variance paired a row with its neighbours only](bug-negative_variance_loses_far_pairs.md)
-- [A cluster that had shrunk to fewer racks passed for healthy](bug-new_racks_pass_the_five_rack_check.md)
-- [A node whose disk failed its syncs exited when it was started](bug-node_whose_syncs_fail_exits_at_its_start.md)
-- [Numbers that came after a file of nothing but `NA` sorted by their letters](bug-numbers_after_a_night_of_na_sort_by_letters.md)
-- [A batch's new objects can be read one version before the batch](bug-objects_come_a_version_early.md)
-- [A catalog's objects ran ahead of its batches](bug-objects_run_ahead_of_their_batches.md)
-- [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [The old machine of a moved node took its name back](bug-old_copy_of_a_moved_node_takes_over.md)
-- [An embedded store could keep the rows of an old retraction for good](bug-old_retractions_are_never_purged_from_a_store.md)
-- [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](bug-old_store_takes_a_copys_ledger.md)
-- [One comma between semicolons refused a whole catalog](bug-one_comma_refuses_a_whole_catalog.md)
-- [With one file on both sides, the right side's unit was ignored](bug-one_file_on_both_sides_ignores_the_right_unit.md)
-- [A batch that a sound gateway called outdated went on to a useless one](bug-one_refusal_leaves_a_batch_at_a_useless_gateway.md)
-- [One stall put off the next check of a ledger for hours](bug-one_stall_puts_off_the_ledgers_check.md)
-- [One member's stuck disk stopped a cold start](bug-one_stuck_disk_stops_a_cold_start.md)
-- [A store that was opened on a full disk later wrote into its snapshot](bug-opening_on_a_full_disk_ruins_the_snapshot.md)
-- [The owner's first opening locked a store's group out](bug-owners_read_locks_the_group_out.md)
-- [A parameter in `ORDER BY` was taken for a column's position](bug-parameter_in_order_by_is_a_position.md)
-- [A join whose radius is a column gave no partial answer](bug-partial_join_with_a_radius_from_a_column_is_refused.md)
-- [A partial match with no radius outlived its call](bug-partial_match_with_no_radius_outlives_its_call.md)
-- [A partial result passed for a whole table](bug-partial_result_passes_for_a_whole_table.md)
-- [A partition carried a token that can write](bug-partition_carries_a_token_that_can_write.md)
-- [The partitions of a result had other rows than it had given](bug-partitions_of_a_result_have_other_rows.md)
-- [Pickling the receipt of a stored batch raised `Denied` or `NotFound`](bug-pickling_a_receipt_raises.md)
-- [A pile of rows costs the square of their number, but is bounded](bug-piles_cost_the_square_of_their_rows.md)
-- [The recipe for sharing a place worked only before its first back-up](bug-place_cannot_be_shared_as_the_changelog_says.md)
-- [A place whose newest back-up had no mark could take a diverged copy](bug-place_with_no_mark_goes_by_names.md)
-- [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
-- [The point of an abbreviation hid a unit](bug-point_of_an_abbreviation_hides_a_unit.md)
-- [A prior misjudged a cluster over a rich field, and a field of a few rows](bug-prior_misjudges_clusters_and_tiny_fields.md)
-- [A prior's density left out the partitions of a HATS catalog that were far from the region](bug-prior_misses_far_hats_partitions.md)
-- [A store spoiled its newest snapshot while an older one was open](bug-reading_one_snapshot_ruins_the_next.md)
-- [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
-- [A large receipt never crossed a slow line](bug-receipt_over_a_slow_line_is_cut_off.md)
-- [A rename that raised `Conflict` took effect later](bug-refused_rename_lands_later.md)
-- [The refusal of a rerun no longer named the earlier key](bug-refused_rerun_names_no_key.md)
-- [A save that was settled as `Denied` made its table later](bug-refused_save_lands_later.md)
-- [A forked worker's refused `submit` was never logged](bug-refused_submit_in_a_forked_worker_is_silent.md)
-- [Two stars that were each seen twice passed for a small field](bug-repeated_detections_pass_for_a_small_field.md)
-- [A rerun after the upgrade stored its rows again](bug-rerun_after_the_upgrade_doubles_rows.md)
-- [A share whose answer was lost undid a later unshare](bug-resent_share_undoes_an_unshare.md)
-- [A restore passed over a damaged back-up in silence](bug-restore_passes_over_damage_in_silence.md)
-- [A repeated restore said "restored" after one of its results had been renamed](bug-restore_says_restored_after_a_rename.md)
-- [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
-- [A returning member keeps to a slow source](bug-returning_member_clings_to_a_slow_source.md)
-- [Other senders can wait longer than one attempt of a slow gateway](bug-rivals_wait_past_one_slow_attempt.md)
-- [One back-up by root locked a place's owner out of it](bug-roots_back_up_locks_the_owner_out_of_the_place.md)
-- [Rot in the ledger's table of writers passed for healthy](bug-rotten_table_of_writers_passes_health.md)
-- [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
-- [A match at an epoch left the rows of a saved result where they were](bug-saved_result_is_not_moved.md)
-- [A saved search forgets which columns were its catalog's position](bug-saved_search_forgets_its_roles.md)
-- [The scale of a unit was cut to six digits](bug-scale_of_a_unit_is_cut_to_six_digits.md)
-- [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
-- [Seconds under an unknown name were left out of a position](bug-seconds_under_an_unknown_name_are_left_out.md)
-- [A self-match at the epoch of its left or right rows lost pairs](bug-self_match_at_a_rows_epoch_loses_pairs.md)
-- [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
-- [A sender stayed with a cluster that had been replaced](bug-sender_stays_with_the_cluster_that_was_replaced.md)
-- [A sender that may not read lost words, and stored a grown folder twice](bug-sender_that_cannot_read_loses_words.md)
-- [A store that root had served first could not be served by its owner](bug-serve_by_root_locks_the_owner_out.md)
-- [A served store was unhealthy while another process ingested](bug-server_is_unhealthy_beside_a_writer.md)
-- [Sound sexagesimal positions were skipped among decimal ones](bug-sexagesimal_file_of_a_folder_is_skipped.md)
-- [A slash between remarks hid their units](bug-slash_between_remarks_hides_their_units.md)
-- [An election can be slow just after a slow spell](bug-slow_election_after_a_slow_spell.md)
-- [A large visit with `associate` is never stored through a slow gateway](bug-slow_gateways_visit_is_never_stored.md)
-- [A slow line with a long queue was taken for a cut one](bug-slow_line_with_a_queue_is_taken_for_cut.md)
-- [Where every sync was slow, repair fell to about one segment a second](bug-slow_syncs_shrink_repairs.md)
-- [Small batches to a large private table held up everybody's visits](bug-small_batches_of_a_private_table_hold_up_all_visits.md)
-- [Small batches of unlike widths passed a quota many times over](bug-small_batches_pass_the_quota_manyfold.md)
-- [A small load that fitted its quota was denied halfway](bug-small_load_that_fits_is_denied_halfway.md)
-- [After narrow batches had been retracted, a space of 10 MiB held 40](bug-small_wide_batches_count_as_narrow.md)
-- [A snapshot was refused after its store had been opened on a full disk](bug-snapshot_is_refused_after_a_full_disk.md)
-- [A sort of a union of many catalogs was refused for want of memory](bug-sort_of_a_union_is_refused.md)
-- [A gateway that was behind took a match on a column that its catalog no longer had](bug-stale_gateway_takes_a_match_on_a_lost_column.md)
-- [A member's stale label was never mended](bug-stale_label_is_never_mended.md)
-- [A late roll call undid a confirmed join](bug-stale_roll_undoes_a_confirmed_join.md)
-- [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
-- [A stated unit was ignored beside the parts of a position](bug-stated_unit_is_ignored_beside_parts.md)
-- [Which steps refuse a statement that has very little memory](bug-statements_refused_with_little_memory.md)
-- [`submit` raised a timeout itself, where its future should](bug-submit_raises_a_timeout.md)
-- [A table that a scanner made keeps a computed column's old unit](bug-table_from_a_scanner_keeps_the_old_unit.md)
-- [A table in memory that is ingested twice without a key is stored twice](bug-table_in_memory_is_stored_twice.md)
-- [ADBC could miss a table whose name has an underscore](bug-table_with_an_underscore_has_no_schema.md)
-- [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
-- [Ellipses that are as thin as lines lost their pairs](bug-thin_ellipses_lose_their_pairs.md)
-- [Three more decisions were made on a stale state](bug-three_more_decisions_on_a_stale_state.md)
-- [pandas got a bare integer for a time inside a structure](bug-time_in_a_structure_becomes_an_integer.md)
-- [Times met constants in the wrong unit](bug-times_meet_constants_in_the_wrong_unit.md)
-- [`TRUNCATE(16.06, 2)` was 16.05](bug-truncate_changes_a_value_that_has_no_more_places.md)
-- [A node confirmed copies for its dead twin](bug-twin_confirms_a_copy_for_a_dead_node.md)
-- [A copy with other positions shared its store's place, and was restored instead of it](bug-twins_back_up_displaces_the_stores_own.md)
-- [One of two processes that began a store together was refused](bug-two_first_batches_refuse_each_other.md)
-- [A remark that gave two columns one unit reached only the last](bug-unit_of_two_columns_reaches_only_the_last.md)
-- [Units slid to other columns when one of them had two words](bug-unit_of_two_words_slides_the_units.md)
-- [Units in comments were passed over](bug-units_in_comments_are_passed_over.md)
-- [A rename whose call could not be closed raised `Conflict`, and then landed](bug-unsettled_conflict_still_lands.md)
-- [`r / 3600` cut an unsigned radius to four places](bug-unsigned_radius_over_3600_loses_pairs.md)
-- [A catalog of an earlier release takes no INT96 times with nanoseconds](bug-upgraded_catalog_takes_no_more_int96_times.md)
-- [Counting a join on a declared time could be an internal error](bug-using_of_a_declared_time_is_an_internal_error.md)
-- [Usual remarks on hours and radians were ignored](bug-usual_remarks_on_hours_and_radians_are_ignored.md)
-- [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
-- [Versions expired up to a second early](bug-versions_expire_a_part_of_a_second_early.md)
-- [Visits to other fields defeated a slow batch's objects](bug-visits_to_other_fields_defeat_a_slow_batch.md)
-- [A whole name gained a point when its column became text](bug-whole_name_gains_a_point_when_its_column_becomes_text.md)
-- [A window in the order of bytes was an internal error](bug-window_ordered_by_bytes_is_an_internal_error.md)
-- [Words passed for a key's nulls](bug-words_pass_for_a_keys_nulls.md)
-- [A writer that ran into a damaged ledger did not mend it](bug-writer_that_meets_the_damage_does_not_mend_it.md)
-- [A large entry waits on one slow link to the leader](bug-writes_wait_on_one_slow_link_to_the_leader.md)
-- [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
-
-## The decisions
-
-- [Which libraries, and why they are pinned](0001-pinned-libraries.md)
-- [How wide the margin is, and how it is drawn](0002-margin-width.md)
-- [Who owns a pair](0003-who-owns-a-pair.md)
-- [How deep the tiling goes](0004-depth.md)
-- [The join](0005-the-join.md)
-- [Segments on disk, and the embedded store](0006-segments-and-the-embedded-store.md)
-- [The commit protocol](0007-the-commit-protocol.md)
-- [The ledger on etcd](0008-the-ledger-on-etcd.md)
-- [Carrying plans to nodes](0009-carrying-plans-to-nodes.md)
-- [Where cells are placed](0010-placement.md)
-- [The baseline](0011-the-baseline.md)
-- [How much SQL a condition gets](0012-how-much-sql-a-condition-gets.md)
-- [Speed on one machine](0013-speed-on-one-machine.md)
-- [The steward](0014-the-steward.md)
-- [Folding the log](0015-folding-the-log.md)
-- [Sweeping and scrubbing](0016-sweeping-and-scrubbing.md)
-- [Ledger members that return](0017-ledger-members-that-return.md)
-- [Fuzzing](0018-fuzzing.md)
-- [The simulation](0019-the-simulation.md)
-- [Back-ups](0020-back-ups.md)
-- [Faults on real machines](0021-faults-on-real-machines.md)
-- [SQL on cells](0022-sql.md)
-- [Admission, and stopping work](0023-admission-and-stopping-work.md)
-- [Large answers and uploads](0024-large-answers-and-uploads.md)
-- [Visits first, and fair turns](0025-visits-first-and-fair-turns.md)
-- [Flight SQL, and progress bars](0026-flight-sql.md)
-- [Sharing a query's cells among their replicas](0027-sharing-cells-among-replicas.md)
-- [Saved results](0028-saved-results.md)
-- [Wrong answers in SQL](0029-wrong-answers-in-sql.md)
-- [Bounding the cost of SQL](0030-bounding-the-cost-of-sql.md)
-- [The crowded night, on quiet machines: a miss](0031-the-crowded-night-missed.md)
-- [Bytes on the wire, and the transport](0032-bytes-on-the-wire.md)
-- [Pods, siblings, and cells that were placed too soon](0033-pods-and-siblings.md)
-- [What grew with the cluster](0034-what-grew-with-the-cluster.md)
-- [The visit's route](0035-the-visits-route.md)
-- [Small queries first](0036-small-queries-first.md)
-- [Fewer, larger requests](0037-fewer-larger-requests.md)
-- [What a starved machine showed](0038-what-a-starved-machine-showed.md)
-- [Sharing a join by the time spent](0039-sharing-a-join-by-time-spent.md)
-- [FITS, VOTable and ECSV](0040-fits-votable-and-ecsv.md)
-- [Exporting HATS](0041-exporting-hats.md)
-- [TAP and ADQL](0042-tap-and-adql.md)
-- [The HTTP port, cone search and xMatch](0043-the-http-port.md)
-- [The console takes what the ledger knows](0044-the-console.md)
-- [The crowded night's stalls](0045-the-crowded-nights-stalls.md)
-- [Where a night's processor time goes](0046-where-the-processor-goes.md)
-- [A quicker and steadier suite](0047-a-quicker-and-steadier-suite.md)
-- [The final audit](0048-the-final-audit.md)
-- [Three causes of a stall](0049-three-causes-of-a-stall.md)
-- [A flood fills the gateway's core, not its queues](0050-a-flood-fills-the-gateways-core.md)
-- [What the last read found](0051-what-the-last-read-found.md)
-- [Only known SQL is allowed](0052-only-known-sql-is-allowed.md)
-- [Millions of small segments](0053-millions-of-small-segments.md)
-- [Garbage waits for a lull](0054-garbage-waits-for-a-lull.md)
-- [Why the fault tests failed](0055-why-the-fault-tests-failed.md)
-- [What a request may hold](0056-what-a-request-may-hold.md)
-- [What a file means](0057-what-a-file-means.md)
-- [The edges of matches, regions and windows](0058-edges-of-matches-regions-and-windows.md)
-- [Files that change underfoot](0059-files-that-change-underfoot.md)
-- [Doubt by default, stalled clients, and loads that could not finish](0060-doubt-and-leases.md)
-- [What a table in memory means](0061-what-a-table-in-memory-means.md)
-- [More wrong answers in SQL](0062-more-wrong-answers-in-sql.md)
-- [Limits on what arrives](0063-limits-on-what-arrives.md)
-- [A search from outside](0064-a-search-from-outside.md)
-- [The loads of real pipelines, and what 9d90355 does under them](0065-the-loads-of-real-pipelines.md)
-- [Which Raft library runs the ledger](0070-the-raft-library.md)
-- [Why the ledger is safe with two old, damaged or empty disks](0071-why-the-ledger-is-safe.md)
-- [How a member keeps, sends and serves its log](0072-the-log-of-a-member.md)
-- [Simulating the members of the ledger](0073-simulating-the-members.md)
-- [Moving a ledger from etcd's files](0074-moving-from-etcd.md)
-- [What the move from etcd checks before it deletes the old files](0155-what-the-move-checks.md)
-- [The tests that touched etcd, and what became of each](0075-tests-that-touched-etcd.md)
-- [The new ledger, measured against etcd](0076-the-ledger-measured.md)
-- [What an independent review of the new ledger found, and what is still open](0077-the-review-of-the-ledger.md)
-- [Remembering that a machine of the ledger was replaced](0078-remembering-a-replaced-machine.md)
-- [Bounding a member's memory and disk](0079-what-a-member-may-be-made-to-hold.md)
-- [Following the ledger without loading its leader](0150-following-the-ledger.md)
-- [The members' tests on a crowded machine](0151-the-members-tests-under-load.md)
-- [What a table says of its positions is heeded](0090-what-a-table-says-of-its-positions.md)
-- [A guessed id must lead back to its row](0091-a-guessed-id-leads-back-to-its-row.md)
-- [Lines that are not rows](0095-lines-that-are-not-rows.md)
-- [Missing numbers and padded ones in text files](0096-missing-and-padded-numbers.md)
-- [As whom a bucket is reached](0097-whose-credentials.md)
-- [Text outside ASCII in FITS](0098-text-outside-ascii-in-fits.md)
-- [One rule for names in SQL: its design, and why it was put off](0085-one-rule-for-names.md)
-- [Quotients in filters, and the types of ADQL's functions](0086-quotients-in-filters-and-adql.md)
-- [Long ids in ADQL's functions, and NaNs in filters](0270-long-ids-and-nans-in-arithmetic.md)
-- [Owners and private spaces](0271-owners-and-private-spaces.md)
-- [Sorts, groups and joins on disk](0272-statements-on-disk.md)
-- [Large statements on a release build](0341-large-statements-on-a-release-build.md)
-- [Large statements in buckets](0450-large-statements-in-buckets.md)
-- [Large statements beside a night, and with little memory](0451-large-statements-beside-a-night.md)
-- [Full joins, lists, saved sides and partitions](0273-full-joins-lists-and-partitions.md)
-- [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
-- [Following a catalog](0101-following-a-catalog.md)
-- [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
-- [The ledger's old formats are read in one place](0105-ledger-format-11.md)
-- [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
-- [An independent check of following, replacing, changing columns and the members of the ledger](0115-the-check-after-9d90355.md)
-- [An independent check of the new ledger, grouped batches and old keys](0190-the-check-of-the-new-ledger.md)
-- [Two tests of the audit that failed by chance](0191-two-tests-that-failed-by-chance.md)
-- [The audits and nights that were played before 9d90355](0116-the-nights-before-9d90355.md)
-- [A batch replaces others in one version](0107-replacing-batches.md)
-- [Small batches share a file, an entry and their calls](0120-groups-of-small-batches.md)
-- [Reading the tail, and flushing it](0121-reading-and-flushing-the-tail.md)
-- [The records of older batches move to files](0130-keys-in-files.md)
-- [The camera at its full rate, and what binds beyond it](0122-the-camera-at-its-full-rate.md)
-- [At their full length, the loads miss most of their targets](0123-the-loads-at-full-length.md)
-- [A backlog took a thread for each batch](0210-a-thread-for-each-batch.md)
-- [What a small batch costs a gateway](0211-what-a-small-batch-costs-a-gateway.md)
-- [A backlog waits in the client](0212-a-backlog-waits-in-the-client.md)
-- [What grows with a catalog's age](0213-what-grows-with-age.md)
-- [Nodes fetch excerpts of log segments, and do the flush themselves](0220-nodes-flush-and-fetch-excerpts.md)
-- [Why the camera decayed over four minutes, and what is left](0221-why-the-camera-decayed.md)
-- [Measurements are compressed in under half the time, and ranks lose to zstd](0222-cheaper-compression.md)
-- [Keeping many batches under way from one Python process](0135-submit.md)
-- [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
-- [Checking the types of new Python files](0111-types-of-new-python.md)
-- [Columns are cut into blocks, and a read chooses among them](0140-blocks.md)
-- [How a block is compressed](0141-block-codecs.md)
-- [Finding ids that are in no order](0142-finding-ids.md)
-- [The gateway says how a segment is stored, and a merge compresses as it goes](0143-packing-by-roles.md)
-- [Making compression cheap enough for loads](0144-a-faster-codec.md)
-- [Look-ups and small matches, from end to end](0145-planning-reads-of-blocks.md)
-- [An embedded store deletes replaced files while it stays open](0146-collecting-while-open.md)
-- [A receipt can have any table that a match can](0160-the-tables-of-a-receipt.md)
-- [A wide match moves the visit's rows, and not the catalog's](0161-spreading-wide-matches.md)
-- [Lasting objects are settled before the commit, and numbered by it](0165-lasting-objects.md)
-- [The ledger judges nearness to a few arcseconds](0166-how-near-is-near.md)
-- [A group that keeps losing joins a queue in the ledger](0167-turns-for-objects.md)
-- [Leaving a gateway that answers but is slow](0250-leaving-a-slow-gateway.md)
-- [A number for each call settles a doubt beside a drop](0251-a-doubt-beside-a-drop.md)
-- [A match with no store, and a DataFrame's index](0180-a-match-with-no-store.md)
-- [Reading the files that archives and tools hand out](0181-ordinary-files.md)
-- [Rows with no position](0182-rows-with-no-position.md)
-- [Positions that are sexagesimal, nested or oddly named](0183-positions-in-other-forms.md)
-- [Four more ways in which a text file was silently misread](0184-four-silent-misreadings.md)
-- [Alerts in Avro](0185-alerts-in-avro.md)
-- [Files and HATS over HTTP](0186-hats-over-http.md)
-- [How far a match with proper motion must look](0200-the-reach-of-moving-rows.md)
-- [Declaring an epoch and a proper motion](0201-declaring-motion.md)
-- [One fast or vague row must not widen everybody's search](0202-listing-the-outliers.md)
-- [What a moving join costs](0203-what-a-moving-join-costs.md)
-- [Matching by sigma in a dense field](0340-sigma-in-a-dense-field.md)
-- [Bringing a moving join under one and a half plain ones](0440-a-cheaper-moving-join.md)
-- [Verifying groups](0441-verifying-groups.md)
-- [A join in SQL whose radius comes from a column](0204-a-radius-from-a-column.md)
-- [Probabilities, and the density of their prior](0205-probabilities-and-their-density.md)
-- [Groups whose chains cross any number of cells](0206-groups-in-rounds.md)
-- [A match reads the rows near its own, and not their blocks](0230-reading-single-rows.md)
-- [The deep field's cost was in its number of segments](0231-the-deep-fields-small-segments.md)
-- [A group keeps a table that outgrows its room](0232-tables-that-outgrow-their-room.md)
-- [A count measures only the pairs near the edge of its radius](0233-counting-dense-fields.md)
-- [Servers call each other in plain frames, on links that are opened ahead](0240-plain-frames-between-servers.md)
-- [A node keeps its most crowded cells in the file cache](0241-the-bulge-is-read-ahead.md)
-- [A slow call is not repeated on a node that is just as slow](0242-a-stall-must-not-feed-itself.md)
-- [Ids that the other end can work out are not sent, and what a visit still costs](0243-fewer-bytes-for-a-visit.md)
-- [An order goes first to the node that has lately been quickest](0244-choosing-an-order-s-first-node.md)
-- [Crowded cells go to fixed teams of nodes](0320-crowded-cells-go-to-fixed-teams.md)
-- [Matching few rows against many waits for memory](0321-few-rows-against-many.md)
-- [Three silent wrong answers that had been left without a fix](0280-three-more-silent-misreadings.md)
-- [Outer matches, the nearest with no radius, and conditions on both sides](0281-outer-unlimited-and-tested-matches.md)
-- [RAND, LEFT JOIN with USING, and EXCEPT ALL](0282-three-forms-of-adql.md)
-- [Kafka's offsets as keys](0283-offsets-as-keys.md)
-- [Reading fewer partitions of HATS, and FITS columns faster](0284-hats-partitions-and-fits-columns.md)
-- [A manual that says first what most people need](0285-the-manual.md)
-- [What a newcomer stumbled on in the manual](0360-a-newcomer-reads-the-manual.md)
-- [Huge pages are for large allocations only, and the threads stay as they are](0170-huge-pages-and-threads.md)
-- [What a visit costs, and where the rest of it goes](0171-what-a-visit-costs.md)
-- [Vector instructions are chosen at run time, and change no bit of any answer](0172-vector-instructions.md)
-- [The rebuilt engine on 100 machines](0290-a-hundred-machines.md)
-- [The audit on thirty real machines, which was not finished](0370-the-audit-on-thirty-real-machines.md)
-- [Speed work that was taken out, for a fault that was not its own](0371-speed-work-taken-out-again.md)
-- [The loads on a quiet machine](0292-the-loads-on-a-quiet-machine.md)
-- [Why the camera stalls at a dense field](0310-why-the-camera-stalls.md)
-- [Only the rows near a batch move between nodes](0400-only-the-rows-near-a-batch-move.md)
-- [A match for the nearest few fetches only a few](0401-the-nearest-few-of-a-stray.md)
-- [What earlier builds did on 10 to 400 machines](0293-figures-of-earlier-builds.md)
-- [An independent check of objects, owners, motion and the nodes' flush](0295-the-check-of-objects-and-owners.md)
-- [Are the changed fault tests as strict as before?](0296-the-changes-to-fault-tests.md)
-- [The last check of every promise](0380-the-last-check.md)
-- [The check of every promise on 5cef2920 and 11b8bb52](0480-the-check-of-11b8bb52.md)
-- [One version for a batch and its objects](0420-one-version-for-a-batch-and-its-objects.md)
-- [Why some tests failed now and then](0421-why-some-tests-failed-now-and-then.md)
-- [A reading of the last changes, and of the tests that they altered](0381-the-last-changes-and-their-tests.md)
-- [One walk for all visitors, and a shorter `make test`](0350-one-walk-for-all-visitors.md)
-- [Tests that failed on a busy machine](0351-tests-that-failed-on-a-busy-machine.md)
-- [Slowness multiplied a small batch's calls on ninety nodes](0300-small-batches-on-ninety-nodes.md)
-- [What had become slower than the release on one machine](0330-slower-than-the-release.md)
-- [Searching for 32 rows in step made the join slower](0331-searching-in-step.md)
-- [Loading and reading FITS waited for memory](0332-sorting-and-reading-in-the-cache.md)
-- [A match reads strips of 32 rows](0430-narrow-strips.md)
-- [Where a visit's time goes in a thin sky](0431-where-a-visit-s-time-goes.md)
-- [The scripts that had to be adapted](adapted-scripts.md)
-- [Every call to the system was made to fail in turn](failing-every-call.md)
-- [102,500 random statements with more types and forms](richer-random-statements.md)
-- [The scripts of the bugs that stalled a cluster, run together](the-scripts-that-stalled.md)
-- [The README's first example failed after `pip install`](0460-installing-in-a-clean-environment.md)
-- [Reading a FITS table side by side](0461-reading-fits-side-by-side.md)
-- [What a commit costs, and two savings that were not taken](0462-what-a-commit-costs.md)
-- [Is anything missing from the evidence for the new ledger?](0463-the-ledgers-evidence.md)
-- [Trying the fixes of wrong answers that nobody else had tried](0464-trying-the-fixes-of-wrong-answers.md)
-- [A full gateway keeps its rate](0410-a-full-gateway-keeps-its-rate.md)
-- [A busy catalog's groups stay open](0411-one-group-for-a-patch.md)
-- [The camera leaves a starved gateway and a slow disk sooner](0412-the-camera-under-faults.md)
-- [Fixed teams and the camera on 100 machines](0470-teams-on-a-hundred-machines.md)
-- [A sender asks which of an order's nodes is free](0471-asking-which-node-is-free.md)
-- [Two planted faults went uncaught](0472-two-planted-faults-went-uncaught.md)
-- [When a leader of the ledger gives way](0500-when-a-leader-gives-way.md)
-- [Locks that outlast a copy of the ledger's file](0510-locks-that-outlast-a-copy.md)
-- [Only the ledger's record settles a call](0520-settling-a-call.md)
-- [Format 12, and old entries' verdicts](0521-format-12.md)
-- [Only the latest state may refuse a batch](0522-only-the-latest-state-refuses.md)
-- [A restored store leaps over the numbers that were lost](0570-a-restore-leaps.md)
-- [Files without a key are refused if they repeat the catalog's rows](0571-reruns-without-a-key.md)
-- [Old rows are weighed before they are converted](0530-old-rows-are-weighed-before-they-are-converted.md)
-- [A condition's names are bound first, and its terms guard each other](0531-names-are-bound-before-terms-are-placed.md)
-- [A prior leaves out the sky that was not observed](0532-the-density-of-a-small-field.md)
-- [Declared times stay text](0660-declared-times-stay-text.md)
-- [A density that cannot be measured is asked for](0661-a-density-that-cannot-be-measured.md)
-- [A result reads the same twice](0600-a-result-reads-the-same-twice.md)
-- [Reading a table as its writer meant it](0540-reading-a-table-as-it-was-meant.md)
-- [Real files, against astropy's reading](0590-real-files-against-astropy.md)
-- [When the steward gives way](0550-when-the-steward-gives-way.md)
-- [A slow node in the steward's rounds](0551-a-slow-node-in-the-stewards-rounds.md)
-- [Every role with every lasting fault](0611-every-role-with-every-lasting-fault.md)
-- [A long turn for a batch that comes back](0610-a-long-turn-for-a-batch-that-comes-back.md)
-- [Which segments are rid of a retraction](0552-which-segments-are-rid-of-a-retraction.md)
-- [Checking the members again](0501-checking-the-members-again.md)
-- [A damaged ledger is mended into a new file](0620-mending-into-a-new-file.md)
-- [What a store and a back-up may delete](0511-what-may-be-deleted.md)
-- [A store parts from its snapshots at each write](0580-parting-at-each-write.md)
-- [A cancelled receipt in the simulation](0561-a-cancelled-receipt-in-the-simulation.md)
-- [What the later fixes cost](0625-what-the-later-fixes-cost.md)
-- [Some handovers in the simulation are late](0626-late-handovers-in-the-simulation.md)
-- [The verdict on each test that was made easier](0670-the-tests-that-were-made-easier.md)
-- [Are this round's changes to fault tests as strict?](0671-checking-the-changed-fault-tests.md)
-- [Fixes that had no test](0672-fixes-that-had-no-test.md)
-- [Why some tests fail now and then](0673-why-some-tests-are-unsteady.md)
-- [Thorough sweeps remove the last bytes of retracted rows](0630-thorough-sweeps.md)
-- [The latest state as a type](0640-the-latest-state-as-a-type.md)
-- [What the ledger keeps of what has gone](0641-what-the-ledger-keeps-of-what-has-gone.md)
-- [One charge for a batch](0642-one-charge-for-a-batch.md)
-- [What the first fixes cost a visit](0560-what-the-first-fixes-cost.md)
-- [A large result reads the same twice, or fails](0650-a-large-result-reads-the-same-twice.md)
-- [Settling the manual's contradictions](0680-settling-the-manuals-contradictions.md)
-- [The promises that were softened](0681-the-promises-that-were-softened.md)
-- [Overload, tried again on one machine](0682-overload-on-one-machine.md)
-- [Checking the restored fault tests](0683-checking-the-restored-fault-tests.md)
-- [A third search, and trying its fixes](0684-a-third-search-and-its-fixes.md)
-- [The last leads on files and clients](0651-the-last-leads-on-files.md)
-- [What the third fixes cost a visit](0685-what-the-third-fixes-cost.md)
-- [The audit of thirty machines, played to its end on one](0686-the-audit-of-thirty-on-one-machine.md)
-- [The last check of every promise](0687-the-last-check.md)
-- [A fourth search, and trying its fixes](0688-a-fourth-search-and-its-fixes.md)
-- [A look for a file's rows holds until its commit](0690-a-look-holds-until-the-commit.md)
-- [A result that has been saved is read from its table](0691-a-saved-result-is-read-from-its-table.md)
+[The index](INDEX.md) lists every decision, and [the bugs](bugs/README.md) have a folder of their own.

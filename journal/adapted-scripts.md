@@ -25,7 +25,7 @@ so the member would never start again. The copies read `--advertise-client-urls`
 The last two have the same lines but restart only gateways, or nothing, so they did not need the change.
 
 `flipped_entry_stops_every_gateway` was run on a machine with eight times more work than cores. There the old gateway probably finds the damaged member slow, and asks another.
-So on such a machine its passing proves nothing, and [the fix's own test](bug-flipped_entry_stops_every_gateway.md) is the evidence.
+So on such a machine its passing proves nothing, and [the fix's own test](bugs/flipped_entry_stops_every_gateway.md) is the evidence.
 
 ## The protocol
 
@@ -33,6 +33,6 @@ So on such a machine its passing proves nothing, and [the fix's own test](bug-fl
 second rows to be stored under the name that was vouched for. It is stricter in one way: it gives up, where the original passed, if no visit was committed.
 On 5aa71dc it committed six visits, and the honest batch then lost and repeated over 80,000 pairs.
 
-`one_sender_shuts_out_visits` begins its idle batches by hand, and that request has since gained [one byte](bug-astropy_repeat_conflicts_after_the_upgrade.md).
+`one_sender_shuts_out_visits` begins its idle batches by hand, and that request has since gained [one byte](bugs/astropy_repeat_conflicts_after_the_upgrade.md).
 The original's requests lack it, so **its passing proves nothing**. The copy adds the byte, and gives up unless the gateway understands such a request. It passes.
 The same attack is in `tests/sharing/test_gate.py`.

@@ -13,7 +13,7 @@ Three processes also used one store for 50 seconds, with timeouts of a few milli
 The outcome of each of their 1,424 calls agreed with what was stored. And a process of commit 5aa71dc that shared a store with this build refused to go on after the first new entry.
 
 **What came of it.** No row was lost or doubled, and no answer was wrong. Some messages blame the wrong thing when the disk fails: a folder that cannot be looked at is called "not a directory", with exit code 2,
-and a HATS export that cannot read back its own footers reports an internal error. Nothing is applied in those cases, and they were [mended later](bug-failing_disk_is_blamed_on_the_caller.md).
-Reading the code behind those messages found [a pattern that passed over a link](bug-pattern_passes_over_a_forbidden_link.md).
+and a HATS export that cannot read back its own footers reports an internal error. Nothing is applied in those cases, and they were [mended later](bugs/failing_disk_is_blamed_on_the_caller.md).
+Reading the code behind those messages found [a pattern that passed over a link](bugs/pattern_passes_over_a_forbidden_link.md).
 
 **What it does not show.** It kills a process, and does not cut the power, so it says nothing about missing syncs.

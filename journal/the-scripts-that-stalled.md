@@ -5,7 +5,7 @@ on eight cores of a machine that other work was using too. They are [the adapted
 
 ## The fifteen that are not floods
 
-Fourteen passed at their first run. `lost_machine_stops_a_cold_start` stands, and is [a known issue](bug-lost_machine_stops_a_cold_start.md).
+Fourteen passed at their first run. `lost_machine_stops_a_cold_start` stands, and is [a known issue](bugs/lost_machine_stops_a_cold_start.md).
 
 Two of those that passed, `gateway_with_stuck_disk_hangs_calls` and `stuck_disk_hangs_calls`, reported that `health` passed beside a stuck disk. Their calls now end so soon that the disk has not yet stood still
 for the ten seconds that make it faulty. When they waited 13 s before asking, `health` failed each time, as it should.
@@ -31,4 +31,4 @@ All six forms were then run once each, unchanged, with the clusters' folders in 
 | with `dropped` | 413,532 | 166 | 72 | | | |
 | with `parts` | 110,605 | 726 | 0 | | | |
 
-In memory a sync costs nothing, so these six say nothing of a slow disk. What a crowded disk does is still [neither proved nor refuted](bug-crowded_machine_heals_too_slowly.md).
+In memory a sync costs nothing, so these six say nothing of a slow disk. What a crowded disk does is still [neither proved nor refuted](bugs/crowded_machine_heals_too_slowly.md).

@@ -9,7 +9,7 @@ from pathlib import Path
 import skyweave
 
 BINARY = Path(sys.executable).with_name("skyweave")
-DOCS = Path(__file__).parents[1] / "docs"
+DOCS = Path(__file__).parents[1] / "docs/reference"
 
 PYTHON_CHAPTERS = {
     "Matching two tables": ["match"],
@@ -25,8 +25,9 @@ PYTHON_CHAPTERS = {
 PYTHON_OPENING = """# Python
 
 `make references` writes this page from the docstrings, which `help(skyweave.Sky)` shows too.
-[The tutorial](tutorial.md) is an easier start. In the examples, `u` is `astropy.units`, `folder`
-is a new folder, and `sky` holds [two tiny catalogs](../python/conftest.py)."""
+[The tutorial](../start/tutorial.md) is an easier start. In the examples, `u` is
+`astropy.units`, `folder` is a new folder, and `sky` holds
+[two tiny catalogs](../../python/conftest.py)."""
 COMMANDS_OPENING = """# The commands
 
 `make references` writes this page from `skyweave --help` and that of each command.

@@ -21,7 +21,7 @@ RIGHT = with_errors(stars(2, 4002, fast=[10_400] * 3)[:-2], vague=[3600, 40])
 
 
 def densities(left, right, order, shown):
-    """The right rows per square degree around each left row, as docs/motion.md defines them."""
+    """The right rows per square degree around each left row, as motion.md defines them."""
     ours, theirs = (
         lonlat_to_healpix(
             Longitude(side["ra"].to_numpy(), "deg"), Latitude(side["dec"].to_numpy(), "deg"), 29

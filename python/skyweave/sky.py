@@ -446,7 +446,7 @@ class Sky:
         # This gives an answer where unreachable data would fail the call, a gain that was not
         # measured. It is off because a short answer could be taken for a whole one. Turn it on if
         # part of the sky is of use and you read what is missing. See
-        # journal/bug-cut_off_gateway_marks_sky_missing.md.
+        # journal/bugs/cut_off_gateway_marks_sky_missing.md.
         allow_partial: bool = False,
         timeout: float | None = None,
         progress: bool | None = None,

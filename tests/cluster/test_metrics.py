@@ -19,7 +19,9 @@ def lone(tmp_path):
 
 def test_every_metric_in_the_manual_is_one_that_the_servers_have():
     code = "".join(path.read_text() for path in ROOT.glob("crates/*/src/**/*.rs"))
-    named = set(re.findall(r"`(skyweave_\w+)`", (ROOT / "docs/operations.md").read_text()))
+    named = set(
+        re.findall(r"`(skyweave_\w+)`", (ROOT / "docs/operating/operations.md").read_text())
+    )
     assert len(named) > 40
     assert [name for name in sorted(named) if f'"{name}"' not in code] == []
 

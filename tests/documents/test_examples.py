@@ -46,11 +46,11 @@ def reader():
     "document",
     [
         "README.md",
-        "docs/matching.md",
-        "docs/tutorial.md",
-        "docs/night.md",
-        "docs/motion.md",
-        "docs/same-star.md",
+        "docs/start/matching.md",
+        "docs/start/tutorial.md",
+        "docs/guides/night.md",
+        "docs/reference/motion.md",
+        "docs/start/same-star.md",
     ],
 )
 def test_a_newcomer_needs_nothing_but_the_page(document):
@@ -58,12 +58,12 @@ def test_a_newcomer_needs_nothing_but_the_page(document):
         reader.follow(ROOT / document)
 
 
-@pytest.mark.parametrize("document", ["sql.md", "saving.md"])
+@pytest.mark.parametrize("document", ["reference/sql.md", "guides/saving.md"])
 def test_examples_on_a_store_run(reader, document):
     reader.follow(ROOT / "docs" / document)
 
 
-@pytest.mark.parametrize("document", ["tap.md", "flight-sql.md"])
+@pytest.mark.parametrize("document", ["guides/tap.md", "guides/flight-sql.md"])
 def test_examples_on_a_server_run(reader, document):
     reader.serve("skyweave serve --store sky --anonymous-read")
     reader.follow(ROOT / "docs" / document)
@@ -73,7 +73,7 @@ def test_the_examples_of_the_http_port_run(reader, monkeypatch, tmp_path):
     # They point astroquery's one client at our server, which other tests must not inherit.
     monkeypatch.setattr(XMatch, "URL", XMatch.URL)
     monkeypatch.setattr(XMatch, "_cache_location", tmp_path)
-    reader.follow(ROOT / "docs/web.md")
+    reader.follow(ROOT / "docs/guides/web.md")
 
 
 @pytest.mark.usefixtures("bucket")
@@ -84,13 +84,13 @@ def test_the_examples_of_files_run(reader):
     boto3.resource("s3").create_bucket(Bucket="survey").upload_file("targets.fits", "dr2/0.fits")
     Path("ztf_public_20240101").mkdir()
     write_alerts(Path("ztf_public_20240101/1.avro"), [1])
-    reader.follow(ROOT / "docs/files.md")
+    reader.follow(ROOT / "docs/reference/files.md")
 
 
 def test_the_examples_of_hats_run(reader):
     reader.names["sky"].export("infrared", "gaia_hats")
     pq.write_table(crowds(4), "visit.parquet")
-    reader.follow(ROOT / "docs/hats.md")
+    reader.follow(ROOT / "docs/guides/hats.md")
 
 
 @pytest.mark.parametrize(

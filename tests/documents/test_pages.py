@@ -7,7 +7,12 @@ import pytest
 from scripts.references import PAGES
 from tests.documents.reader import ROOT
 
-DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "bench/README.md"]
+DOCUMENTS = [
+    *ROOT.glob("*.md"),
+    *ROOT.glob("docs/**/*.md"),
+    ROOT / "bench/README.md",
+    ROOT / "tests/promises.md",
+]
 
 
 def prose(document):
@@ -46,7 +51,7 @@ def test_the_map_has_every_document():
 
 
 def test_the_systemd_unit_restarts_a_member_however_it_exits():
-    unit = (ROOT / "docs/systemd/skyweave@.service").read_text()
+    unit = (ROOT / "docs/operating/systemd/skyweave@.service").read_text()
     settings = dict(re.findall(r"^(\w+)=(.*)", unit, re.MULTILINE))
     assert settings["Restart"] == "always"
     assert "RestartPreventExitStatus" not in settings

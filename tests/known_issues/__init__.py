@@ -12,8 +12,7 @@ takes long, starts a cluster, or needs root, gigabytes, a quiet machine, another
 that is not in requirements-dev.txt. Name it in `HEAVY`, in test_known_issues.py. It is then
 reported as an expected failure, and runs only on request.
 
-To add a bug, put its script here, and link to `journal/bug-<the script's name>.md` from
-docs/known-issues.md and from the open bugs in journal/README.md. Tell of it in the README, and mark
-the promises that it breaks in docs/promises.md. To remove one, delete all of those but the
-journal's file.
+To add a bug, put its script here, and link to `journal/bugs/<the script's name>.md` from
+docs/reference/known-issues.md. Tell of it in the README, and mark the promises that it breaks in
+tests/promises.md. To remove one, delete all of those but the journal's file.
 """

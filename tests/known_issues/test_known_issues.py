@@ -33,7 +33,7 @@ HEAVY = {
 
 def expected_to_fail(bug):
     mark = pytest.mark.xfail(
-        reason="docs/known-issues.md lists it", run=bug not in HEAVY, strict=False
+        reason="docs/reference/known-issues.md lists it", run=bug not in HEAVY, strict=False
     )
     return pytest.param(bug, marks=mark)
 
@@ -85,5 +85,5 @@ def test_a_known_issue_is_fixed(bug, runs):
 
 
 def test_the_page_of_known_issues_lists_every_bug_that_has_a_script():
-    page = (ROOT / "docs/known-issues.md").read_text()
-    assert not set(BUGS) - set(re.findall(r"journal/bug-(\w+)\.md", page))
+    page = (ROOT / "docs/reference/known-issues.md").read_text()
+    assert not set(BUGS) - set(re.findall(r"journal/bugs/(\w+)\.md", page))

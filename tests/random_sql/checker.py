@@ -17,7 +17,7 @@ from tests.random_sql.oracle import NoAnswer, Oracle, deepest_cell, in_ranges, r
 from tests.random_sql.statements import MOVES, generate, generate_plain
 
 TIMEOUT_S = 120
-# The refusals that docs/sql.md announces, and the feature that earns each.
+# The refusals that docs/reference/sql.md announces, and the feature that earns each.
 DOCUMENTED = {
     "a partial answer to this statement": "allow_partial",
     "the sides of an INTERSECT ALL or EXCEPT ALL": "counted set operation",

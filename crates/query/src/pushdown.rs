@@ -74,7 +74,7 @@ pub fn session_config() -> SessionConfig {
     let mut config = SessionConfig::new().with_target_partitions(1);
     // Given many small groups, it would pass rows on as states, and `percentile_cont` then panics.
     // The speed that this shortcut would gain was not measured. Turn it on once DataFusion has
-    // mended that: see journal/bug-grouped_percentile_panics.md.
+    // mended that: see journal/bugs/grouped_percentile_panics.md.
     config.options_mut().execution.skip_partial_aggregation_probe_rows_threshold = usize::MAX;
     config
 }

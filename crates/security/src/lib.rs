@@ -1,7 +1,7 @@
 //! Who may talk to whom: a cluster's certificates, its clients' tokens and passes, and the gate of every port.
 //!
 //! [`create_secrets`] makes one folder, and each process loads its role's part of it.
-//! `docs/security.md` says what that protects, and from whom.
+//! `docs/operating/security.md` says what that protects, and from whom.
 
 mod create;
 mod exposure;

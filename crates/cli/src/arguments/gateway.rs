@@ -12,7 +12,7 @@ pub(crate) struct GatewayOptions {
     // others, and its clients would need the authority's certificate. Turn it on to listen anywhere
     // else, where it is required. Its cost was not measured: the figures in
     // journal/0011-the-baseline.md all have it on. See also
-    // journal/bug-plain_url_leaks_the_token.md.
+    // journal/bugs/plain_url_leaks_the_token.md.
     /// Serve clients over TLS, on both ports
     #[arg(long)]
     pub(crate) tls: bool,

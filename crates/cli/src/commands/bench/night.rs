@@ -80,7 +80,7 @@ pub(crate) struct Night {
     // This frees the cluster before the answers are checked. The time that it saves was not
     // measured. It is off because a figure means nothing until its answers have been checked. Turn
     // it on when the machines are paid for by the hour. No journal entry is about the switch
-    // itself; docs/benchmark.md shows its use.
+    // itself; docs/concepts/benchmark.md shows its use.
     /// Leave the answers to be checked later, by bench check
     #[arg(long, requires = "json")]
     unchecked: bool,

@@ -45,7 +45,7 @@ pub(crate) struct Ledger {
     // for that wait has no end. It is off because nothing but a person can tell a member that is
     // gone from one that is slow. Turn it on for one start, when you know that they are gone. See
     // journal/0017-ledger-members-that-return.md and
-    // journal/bug-presume_lost_left_on_loses_writes.md.
+    // journal/bugs/presume_lost_left_on_loses_writes.md.
     /// With no quorum running, start without these absent members. If they hold the last copy of an
     /// acknowledged write, because other disks are old or empty, it is lost. Do not leave this on.
     /// If they are a majority, the member's log asks you to confirm that
@@ -55,7 +55,7 @@ pub(crate) struct Ledger {
     // The time that it saves was not measured, for it is however long a person takes. It is off
     // because such a start survives one old, damaged or empty disk, where two are promised. Turn it
     // on if being down until someone comes is worse than that risk. See
-    // journal/bug-lost_machine_stops_a_cold_start.md.
+    // journal/bugs/lost_machine_stops_a_cold_start.md.
     /// With no quorum running, start without a member that alone has been absent this long. That
     /// needs no person, but an acknowledged write can be lost if two other disks are old or empty
     /// [default: wait for ever]

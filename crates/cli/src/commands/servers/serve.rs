@@ -48,7 +48,7 @@ pub(crate) struct Serve {
     secrets: Option<PathBuf>,
     // TLS keeps tokens and rows from others on the network. It is off because loopback has no such
     // others. Turn it on to listen anywhere else, where it is required. Its cost was not measured.
-    // See journal/bug-plain_url_leaks_the_token.md.
+    // See journal/bugs/plain_url_leaks_the_token.md.
     /// Serve over TLS, on both ports
     #[arg(long, requires = "secrets")]
     tls: bool,
