@@ -43,7 +43,7 @@ Such senders are now [slowed and refused](../docs/operating/operations.md#small-
 | L1 | A long flood of small visits to one patch makes segments faster than they merge: queries time out and lost copies come back too slowly. | README.md, What it does not do; guarantees.md, The last audit | **Yes:** P60 and P65, and the brief's "answers in seconds" (P64) | Mended by [limits on small segments](../docs/operating/operations.md#small-segments). See P60 |
 | L2 | On a very crowded machine, healing took over 120 s and a save timed out. | guarantees.md, How it is checked | **Yes:** P60 says "slow" machines are survived, but only a rack and one more | [Stands](bugs/crowded_machine_heals_too_slowly.md) |
 | L3 | One-way cuts are owed no progress. | guarantees.md, The last audit | **Yes:** P59 to P61 make no such exception for a machine that is cut off one way | The rough nights do ask for progress under one-way cuts |
-| L4 | A cold start waits for all five members of the ledger, or for a person. | guarantees.md, The ledger | No: operations.md names it as the exception to P65 | Stands, as [a limit](../docs/operating/cluster.md#a-cold-start-needs-all-five-members) |
+| L4 | A cold start waits for all five members of the ledger, or for a person. | guarantees.md, The ledger | No: operations.md names it as the exception to P65 | Stands, as [a limit](../docs/operating/ledger.md#a-cold-start-needs-all-five-members) |
 | L6 | Three of the ledger's disks lost at once lose the cluster. | guarantees.md, Not promised | No: that is more than a rack and a machine | An operator can now [have it go on](bugs/three_lost_disks_end_the_ledger.md) from the other two |
 | L8 | Bytes that flip in a running member's database need a restart by hand. The ledger is not scrubbed, and a cold start cannot find flips in the last writes. | guarantees.md, Not promised; cluster.md, What is not there yet | **Yes:** P19, P24 and P65 promise survival and self-healing with a rack and a machine "damaged" | Gone. Every entry has a checksum, and a running member finds and mends damage by itself |
 | L9 | A member may die of a database cut short or a bad sector, or of a full disk if it is woken. | guarantees.md, Not promised | **In part:** P65, unless something restarts it, as the systemd unit does | Stands. The systemd unit now restarts it however it exits |

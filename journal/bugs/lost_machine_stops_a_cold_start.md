@@ -2,7 +2,7 @@
 
 **Found by** the independent search of commit 5aa71dc.
 
-**This is a limit, and [the page on clusters](../../docs/operating/cluster.md#a-cold-start-needs-all-five-members) states it.** No fix can keep P24 of [the promises](../../tests/promises.md), so P65 gives way. A site can choose otherwise, with a setting that is off by default.
+**This is a limit, and [the page on clusters](../../docs/operating/ledger.md#a-cold-start-needs-all-five-members) states it.** No fix can keep P24 of [the promises](../../tests/promises.md), so P65 gives way. A site can choose otherwise, with a setting that is off by default.
 
 **How it shows.** One of the ledger's five members is gone for good. Then the power fails, or two
 other members restart together. The cluster stays down, though four members run on sound disks. Nothing is lost: it answers again as soon as
@@ -48,7 +48,7 @@ faults for another, and bring a new way to lose entries, so it was not built.
 **The setting.** With `skyweave ledger --presume-lost-after SECONDS` on every member, one that has been the only absent member for that long is presumed lost, and the others start.
 It counts as one of P24's two disks, so such a start survives one more old, damaged or empty disk, and not two. Two absent members are never presumed lost without a person:
 `crates/launcher/src/ledger_member/absence.rs` says why one is safe even if the members disagree on who it is. Without the setting, start a replacement on an empty folder, or use
-`--presume-lost`, as [the page on clusters](../../docs/operating/cluster.md#when-members-of-the-ledger-return) says.
+`--presume-lost`, as [the page on clusters](../../docs/operating/ledger.md) says.
 
 **The tests.** [`test_cold_start.py`](../../tests/cluster/test_cold_start.py) checks the default: the members wait, say for whom, and go on once it is replaced.
 `with_the_standing_setting_four_start_cold_by_themselves_though_one_has_an_old_disk`, in `crates/launcher/tests/ledger_members/main.rs`, shows the setting.

@@ -2,7 +2,7 @@
 
 **Found by** the independent search of commit 5aa71dc.
 
-This is beyond what is [promised](../../docs/concepts/guarantees.md#the-ledger), which is two disks.
+This is beyond what is [promised](../../docs/operating/ledger.md), which is two disks.
 
 **How it showed.** In `three_lost_disks_end_the_ledger`, three members come back on empty folders while the other two keep running.
 They waited for "a quorum of sound disks", even when all three were named in `--presume-lost`. The cluster answered nothing, though every row was on its nodes.
@@ -18,7 +18,7 @@ Nothing of this can happen within the promised faults, because it needs a majori
 **The tests.** `told_that_three_disks_are_lost_the_ledger_goes_on_from_the_newer_of_the_other_two`, in `crates/launcher/tests/ledger_members/main.rs`, with the two running and with the two stopped.
 A unit test in `plan.rs` lists the cases in which no vote may be lent. The script's search now succeeds.
 
-**The cost.** Nothing. If entries were lost, P25 is the only defence, as [the page on clusters](../../docs/operating/cluster.md#when-members-of-the-ledger-return) says.
+**The cost.** Nothing. If entries were lost, P25 is the only defence, as [the page on clusters](../../docs/operating/ledger.md) says.
 
 **Independent check.** The rule was only read, and its test passed five times of five on an overloaded machine. No way was found to lend a vote unless a person has named a majority.
 But if the flag is left on, and later one of the named members is empty while the other two are only down, a vote is lent without anybody being asked again. That [did lose a batch when it was tried](presume_lost_left_on_loses_writes.md), and a person must now confirm each rescue.

@@ -1,4 +1,4 @@
-"""A ledger that restarts with a member gone waits for it, as docs/operating/cluster.md says."""
+"""A ledger that restarts with a member gone waits for it, as docs/operating/ledger.md says."""
 
 import pytest
 

@@ -11,7 +11,7 @@ DOCUMENTS = [
     *ROOT.glob("*.md"),
     *ROOT.glob("docs/**/*.md"),
     ROOT / "bench/README.md",
-    ROOT / "tests/promises.md",
+    *ROOT.glob("tests/*.md"),
 ]
 
 

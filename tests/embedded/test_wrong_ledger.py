@@ -196,7 +196,7 @@ def test_a_copy_that_is_copied_over_its_store_is_refused_and_deletes_nothing(tmp
         with pytest.raises(skyweave.Unavailable, match="older or has gone its own way"):
             skyweave.open(ours)
 
-    # This is how guarantees.md says to undo it.
+    # This is how docs/operating/embedded.md says to undo it.
     (ours / "ledger.sqlite").write_bytes(right)
     (ours / "segments/highest-position").unlink()
     shutil.rmtree(ours / "segments/last-entry")
