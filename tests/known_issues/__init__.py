@@ -13,6 +13,6 @@ that is not in requirements-dev.txt. Name it in `HEAVY`, in test_known_issues.py
 reported as an expected failure, and runs only on request.
 
 To add a bug, put its script here, and link to `journal/bugs/<the script's name>.md` from
-docs/reference/known-issues.md. Tell of it in the README, and mark the promises that it breaks in
-tests/promises.md. To remove one, delete all of those but the journal's file.
+docs/reference/known-issues.md. Mark the promises that it breaks in tests/promises.md.
+To remove one, delete all of those but the journal's file.
 """
