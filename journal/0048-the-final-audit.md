@@ -95,7 +95,7 @@ whole catalogs were short by exactly those batches' rows.
 
 ## What was changed, and what should be
 
-Nodes now [take stock once](../crates/cluster/src/node/stocktaking.rs) for all who ask, and rest after it. The local nights passed again
+Nodes now [take stock once](../crates/node/src/stocktaking.rs) for all who ask, and rest after it. The local nights passed again
 with seed 49 on `23d267e`, and with seed 50 on `0eb1081`.
 
 I left the gateways' side of `health` unbounded, guessing that the nodes were the only place where it piled up. That was wrong. Callers should

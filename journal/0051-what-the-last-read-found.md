@@ -35,6 +35,6 @@ The other copied a disk as soon as it had sent `SIGSTOP`, while threads were sti
 ## Left
 
 - Deleting an embedded store's `lock` file during a commit's own sync, and opening the store just then, could lose that batch.
-  Since mended: [the folder of segments is locked too](../crates/cluster/src/store_lock.rs).
+  Since mended: [the folder of segments is locked too](../crates/embedded/src/store_lock.rs).
 - A loader that is still running when its load is retracted begins it again. It must be stopped first.
 - Retracted loads are remembered for ever, by a key each, and a restore forgets them.

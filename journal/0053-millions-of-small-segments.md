@@ -12,7 +12,7 @@ The same load on one busy machine made 627,000 segments in seven minutes. A stew
 
 | what grew with the segments | why | now |
 |---|---|---|
-| `health` | each asking sent every segment's name to its three nodes, at 20 bytes each | names go by staging, at about 2 bytes, and [askers share a count](../crates/cluster/src/gateway/admin/tally.rs) |
+| `health` | each asking sent every segment's name to its three nodes, at 20 bytes each | names go by staging, at about 2 bytes, and [askers share a count](../crates/gateway/src/service/admin/tally.rs) |
 | a round | it waited for a census and a sweep, of the same size | sweeps have a loop of their own, and both rest by what they cost |
 | repair | it went by cell, so each segment took a file and a sync, and it planned for all at once | it goes by staging, 65,536 at a time |
 | merging | it stopped for urgent repair, rested two thirds of the time, and wrote 10 MB/s | it goes on. A node with 20,000 waiting neither rests nor is paced |

@@ -8,4 +8,4 @@
 
 **Fix.** It reads the latest state first.
 
-**Test.** One in [`crates/cluster/tests/mishaps/objects.rs`](../../crates/cluster/tests/mishaps/objects.rs), which has since passed 60 of 60 runs.
+**Test.** One in [`crates/cluster/tests/mishaps/objects.rs`](../../crates/gateway/tests/mishaps/objects.rs), which has since passed 60 of 60 runs.

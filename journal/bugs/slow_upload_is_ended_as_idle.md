@@ -8,7 +8,7 @@
 
 **Fix.** The wait begins anew whenever the stream asks to be polled, which it does when bytes have come. So no port has to report its frames, and the rule holds for batches, uploads and restores alike. Empty batches still count for nothing.
 
-**Test.** `a_batch_is_not_ended_while_the_bytes_of_its_next_message_still_come`, in [`stalls.rs`](../../crates/cluster/tests/mishaps/stalls.rs).
+**Test.** `a_batch_is_not_ended_while_the_bytes_of_its_next_message_still_come`, in [`stalls.rs`](../../crates/gateway/tests/mishaps/stalls.rs).
 
 **Cost.** One small allocation for each message that a gateway receives.
 

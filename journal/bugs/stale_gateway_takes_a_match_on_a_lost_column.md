@@ -8,6 +8,6 @@
 
 **Fix.** They are checked again when the commit is fitted. The ledger sends a commit back if a catalog that it matches took its name after that. Entries of earlier formats keep their verdicts.
 
-**Test.** `a_match_may_not_ask_for_a_column_that_only_a_dropped_catalog_had`, in [`behind.rs`](../../crates/cluster/tests/mishaps/behind.rs).
+**Test.** `a_match_may_not_ask_for_a_column_that_only_a_dropped_catalog_had`, in [`behind.rs`](../../crates/gateway/tests/mishaps/behind.rs).
 
 **Cost.** Each of a visit's matches is looked up once more in the gateway's cache of tasks.

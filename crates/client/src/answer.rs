@@ -499,11 +499,12 @@ impl Iterator for Rows {
 mod tests {
     use std::sync::Arc;
 
-    use skyweave_cluster::{Gateway, Limits, Settings, Upkeep, Workers};
     use skyweave_formats::Table;
+    use skyweave_gateway::{Gateway, Limits, Settings, Upkeep};
     use skyweave_ledger::{EmbeddedLog, Ledger};
     use skyweave_protocol::{Peer, Service};
     use skyweave_query::{Query, Source};
+    use skyweave_runtime::Workers;
     use skyweave_store::Scratch;
 
     use super::*;

@@ -98,7 +98,7 @@ impl Sky {
 
 /// Whether `folder` is a store, or lies among a store's segments. It need not exist yet.
 fn is_a_stores_own(folder: &Path) -> bool {
-    let is_store = |path: &Path| path.is_dir() && skyweave_cluster::require_embedded(path).is_ok();
+    let is_store = |path: &Path| path.is_dir() && skyweave_embedded::require_embedded(path).is_ok();
     let is_segments =
         |path: &Path| path.ends_with("segments") && path.parent().is_some_and(is_store);
     let Ok(folder) = absolute(folder) else { return false };

@@ -215,7 +215,7 @@ mod tests {
     /// How and in which second a call ends, if its attempts end as `at_second` says.
     async fn outcome(at_second: impl Fn(u64) -> Result<()>) -> (Result<()>, u64) {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let only = Peer::<dyn Service>::new("only", opened.unwrap().0);
         let gateways = Gateways::Remote(vec![only], 0.into());
         let [after_a_fault, in_all] = [3, 60].map(Duration::from_secs);
@@ -245,7 +245,7 @@ mod tests {
     #[tokio::test]
     async fn a_patch_keeps_to_one_gateway_and_pauses_after_each_refusal() {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (store, _lock) = opened.unwrap();
         let peers = ["a", "b", "c", "d"].map(|name| Peer::<dyn Service>::new(name, store.clone()));
         let (gateways, mut chosen) = (Gateways::Remote(peers.into(), 0.into()), BTreeSet::new());
@@ -263,7 +263,7 @@ mod tests {
     #[tokio::test]
     async fn a_refusal_does_not_leave_a_batch_waiting_for_a_gateway_that_is_overdue() {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (store, _lock) = opened.unwrap();
         let peers = ["a", "b", "c"].map(|name| Peer::<dyn Service>::new(name, store.clone()));
         let (gateways, attempts) = (Gateways::Remote(peers.into(), 0.into()), AtomicUsize::new(0));

@@ -144,7 +144,7 @@ mod tests {
     #[tokio::test]
     async fn an_overload_is_waited_out_for_as_long_as_the_timeout_allows() {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
         let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway)]);
         let first_asked = Mutex::new(None);

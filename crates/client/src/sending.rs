@@ -158,7 +158,7 @@ mod tests {
     /// goes on once the second has been refused, or else only once the second has ended.
     async fn attempts_beside_a_drop(is_soon: bool) -> [Result<Result<Receipt>>; 3] {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (store, _lock) = opened.unwrap();
         let gateway = Peer::<dyn Service>::new("only", store.clone());
         let first = Ingest::new("stars", "a");
@@ -202,7 +202,7 @@ mod tests {
     #[tokio::test]
     async fn a_batch_that_a_drop_has_outdated_is_sent_again_to_the_gateway_that_said_so() {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let ((store, _lock), first) = (opened.unwrap(), Ingest::new("stars", "a"));
         let before = store.clone().ingest(first, star()).await.unwrap().receipt.version.into();
         store.clone().change(Change::Drop("stars".into()), before).await.unwrap();

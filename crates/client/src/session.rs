@@ -567,7 +567,7 @@ mod tests {
     async fn a_version_is_unlearned_if_the_cluster_lacks_it_but_not_if_a_gateway_merely_lags() {
         let folder = tempfile::tempdir().unwrap();
         let open = async || {
-            let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default());
+            let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default());
             let (gateway, lock) = opened.await.unwrap();
             (Session::with(vec![Peer::<dyn Service>::new("only", gateway)]), lock)
         };
@@ -588,7 +588,7 @@ mod tests {
 
     async fn is_sent_again_after_a_long_upload(part: Option<Part>, row_count: Option<u64>) {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
         let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway)]);
         let star = star();
@@ -616,7 +616,7 @@ mod tests {
     /// these changes come before the next.
     async fn retraction_after(part: Option<Part>, meanwhile: &[Change]) -> Result<Version> {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
         let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway.clone())]);
         let (ingest, star) = (Ingest { part, ..Ingest::new("stars", "a") }, star());
@@ -641,7 +641,7 @@ mod tests {
     #[tokio::test]
     async fn a_load_that_becomes_whole_while_it_is_being_retracted_is_retracted_all_the_same() {
         let folder = tempfile::tempdir().unwrap();
-        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
         let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway.clone())]);
         let send_part = async |index| {

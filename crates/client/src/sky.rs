@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use skyweave_cluster::{StoreLock, Workers};
+use skyweave_embedded::StoreLock;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Access, CatalogSummary, Health, Metrics, Peer, Receipt, Service};
 use skyweave_query::Question;
+use skyweave_runtime::Workers;
 use skyweave_sky::TilingPolicy;
 use skyweave_wire::{RemoteGateway, connect_as_sender};
 use tokio::task::spawn_blocking;
@@ -38,7 +39,7 @@ impl Sky {
 
     /// As [`Sky::open`], for a caller who only reads, and to whom a missing store is a mistake.
     pub fn open_existing(folder: impl AsRef<Path>, call: Call) -> Result<Self> {
-        skyweave_cluster::require_embedded(folder.as_ref())?;
+        skyweave_embedded::require_embedded(folder.as_ref())?;
         Self::open_within(folder, TilingPolicy::default(), call)
     }
 
@@ -56,14 +57,14 @@ impl Sky {
     ) -> Result<Self> {
         let runtime = Runtime::new()?;
         let (gateway, lock) =
-            runtime.wait(&mut call, skyweave_cluster::open_embedded(folder.as_ref(), tiling))?;
+            runtime.wait(&mut call, skyweave_embedded::open_embedded(folder.as_ref(), tiling))?;
         let gateways = Gateways::Embedded(Peer::new("embedded", gateway));
         Ok(Self::new(Session::new(gateways), runtime, Some(lock)))
     }
 
     /// The health of the embedded store in `folder`, once all its files have been read and checked.
     pub fn examine(folder: &Path, mut call: Call) -> Result<Health> {
-        Runtime::new()?.wait(&mut call, skyweave_cluster::examine_embedded(folder))
+        Runtime::new()?.wait(&mut call, skyweave_embedded::examine_embedded(folder))
     }
 
     /// A cluster, at a url such as `grpc://host:port,host:port`. Nothing is sent until the first call.

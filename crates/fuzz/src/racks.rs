@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use skyweave_batch::{Chunk, ColumnNames, Cuts, Intake, Purpose, Sharing, without_keys};
-use skyweave_cluster::{DirectRoute, Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_error::Result;
+use skyweave_gateway::{DirectRoute, Gateway, Limits, Settings, Upkeep};
 use skyweave_ledger::{EmbeddedLog, Ledger, Match};
+use skyweave_node::StorageNode;
 use skyweave_protocol::{
     Chart, Connect, Delivered, Delivery, Handover, Moment, Node, Outline, Seal, Service, Stop,
     Visit,
 };
+use skyweave_runtime::Workers;
 use skyweave_security::{GatewaySecrets, NodeSecrets, Right, create_secrets};
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::memory::Memory;

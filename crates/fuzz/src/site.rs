@@ -8,7 +8,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::ColumnNames;
-use skyweave_cluster::{StoreLock, open_embedded};
+use skyweave_embedded::{StoreLock, open_embedded};
 use skyweave_error::Result;
 use skyweave_ledger::{EmbeddedLog, Ledger, Version};
 use skyweave_protocol::{Heading, Ingest, Rows, Run, Service, Want};

@@ -7,6 +7,9 @@ use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId, Usage};
 
 use crate::Addresses;
 
+/// A node writes this many of an errand's files side by side.
+pub const WRITES_AT_ONCE: usize = 8;
+
 /// How a node's disk is, and what it has been busy with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stock {

@@ -5,8 +5,10 @@ use std::future::pending;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use skyweave_cluster::{Gateway, Settings, StorageNode, Workers};
+use skyweave_gateway::{Gateway, Settings};
 use skyweave_ledger::Ledger;
+use skyweave_node::StorageNode;
+use skyweave_runtime::Workers;
 use skyweave_store::{Scratch, Store};
 
 use crate::Bug;

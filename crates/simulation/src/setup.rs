@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use skyweave_cluster::{DirectRoute, Limits, Settings, Upkeep};
+use skyweave_gateway::{DirectRoute, Limits, Settings, Upkeep};
 use skyweave_protocol::Seal;
 use skyweave_sky::{Radius, TilingPolicy};
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use skyweave_cluster::{Gateway, StorageNode};
+use skyweave_gateway::Gateway;
+use skyweave_node::StorageNode;
 use skyweave_sky::Radius;
 use skyweave_store::memory::Memory;
 

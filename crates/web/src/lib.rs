@@ -21,22 +21,21 @@ mod xmatch;
 
 use std::sync::Arc;
 
+use answer::{Answer, Encoder, Ending};
 use axum::Router;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
-use skyweave_cluster::Gateway;
+use caller::Caller;
+use origin::BaseUrl;
+use parameters::Parameters;
+use refusal::Refusal;
 use skyweave_error::{Error, Result};
+use skyweave_gateway::Gateway;
 use skyweave_protocol::{Priority, User, stock};
 use skyweave_security::{Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_util::task::AbortOnDropHandle;
-
-use answer::{Answer, Encoder, Ending};
-use caller::Caller;
-use origin::BaseUrl;
-use parameters::Parameters;
-use refusal::Refusal;
 
 /// Who may read the pages.
 pub struct Readers {

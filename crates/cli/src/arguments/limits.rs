@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::value_parser;
-use skyweave_cluster::Limits;
+use skyweave_gateway::Limits;
 
 use super::values;
 

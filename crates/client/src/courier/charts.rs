@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use skyweave_cluster::Peers;
 use skyweave_error::Result;
 use skyweave_protocol::{Access, Chart, Connect, Patience, Peer, Service};
+use skyweave_runtime::Peers;
 use skyweave_sky::Cell;
 use tokio::time::timeout;
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use skyweave_batch::{Chunk, Cuts, Intake, Purpose, Run, Sharing};
-use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_protocol::Rows;
+use skyweave_runtime::Workers;
 use skyweave_sky::Tiling;
 use skyweave_store::Scratch;
 

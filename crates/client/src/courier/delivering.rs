@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::future::{BoxFuture, TryFutureExt, select_ok};
 use parking_lot::Mutex;
 use skyweave_batch::{Cuts, without_keys};
-use skyweave_cluster::Peers;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
 use skyweave_protocol::{Brief, Delivered, Delivery, Hedge, Node, Order, Peer, Sealed, Stop};
+use skyweave_runtime::Peers;
 use skyweave_store::batch_bytes;
 use tokio::time::{Instant, timeout};
 

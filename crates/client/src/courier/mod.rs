@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::stream::{FuturesUnordered, TryStreamExt};
-use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{
     Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline, Patience,
     Receipt, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
 };
+use skyweave_runtime::Workers;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 

@@ -8,7 +8,6 @@ use arrow::compute::concat_batches;
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Doubt, Reach, Session};
-use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
@@ -18,6 +17,7 @@ use skyweave_protocol::{
     Seal, Sealed, Service, Stop, Sweep, Voucher, Want,
 };
 use skyweave_query::{Query, Source};
+use skyweave_runtime::Workers;
 use skyweave_security::Right;
 use skyweave_sky::{Cell, Position};
 use skyweave_store::{Epoch, SegmentId};

@@ -7,14 +7,15 @@ use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Session};
-use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
+use skyweave_gateway::Gateway;
 use skyweave_ledger::{CallOutcome, Change, Mark, Position, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Cursor, Handover, Heading, Health, Ingest,
     Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Recipient, Remainder,
     Reply, Route, Rows, Run, Running, Service, Shipment, User, Want,
 };
+use skyweave_runtime::Workers;
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::time::Instant;
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use arrow::array::ArrayRef;
 use async_trait::async_trait;
 use skyweave_batch::Recipe;
-use skyweave_cluster::StorageNode;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Record, Segment, Versions};
+use skyweave_node::StorageNode;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, SegmentList,
     SkyRows, Stage, Stock, Sweep, Wanted, Work,

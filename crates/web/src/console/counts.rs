@@ -4,8 +4,8 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use axum::response::Response;
 use futures::TryStreamExt;
-use skyweave_cluster::Density;
 use skyweave_error::Error;
+use skyweave_gateway::Density;
 use skyweave_query::Statement;
 use skyweave_sky::Cell;
 

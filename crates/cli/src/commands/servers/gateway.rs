@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_client::TilingPolicy;
-use skyweave_cluster::{DirectRoute, Settings, Upkeep, Workers};
 use skyweave_error::Result;
+use skyweave_gateway::{DirectRoute, Settings, Upkeep};
 use skyweave_launcher::ledger_member::connect;
 use skyweave_ledger::Ledger;
 use skyweave_protocol::Seal;
+use skyweave_runtime::Workers;
 use skyweave_security::{GatewaySecrets, check_exposure};
 use skyweave_store::{Scratch, watch_own_disk};
 use skyweave_web::{Readers, serve_web};
@@ -64,9 +65,9 @@ impl Gateway {
         let nodes = connect_as_gateway(&secrets, settings.direct.is_some());
         watch_own_disk(&self.server.dir)?;
         let scratch =
-            Scratch::new(&self.server.dir, skyweave_cluster::Gateway::SCRATCH_MEMORY_BYTES);
+            Scratch::new(&self.server.dir, skyweave_gateway::Gateway::SCRATCH_MEMORY_BYTES);
         let gateway =
-            skyweave_cluster::Gateway::new(ledger, nodes, scratch, Workers::default(), settings);
+            skyweave_gateway::Gateway::new(ledger, nodes, scratch, Workers::default(), settings);
         let GatewayOptions { tls, anonymous_read, .. } = self.options;
         let tokens = secrets.tokens();
         let readers = Readers { tokens: tokens.clone(), may_be_anonymous: anonymous_read };
@@ -105,7 +106,7 @@ impl Gateway {
                 traffic_per_cell: traffic_per_cell.unwrap_or(upkeep.traffic_per_cell),
                 ..upkeep
             },
-            most_batches: skyweave_cluster::Gateway::MOST_BATCHES,
+            most_batches: skyweave_gateway::Gateway::MOST_BATCHES,
             limits: self.limits.limits(),
             accepts_weaker_promise: self.options.accept_weaker_promise,
             direct: (!self.options.relay_visits).then(|| DirectRoute {

@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, chmod};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
-use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
+use skyweave_runtime::telemetry;
 use skyweave_store::{budget, wind_up};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;

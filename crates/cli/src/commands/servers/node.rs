@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
+use skyweave_node::StorageNode;
 use skyweave_protocol::Seal;
+use skyweave_runtime::Workers;
 use skyweave_security::NodeSecrets;
 use skyweave_store::{Scratch, Store, budget, watch_own_disk};
 use skyweave_wire::{connect_to_nodes, listen, serve_node};

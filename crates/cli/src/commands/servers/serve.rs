@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use skyweave_client::TilingPolicy;
-use skyweave_cluster::{open_embedded_with, require_embedded};
+use skyweave_embedded::{open_embedded_with, require_embedded};
 use skyweave_error::{Error, Result};
 use skyweave_security::{GatewaySecrets, Right, check_exposure, create_secrets};
 use skyweave_store::Access;

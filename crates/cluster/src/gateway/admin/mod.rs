@@ -1,8 +1,0 @@
-//! Administration: which nodes belong to the cluster, how it is doing, and its back-ups.
-
-pub(super) mod backup;
-pub(crate) mod membership;
-pub(super) mod overview;
-mod restore;
-pub(super) mod summary;
-pub(super) mod tally;

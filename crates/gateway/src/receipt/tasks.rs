@@ -1,0 +1,84 @@
+//! Checking the tables that a batch asks for, and making their tasks once for all the batches that ask.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Layout, Match, State, Version};
+use skyweave_query::{Binding, Task, TaskCache};
+use skyweave_runtime::compiling::compile_for_visit;
+
+use super::Receipts;
+
+/// The ledger and every gateway keep what a batch was matched with.
+const MOST_MATCHES: usize = 100;
+const MOST_TEXT_BYTES: usize = 256 << 10;
+
+/// Tasks by what was asked and the addresses of the two layouts. A task holds its layouts, so no other
+/// can come to have their addresses.
+pub(crate) type Tasks = TaskCache<(Vec<u8>, [usize; 2])>;
+
+pub(crate) fn check_matches(matches: &[Match]) -> Result<()> {
+    if matches.len() > MOST_MATCHES {
+        return Err(invalid!(
+            "a batch can be matched with {MOST_MATCHES} catalogs as it arrives; match it with the others afterwards"
+        ));
+    }
+    if matches.iter().flat_map(Match::texts).map(|text| 1 + text.len()).sum::<usize>()
+        > MOST_TEXT_BYTES
+    {
+        return Err(invalid!(
+            "the names and conditions of a batch's matches are over {} KiB in all; \
+             shorten them, or write '*' for all the columns",
+            MOST_TEXT_BYTES >> 10
+        ));
+    }
+    let mut named = HashSet::new();
+    if let Some(twice) = matches.iter().map(|of| &of.name).find(|&name| !named.insert(name)) {
+        return Err(invalid!("'{twice}' is to be matched twice; name it once"));
+    }
+    Ok(())
+}
+
+impl Receipts {
+    /// The task for a table that is `wanted` for a batch of `catalog`, given the layouts of its sides.
+    pub(crate) async fn task_of(
+        &self,
+        catalog: &str,
+        wanted: &Match,
+        layouts: [&Arc<Layout>; 2],
+    ) -> Result<Arc<Task>> {
+        let asked = postcard::to_stdvec(&(catalog, wanted)).map_err(Error::internal)?;
+        let key = (asked, layouts.map(|layout| Arc::as_ptr(layout).addr()));
+        if let Some(task) = self.tasks.get(&key) {
+            return Ok(task);
+        }
+        let task =
+            compile_for_visit(Binding::of_receipt(catalog, wanted, layouts), &self.view.workers);
+        let task =
+            task.await.map_err(|of| of.within(format_args!("the match '{}'", wanted.name)))?;
+        // A task drops repeated names, so it would not be charged for such a key.
+        if task.binding().query.columns.len() == wanted.columns.len() {
+            self.tasks.keep(key, &task);
+        }
+        Ok(task)
+    }
+
+    /// The tasks of `matches` with the other catalogs as they are at `version`, if the batch's own has
+    /// the columns of `layout`. A batch is refused before it is stored if this fails.
+    pub(crate) async fn tasks_of(
+        &self,
+        (catalog, layout): (&str, &Arc<Layout>),
+        matches: &[Match],
+        (state, version): (&State, Version),
+    ) -> Result<Vec<Arc<Task>>> {
+        let stored = |name: &str| state.catalogs.at(name, version).map(|of| of.layout_at(version));
+        let own = stored(catalog).ok().filter(|&own| own == layout).unwrap_or(layout);
+        let mut tasks = Vec::new();
+        for wanted in matches {
+            let right = if wanted.catalog == catalog { own } else { stored(&wanted.catalog)? };
+            tasks.push(self.task_of(catalog, wanted, [own, right]).await?);
+        }
+        Ok(tasks)
+    }
+}

@@ -1,0 +1,96 @@
+//! Proposing the entry that names what was staged.
+
+use std::sync::Arc;
+
+use skyweave_error::Result;
+use skyweave_ledger::{Commit, Entry, Group, Replacement, Segment, State, Version, WriteError};
+
+use super::Stager;
+use super::staging::{Fate, Staging};
+
+/// Nodes may fail during a renewal too. After so many, the sender had better begin again.
+const MOST_RENEWALS: usize = 3;
+
+impl Stager {
+    /// Proposes an entry that names what was staged, and so settles the staging's fate. If it is
+    /// void because too few of its copies still count, they are renewed and it is proposed again.
+    pub(crate) async fn propose(
+        &self,
+        staging: &Arc<Staging>,
+        mut entry: Entry,
+    ) -> Result<(Version, State)> {
+        let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
+        loop {
+            staging.meet(Fate::InDoubt);
+            let refusal = match self.roster.propose(&entry.clone().with_looks().since(since)).await
+            {
+                Ok((version, state)) => {
+                    staging.meet(Fate::Committed(state.position));
+                    return Ok((version, state));
+                }
+                Err(WriteError::Refused(refusal)) => refusal,
+                Err(doubt) => return Err(doubt.into()),
+            };
+            staging.meet(Fate::Garbage);
+            let (state, staged) = (self.roster.ledger.known(), staged_by(&entry));
+            let is_curable = refusal.may_pass()
+                && state.position > since
+                && !staged.iter().all(|segment| state.are_safe(&segment.holders, since));
+            if !is_curable || renewals == MOST_RENEWALS {
+                return Err(refusal);
+            }
+            // A node that was doubted during a renewal is likely to be so during the next too.
+            if renewals > 0 {
+                unsteady.extend(state.doubted(since));
+            }
+            let renewed = self.renew(staging, staged, since, &state, &unsteady).await;
+            let renewed = renewed.map_err(|error| {
+                tracing::warn!(%error, "cannot renew staged copies");
+                refusal
+            })?;
+            metrics::counter!("skyweave_renewals_total").increment(1);
+            (entry, since, renewals) = (with_staged(entry, renewed), state.position, renewals + 1);
+        }
+    }
+}
+
+/// The segments that an entry brings.
+fn staged_by(entry: &Entry) -> Vec<Segment> {
+    match entry {
+        Entry::Commit(commit) => commit.segments.clone(),
+        Entry::Restore(contents, ..) => contents.segments().map(|(_, of)| of.clone()).collect(),
+        Entry::Group(group) => vec![group.log.clone()],
+        Entry::Associate(both) => {
+            [&both.group.log].into_iter().chain(&both.founded).cloned().collect()
+        }
+        Entry::Flush(_, flushed) => flushed.new.clone(),
+        Entry::File(_, filing) => filing.new.iter().map(|file| file.segment.clone()).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// The same entry, with `segments` in the place of those.
+fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
+    match entry {
+        Entry::Commit(commit) => Entry::Commit(Commit { segments, ..commit }),
+        Entry::Restore(contents, epoch, leaps, charges) => Entry::Restore(
+            contents.map_segments(|place, _| segments[place].clone()),
+            epoch,
+            leaps,
+            charges,
+        ),
+        Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
+        Entry::Associate(mut both) => {
+            (both.group.log, both.founded) = (segments[0].clone(), segments.get(1).cloned());
+            Entry::Associate(both)
+        }
+        Entry::Flush(epoch, flushed) => {
+            Entry::Flush(epoch, Replacement { new: segments, ..flushed })
+        }
+        Entry::File(epoch, mut filing) => {
+            filing.new.iter_mut().zip(segments).for_each(|(file, renewed)| file.segment = renewed);
+            Entry::File(epoch, filing)
+        }
+        other => other,
+    }
+}

@@ -1,0 +1,110 @@
+//! Choosing the nodes for a segment's copies, by either route: its cell's own, or else stand-ins.
+
+use skyweave_ledger::{Members, NodeId, Nodes, Placement};
+use skyweave_sky::Cell;
+
+/// With these, an order outlives the loss of a rack and a node.
+const SPARES: usize = 2;
+
+/// Chooses the nodes for the copies of one cell's segments.
+pub(crate) struct Chooser<'a, IsSuspect> {
+    pub(crate) cell: Cell,
+    /// The cell's own nodes.
+    pub(crate) own: &'a [NodeId],
+    pub(crate) members: &'a Members,
+    pub(crate) is_suspect: IsSuspect,
+}
+
+/// The nodes that an order names beside its stops, so that a slow one needs no word from a gateway.
+/// They are of the stops' pod, whose links are open. No node is named twice.
+pub(crate) struct StandIns {
+    /// In racks apart from the stops and from one another.
+    pub(crate) spares: Nodes,
+    /// Only if those are too few: for each stop, another node of its rack.
+    pub(crate) rack_mates: Vec<Option<NodeId>>,
+}
+
+impl<IsSuspect: Fn(NodeId) -> bool> Chooser<'_, IsSuspect> {
+    /// The order of preference among nodes that are equally safe.
+    fn rank(&self, node: NodeId) -> impl Ord + use<IsSuspect> {
+        (!self.own.contains(&node), Placement::affinity(self.cell, node))
+    }
+
+    /// Whom to ask beside the `counted` nodes, so that the copies will be safe. Those are the cell's
+    /// own nodes while they answer, and then stand-ins, from their pod if it has any. Only if all that
+    /// falls short are suspects asked. Nobody who has been `asked` is asked again.
+    pub(crate) fn to_complete(&self, counted: Nodes, asked: &[NodeId]) -> Nodes {
+        let Self { own, members, is_suspect, .. } = self;
+        if members.is_safe(&counted) {
+            return Nodes::new();
+        }
+        let (before, mut planned) = (counted.len(), counted);
+        let is_open =
+            |node, asks_suspects| !asked.contains(&node) && (asks_suspects || !is_suspect(node));
+        planned.extend(own.iter().copied().filter(|&node| is_open(node, false)));
+        for asks_suspects in [false, true] {
+            let cost = |node| is_open(node, asks_suspects).then(|| self.rank(node));
+            members.make_safe(&mut planned, own.iter().chain(members.pods().around(own)), cost);
+        }
+        planned[before..].into()
+    }
+
+    /// The stand-ins for an order's `stops`, which are chosen before it is known which will be slow.
+    pub(crate) fn stand_ins(&self, stops: &[NodeId]) -> StandIns {
+        let Self { members, is_suspect, .. } = self;
+        let mut open = members.pods().around(stops).to_vec();
+        open.retain(|node| !stops.contains(node));
+        open.sort_by_cached_key(|&node| self.rank(node));
+        let mut take = |suits: &dyn Fn(NodeId) -> bool| {
+            let place = open.iter().position(|&node| suits(node) && !is_suspect(node))?;
+            Some(open.remove(place))
+        };
+        let rack = |node| &members.get(node).rack;
+        let mut spares = Nodes::new();
+        while spares.len() < SPARES
+            && let Some(spare) =
+                take(&|node| stops.iter().chain(&spares).all(|&other| rack(other) != rack(node)))
+        {
+            spares.push(spare);
+        }
+        let in_need = if spares.len() < SPARES { stops } else { &[] };
+        let rack_mates =
+            in_need.iter().map(|&stop| take(&|node| rack(node) == rack(stop))).collect();
+        StandIns { spares, rack_mates }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_ledger::{Entry, Member, Position, State};
+    use skyweave_store::DiskId;
+
+    use super::*;
+
+    /// For the first `stops` of `nodes` that are dealt out to `racks`, of which `silent` is suspect.
+    fn chosen(nodes: u32, racks: u32, stops: u32, silent: u32) -> (usize, Vec<Option<u32>>) {
+        let member = |node: u32| {
+            let (name, rack) = (node.to_string(), (node % racks).to_string());
+            Member { address: name.clone(), name, rack, disk: DiskId(Default::default()) }
+        };
+        let mut state = State::default();
+        state.apply(Position(1), Entry::Join((0..nodes).map(member).collect())).unwrap();
+        let stops: Nodes = (0..stops).map(NodeId).collect();
+        let (members, is_suspect) = (&state.members, |node: NodeId| node.0 == silent);
+        let chooser = Chooser { cell: Cell::point(0), own: &stops, members, is_suspect };
+        let StandIns { spares, rack_mates } = chooser.stand_ins(&stops);
+        (spares.len(), rack_mates.into_iter().map(|mate| Some(mate?.0)).collect())
+    }
+
+    #[test]
+    fn stops_have_rack_mates_that_answer_only_where_spares_are_short() {
+        assert_eq!(chosen(6, 3, 3, 4), (0, vec![Some(3), None, Some(5)]));
+        assert_eq!(chosen(8, 4, 3, 7), (1, vec![Some(4), Some(5), Some(6)]));
+        assert_eq!(chosen(10, 5, 3, 9), (2, vec![]));
+    }
+
+    #[test]
+    fn two_stops_in_a_rack_do_not_share_a_mate() {
+        assert_eq!(chosen(6, 2, 4, 9), (0, vec![Some(4), Some(5), None, None]));
+    }
+}

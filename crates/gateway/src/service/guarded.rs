@@ -1,0 +1,506 @@
+//! The gateway as the holder of one token has it. Every port asks through this, and checks nothing else.
+//!
+//! The rules themselves are [the ledger's](skyweave_ledger::Catalogs::check_use). This applies them to
+//! each name in a call, and takes out of each reply what its caller may not see.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Use, Version,
+    split_name, without_suggestions,
+};
+use skyweave_protocol::{
+    Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
+    KeyOfRows, Matches, Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Recipient,
+    Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User,
+};
+use skyweave_query::{Question, Source};
+use skyweave_store::{DiskCondition, SegmentId, batch_bytes};
+use tokio::time::timeout;
+
+use super::admin::lookout::LEDGER_PATIENCE;
+use super::admin::summary::as_recipient;
+use super::history::end_of;
+use crate::Gateway;
+use crate::view::latest::Latest;
+use crate::{Density, Overview};
+
+/// Rows take less room once they are stored, but a batch of this many quotas will not fit.
+const MOST_QUOTAS_SENT: u64 = 8;
+
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+fn is_far_too_much(sent_bytes: u64, space: &Space) -> bool {
+    sent_bytes / MOST_QUOTAS_SENT > space.quota_bytes.max(space.used_bytes)
+}
+
+/// A gateway, and who is asking it.
+#[derive(Clone)]
+pub struct Guarded {
+    gateway: Arc<Gateway>,
+    who: Arc<Principal>,
+}
+
+impl Entrance for Gateway {
+    fn enter(self: Arc<Self>, who: Principal) -> Arc<dyn Service> {
+        Guarded::new(self, who)
+    }
+}
+
+impl Guarded {
+    /// `gateway` as `who` may use it.
+    pub fn new(gateway: Arc<Gateway>, who: Principal) -> Arc<Self> {
+        Arc::new(Self { gateway, who: Arc::new(who) })
+    }
+
+    /// [`Gateway::overview`], without the catalogs and the batches that the caller may not see.
+    pub async fn overview(&self) -> Result<Overview> {
+        self.who.require(Right::Read)?;
+        let mut overview = Overview::clone(&*self.gateway.overview().await?);
+        // Only the latest state may show another user's table. The rest is wanted even without a ledger.
+        let mut names =
+            overview.catalogs.iter().map(|catalog| &catalog.name).chain(&overview.saved);
+        let mut latest = None;
+        if overview.is_following && names.any(|name| self.who.needs_grant(name)) {
+            latest = timeout(LEDGER_PATIENCE, self.gateway.view.latest())
+                .await
+                .ok()
+                .and_then(Result::ok);
+        }
+        let is_shown = |name: &str, version| self.may_read(latest.as_ref(), name, version);
+        overview.catalogs.retain(|catalog| is_shown(&catalog.name, overview.version));
+        overview.saved.retain(|name| is_shown(name, overview.version));
+        overview.tonight.retain(|batch| is_shown(&batch.catalog, batch.version));
+        Ok(overview)
+    }
+
+    /// [`Gateway::density`], if the caller may read that catalog.
+    pub async fn density(&self, catalog: String) -> Result<Density> {
+        self.check(&catalog, Use::Read(None)).await?;
+        self.gateway.density(catalog).await.map_err(|error| self.discreet(error))
+    }
+
+    /// Succeeds if the caller may make this use of `name`.
+    ///
+    /// What the gateway knows already can let a batch in, for the ledger judges its commit again.
+    /// Only the latest state can refuse one, or show another user's table.
+    async fn check(&self, name: &str, wanted: Use) -> Result<()> {
+        let who = &*self.who;
+        match wanted {
+            _ if who.has(Right::Admin) => return Ok(()),
+            Use::Read(_) if who.always_sees(name) => return who.require(Right::Read),
+            Use::Write if who.always_sees(name) => {
+                who.require(Right::Ingest)?;
+                let known = self.gateway.view.roster.ledger.known().catalogs;
+                #[expect(clippy::disallowed_methods, reason = "this can only let a batch in")]
+                if known.get(name).is_some() && known.check_use(who, name, wanted).is_ok() {
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        self.gateway.view.latest().await?.check_use(who, name, wanted)
+    }
+
+    async fn check_batch(&self, catalog: &str, matches: &[Match]) -> Result<()> {
+        self.check(catalog, Use::Write).await?;
+        for wanted in matches {
+            self.check(&wanted.catalog, Use::Read(None)).await?;
+        }
+        Ok(())
+    }
+
+    /// A stored batch that is sent again is owed its receipt, even if a table that it was matched with
+    /// is hidden by now. This leaves out those matches, or else gives back the `refusal`.
+    async fn as_repeat(&self, ingest: &Ingest, refusal: &Error) -> Result<Ingest> {
+        if !matches!(refusal, Error::NotFound(_)) {
+            return Err(refusal.clone());
+        }
+        let Ingest { catalog, key, matches, .. } = ingest;
+        self.check(catalog, Use::Write).await?;
+        let latest = self.gateway.view.latest().await?;
+        let state =
+            self.gateway.view.keys.recall_batch(latest.clone(), (catalog, key, &[])).await?;
+        let stored =
+            state.catalogs.get(catalog).map(|found| found.batch(key)).transpose()?.flatten();
+        let (shown, hidden): (Vec<_>, Vec<_>) = (matches.iter().cloned()).partition(|wanted| {
+            latest.check_use(&self.who, &wanted.catalog, Use::Read(None)).is_ok()
+        });
+        if !stored.is_some_and(|batch| hidden.iter().all(|wanted| batch.matches.contains(wanted))) {
+            return Err(refusal.clone());
+        }
+        Ok(Ingest { matches: shown.into(), must_repeat: true, ..ingest.clone() })
+    }
+
+    /// A call that has stored its batch is owed the receipt, whatever its sender may do by now.
+    async fn refuse_unless_stored(
+        &self,
+        ingest: &Ingest,
+        refusal: Error,
+    ) -> Result<Acknowledgement> {
+        self.readable(Box::pin(self.gateway.writer.refuse_unless_stored(ingest, refusal)).await?)
+            .await
+    }
+
+    /// A change touches only what there was `as_of` some version, so nothing that is created after
+    /// this check can suffer from it.
+    async fn check_change(&self, change: &Change, as_of: Version) -> Result<()> {
+        let uses = match change {
+            _ if self.who.has(Right::Admin) => return Ok(()),
+            Change::Retract { catalog, .. } => vec![(catalog, Use::Write)],
+            Change::Drop(catalog)
+            | Change::Transfer(catalog, _)
+            | Change::Share { catalog, .. } => {
+                vec![(catalog, Use::Manage)]
+            }
+            Change::Rename(name, new) => vec![(name, Use::Manage), (new, Use::Save)],
+            Change::Expire(_) | Change::Drain(_) | Change::Serve(_) | Change::Quota(..) => {
+                return self.who.require(Right::Admin);
+            }
+        };
+        let state = self.gateway.view.latest().await?;
+        for (name, wanted) in uses {
+            state.check_use(&self.who, name, wanted)?;
+        }
+        state.check_has_reached(as_of)
+    }
+
+    /// `run` in the caller's name. It is planned on a state that hides what they may not see.
+    async fn own(&self, run: Run) -> Result<Run> {
+        self.who.require(Right::Read)?;
+        if let Some(save) = &run.save {
+            self.check(&save.name, Use::Save).await?;
+        }
+        match &run.question {
+            Question::Query(query) => {
+                for source in query.sources() {
+                    if let Source::Catalog(name) = source {
+                        self.check(name, Use::Read(query.at)).await?;
+                        if run.is_for_a_batch {
+                            self.check(name, Use::Write).await?;
+                        }
+                    }
+                }
+            }
+            Question::Statement(_) => {}
+            Question::Groups(grouping) => {
+                for name in &grouping.clone().checked()?.catalogs {
+                    self.check(name, Use::Read(grouping.at)).await?;
+                }
+            }
+        }
+        Ok(Run { user: self.account(), principal: Some(self.who.clone()), ..run })
+    }
+
+    fn account(&self) -> User {
+        self.who.account().as_str().into()
+    }
+
+    /// Whose queries the caller may list and cancel. An operator may everybody's.
+    fn whose(&self) -> Option<User> {
+        (!self.who.has(Right::Admin)).then(|| self.account())
+    }
+
+    /// The gateway itself, for a call that takes this right and names no catalog.
+    fn with(&self, right: Right) -> Result<Arc<Gateway>> {
+        self.who.require(right).map(|()| self.gateway.clone())
+    }
+
+    /// Without the `latest` state, the caller may read only what takes no grant.
+    fn may_read(&self, latest: Option<&Latest>, name: &str, version: Version) -> bool {
+        match latest {
+            Some(latest) => latest.shows(&self.who, name, version),
+            None => self.who.has(Right::Read) && self.who.always_sees(name),
+        }
+    }
+
+    /// The latest state, if it takes that to say who may read these `tables` of a receipt.
+    async fn latest_for(&self, tables: &[Matches]) -> Result<Option<Latest>> {
+        if !tables.iter().any(|table| self.who.needs_grant(&table.wanted.catalog)) {
+            return Ok(None);
+        }
+        Box::pin(self.gateway.view.latest()).await.map(Some)
+    }
+
+    /// A key that is sent again gets the matches that its first sender asked for, at that version.
+    async fn readable(&self, sent: Acknowledgement) -> Result<Acknowledgement> {
+        // The batch is stored, so this must not pass for a refusal.
+        let latest = self.latest_for(&sent.receipt.matches).await.map_err(|cause| {
+            Error::OutcomeUnknown(format!("{cause}; send the same batch again for its receipt"))
+        })?;
+        let version = sent.receipt.version;
+        Ok(sent.with_only(|table| self.may_read(latest.as_ref(), &table.wanted.catalog, version)))
+    }
+
+    /// Ends a batch that is far too large for its private space, before it has filled any disk.
+    /// Only the latest state can say so, for the quota may just have been raised.
+    fn within_quota(&self, ingest: &Ingest, rows: Rows) -> Rows {
+        let space = split_name(&ingest.catalog).0.and_then(|_| {
+            let known = self.gateway.view.roster.ledger.known();
+            known.catalogs.limiting_space(ingest.author.as_ref(), &ingest.catalog)
+        });
+        let Some(space) = space else { return rows };
+        let next = |(mut batches, gateway, mut space, sent): (
+            Batches,
+            Arc<Gateway>,
+            Space,
+            u64,
+        )| async move {
+            let Some(batch) = batches.try_next().await? else { return Ok(None) };
+            let sent = sent + batch_bytes(&batch) as u64;
+            if is_far_too_much(sent, &space) {
+                space = gateway.view.latest().await?.catalogs.space(&space.user);
+            }
+            if is_far_too_much(sent, &space) {
+                space.check_room(sent)?;
+            }
+            Ok(Some((batch, (batches, gateway, space, sent))))
+        };
+        let batches = stream::try_unfold((rows.batches, self.gateway.clone(), space, 0), next);
+        Rows { batches: batches.boxed(), ..rows }
+    }
+
+    /// A key that is sent again is matched at its own version. A shared name may then have been that of a
+    /// table which is hidden, and a mistake in such a match would be told with that table's columns.
+    fn without_earlier_columns(&self, error: Error, matches: &[Match]) -> Error {
+        let Error::InvalidInput(message) = &error else { return error };
+        let known = self.gateway.view.roster.ledger.known();
+        let may_tell = |wanted: &&Match| {
+            self.who.needs_grant(&wanted.catalog)
+                && message.starts_with(&format!("the match '{}'", wanted.name))
+                && known.catalogs.kept().any(|of| of.name == wanted.catalog && of.dropped.is_some())
+        };
+        match matches.iter().find(may_tell) {
+            Some(Match { name, catalog, .. }) => invalid!(
+                "the match '{name}' does not suit '{catalog}' at the batch's version; check its columns and conditions"
+            ),
+            None => error,
+        }
+    }
+
+    fn discreet(&self, error: Error) -> Error {
+        if self.who.catalogs.is_empty() { error } else { without_suggestions(error) }
+    }
+}
+
+#[async_trait]
+impl Ping for Guarded {
+    async fn ping(&self) -> Result<DiskCondition> {
+        self.gateway.ping().await
+    }
+}
+
+#[async_trait]
+impl Service for Guarded {
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
+        let ingest = match self.check_batch(&ingest.catalog, &ingest.matches).await {
+            Ok(()) => ingest,
+            Err(refusal) => match Box::pin(self.as_repeat(&ingest, &refusal)).await {
+                Ok(repeat) => repeat,
+                Err(refusal) => return self.refuse_unless_stored(&ingest, refusal).await,
+            },
+        };
+        let ingest = Ingest { author: Some(self.who.author()), ..ingest };
+        let rows = self.within_quota(&ingest, rows);
+        let matches = ingest.matches.clone();
+        let sent = self.gateway.clone().ingest(ingest, rows).await;
+        let sent = sent.map_err(|error| self.without_earlier_columns(error, &matches));
+        self.readable(sent.map_err(|error| self.discreet(error))?).await
+    }
+
+    async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
+        self.check_batch(&catalog, &[]).await?;
+        self.gateway.clone().chart(catalog).await
+    }
+
+    async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
+        self.check_batch(&outline.visit.catalog, &outline.visit.matches).await?;
+        self.gateway.clone().route(outline).await.map_err(|error| self.discreet(error))
+    }
+
+    async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
+        self.who.require(Right::Ingest)?;
+        // A brief that makes no sense, or says otherwise than it was sealed with, is refused later.
+        if let Ok(Brief { visit, .. }) = handover.brief.read()
+            && let Err(refusal) = self.check_batch(&visit.catalog, &visit.matches).await
+        {
+            let acknowledgement =
+                self.refuse_unless_stored(&handover.as_ingest(&visit), refusal).await?;
+            return Ok(Remainder { acknowledgement, standing: Vec::new() });
+        }
+        let taken = self.gateway.writer.take_over(handover, Some(self.who.author())).await;
+        let taken = taken.map_err(|error| self.discreet(error))?;
+        Ok(Remainder { acknowledgement: self.readable(taken.acknowledgement).await?, ..taken })
+    }
+
+    async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
+        self.check(&catalog, Use::Read(None)).await?;
+        let mut found = self.gateway.clone().receipt(catalog, key).await?;
+        if let Some(Receipt { matches, version, .. }) = &mut found {
+            let latest = self.latest_for(matches).await?;
+            matches.retain(|table| self.may_read(latest.as_ref(), &table.wanted.catalog, *version));
+        }
+        Ok(found)
+    }
+
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
+        let name = poll.catalog.clone();
+        self.check(&name, Use::Read(None)).await?;
+        let page = self.gateway.clone().history(poll).await.map_err(|of| self.discreet(of))?;
+        // It may be of an earlier catalog of the name, and a grant may have ended during the wait.
+        self.check(&name, Use::Read(page.cursor.created)).await?;
+        // A public name may have been that of a table which is private by now. The page has just
+        // brought what is known up to date.
+        let state = self.gateway.view.roster.ledger.known().seen_by(Some(&self.who));
+        match page.cursor.created.and_then(|then| state.catalogs.named_from(&name, then)) {
+            Some(named) if state.catalogs.at(&name, named.from).is_err() => {
+                Err(end_of(&name, named))
+            }
+            _ => Ok(page),
+        }
+    }
+
+    async fn recipient(
+        self: Arc<Self>,
+        catalog: String,
+        most_keys: u16,
+    ) -> Result<Option<Recipient>> {
+        let state = self.gateway.view.latest().await?;
+        if !self.who.has(Right::Admin) {
+            state.check_use(&self.who, &catalog, Use::Write)?;
+        }
+        let Some(found) = state.catalogs.get(&catalog) else { return Ok(None) };
+        let mut recipient = as_recipient(found, state.version(), most_keys);
+        if !state.shows(&self.who, &catalog, state.version()) {
+            recipient.latest_keys.retain(|key| KeyOfRows::parse(key).is_some());
+        }
+        Ok(Some(recipient))
+    }
+
+    async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
+        let mut all = self.with(Right::Read)?.catalogs().await?;
+        let (state, user) = (self.gateway.view.latest().await?, &self.who.user);
+        all.retain(|catalog| state.shows(&self.who, &catalog.name, state.version()));
+        for CatalogSummary { ownership, .. } in &mut all {
+            if !self.who.has(Right::Admin) && ownership.owner.as_ref() != Some(user) {
+                Arc::make_mut(ownership).grants.retain(|to, _| to == user || to == EVERYONE);
+            }
+        }
+        Ok(all)
+    }
+
+    async fn space(self: Arc<Self>, user: Option<String>) -> Result<Space> {
+        let user = user.unwrap_or_else(|| self.who.user.clone());
+        if user != self.who.user {
+            self.who.require(Right::Admin)?;
+        }
+        self.gateway.clone().space(Some(user)).await
+    }
+
+    async fn now(self: Arc<Self>) -> Result<Moment> {
+        self.gateway.clone().now().await
+    }
+
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
+        self.check_change(&change, Version(0)).await?;
+        self.gateway.clone().rehearse(change).await.map_err(|error| self.discreet(error))
+    }
+
+    async fn settle(
+        self: Arc<Self>,
+        call: u64,
+        as_of: Moment,
+        batch: Option<Ingest>,
+    ) -> Result<CallOutcome> {
+        // Only one who may write to a catalog is told of its keys.
+        let batch = match batch {
+            Some(batch) => self.check(&batch.catalog, Use::Write).await.is_ok().then_some(batch),
+            None => None,
+        };
+        self.gateway.clone().settle(call, as_of, batch).await
+    }
+
+    async fn change_in_call(
+        self: Arc<Self>,
+        change: Change,
+        as_of: Moment,
+        call: Option<u64>,
+    ) -> Result<Version> {
+        self.check_change(&change, as_of.version).await?;
+        let changed = self.gateway.writer.make_change(change, as_of, call, Some(self.who.author()));
+        changed.await.map_err(|error| self.discreet(error))
+    }
+
+    async fn back_up(
+        self: Arc<Self>,
+        wanted: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment> {
+        self.with(Right::Admin)?.back_up(wanted).await
+    }
+
+    async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
+        self.with(Right::Admin)?.has_had(mark).await
+    }
+
+    async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
+        self.with(Right::Admin)?.restore(shipment).await
+    }
+
+    async fn position(self: Arc<Self>) -> Result<Position> {
+        self.with(Right::Admin)?.position().await
+    }
+
+    async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
+        self.with(Right::Admin)?.drain(node, since).await
+    }
+
+    async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String> {
+        self.with(Right::Admin)?.join(address, since).await
+    }
+
+    async fn health(self: Arc<Self>) -> Result<Health> {
+        self.with(Right::Admin)?.health().await
+    }
+
+    async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
+        self.with(Right::Read)?.metrics(with_nodes).await
+    }
+
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
+        let prepared = self.gateway.clone().prepare(self.own(run).await?, uploads);
+        prepared.await.map_err(|error| self.discreet(error))
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        run: Run,
+        uploads: Vec<Rows>,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let run = match (run.save.clone(), self.own(run).await) {
+            // A table that has been saved is owed its version, even if its sources are hidden by now.
+            (Some(save), Err(refusal @ Error::NotFound(_))) => {
+                self.check(&save.name, Use::Save).await?;
+                return self.gateway.writer.saved_earlier(&save).await?.ok_or(refusal);
+            }
+            (_, run) => run?,
+        };
+        let replies = self.gateway.clone().run(run, uploads);
+        replies.await.map_err(|error| self.discreet(error))
+    }
+
+    async fn running(self: Arc<Self>, _: Option<User>) -> Result<Vec<Running>> {
+        self.with(Right::Read)?.running(self.whose()).await
+    }
+
+    async fn cancel(self: Arc<Self>, id: String, _: Option<User>) -> Result<bool> {
+        self.with(Right::Read)?.cancel(id, self.whose()).await
+    }
+
+    async fn note_reading(self: Arc<Self>, id: u64, _: Option<User>) -> Result<()> {
+        self.with(Right::Read)?.note_reading(id, self.whose()).await
+    }
+}

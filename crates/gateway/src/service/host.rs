@@ -1,0 +1,48 @@
+//! What an embedded store adds to its gateway. A cluster's gateway has no host.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use skyweave_error::Result;
+use skyweave_ledger::EmbeddedLog;
+use skyweave_protocol::{Health, Ingest};
+use skyweave_store::Epoch;
+
+use crate::{Gateway, Keeper, LedgerCheck, Opening};
+
+/// The store that a gateway is embedded in.
+#[async_trait]
+pub trait Host: Send + Sync {
+    /// Does the upkeep that is due, for nothing runs in the background.
+    async fn before_batch(&self, ingest: &Ingest);
+
+    /// How the store is. The `gateway` can [say](Gateway::assess) only what its node has checked.
+    async fn health(&self, gateway: &Gateway) -> Result<Health>;
+}
+
+impl Gateway {
+    /// Makes this the gateway of an embedded store, which has been open since `opening`, and gives the
+    /// check of its `log`. `show_lease` tells the store's other users whether this one holds an epoch.
+    pub fn embed(
+        &self,
+        opening: Opening,
+        log: Arc<EmbeddedLog>,
+        show_lease: impl Fn(Epoch, bool) + Send + 'static,
+    ) -> Arc<LedgerCheck> {
+        let roster = &self.view.roster;
+        self.view.belong_to(opening);
+        roster.leases.show_by(show_lease);
+        let check = || Arc::new(LedgerCheck::new(log, roster.ledger.clone()));
+        roster.ledger_check.get_or_init(check).clone()
+    }
+
+    /// Gives the gateway its `host`, once the store is ready for calls.
+    pub fn be_hosted_by(&self, host: impl Host + 'static) {
+        self.host.get_or_init(|| Box::new(host));
+    }
+
+    /// The part that flushes and merges.
+    pub fn keeper(&self) -> &Arc<Keeper> {
+        &self.keeper
+    }
+}

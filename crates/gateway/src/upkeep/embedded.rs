@@ -1,0 +1,63 @@
+//! The upkeep that an embedded store asks for, since nothing runs in its background.
+
+use std::sync::Arc;
+
+use skyweave_error::Result;
+use skyweave_ledger::{Catalog, State, Version};
+use skyweave_store::Epoch;
+
+use super::Keeper;
+
+/// An embedded store flushes a catalog that has so many log segments.
+const ENOUGH_SEGMENTS_IF_EMBEDDED: usize = 16;
+
+impl Keeper {
+    /// The ledger's state as this process last read it.
+    pub fn known_state(&self) -> State {
+        self.view.roster.ledger.known()
+    }
+
+    /// The state with every entry so far, of whichever process.
+    pub async fn latest_state(&self) -> Result<State> {
+        self.view.roster.latest().await
+    }
+
+    /// Flushes and merges `catalog` if that is worthwhile, while other calls and processes use it.
+    pub async fn tidy_in_use(self: &Arc<Self>, catalog: &Catalog) {
+        self.flushing.waiting.lock().own.clear();
+        self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
+        if let Err(error) = self.steward().merge_while_in_use(catalog.id()).await {
+            tracing::warn!(%error, "cannot merge");
+        }
+    }
+
+    /// Flushes and merges a store that nobody else has open, and gives its state afterwards.
+    /// It is rid of the rows that were retracted by version `purged`, which this brings up to date.
+    pub async fn tidy_alone(self: &Arc<Self>, purged: &mut Version) -> Result<State> {
+        Box::pin(self.flush_on_opening()).await;
+        self.steward().tidy_alone(purged).await
+    }
+
+    /// Begins a new epoch, and moves the fence as near to `epoch` as this process's leases allow.
+    pub async fn move_fence_towards(&self, epoch: Epoch) -> Result<State> {
+        self.steward().move_fence_towards(epoch).await
+    }
+
+    /// Flushes an embedded store that has just been opened. If it has garbage, it is about to be
+    /// written to anyway, and so even the shortest tail is flushed.
+    async fn flush_on_opening(self: &Arc<Self>) {
+        let state = self.view.roster.ledger.known();
+        let has_garbage = state.has_retired();
+        for catalog in state.catalogs.iter() {
+            // The rows of an expired retraction leave a log segment only by a flush.
+            let has_expired_rows = catalog.segments.tail().any(|log| {
+                let mut later = catalog.retracted_after(log.versions.oldest);
+                later
+                    .any(|(at, batch)| at <= state.calendar.horizon && log.versions.contains(batch))
+            });
+            let enough =
+                if has_garbage || has_expired_rows { 1 } else { ENOUGH_SEGMENTS_IF_EMBEDDED };
+            self.flush_tail(catalog, enough).await;
+        }
+    }
+}

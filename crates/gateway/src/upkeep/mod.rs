@@ -1,0 +1,54 @@
+//! The work that no request waits for: flushing log segments, filing old keys, and the steward's.
+//!
+//! A cluster's gateways do it in the background. An embedded store asks for it between batches.
+
+mod districts;
+mod embedded;
+mod filing;
+mod flush;
+pub(crate) mod flushing;
+pub(crate) mod steward;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use skyweave_ledger::Position;
+
+use self::flushing::Flushing;
+use self::steward::Steward;
+use crate::Settings;
+use crate::replication::Stager;
+use crate::view::View;
+
+/// The part of a gateway that keeps its store tidy.
+pub struct Keeper {
+    view: Arc<View>,
+    stager: Stager,
+    pub(crate) flushing: Arc<Flushing>,
+    /// Where the ledger of an embedded store must be before it files again. This is held meanwhile.
+    next_filing: tokio::sync::Mutex<Position>,
+}
+
+impl Keeper {
+    pub(crate) fn new(view: Arc<View>, stager: Stager) -> Self {
+        Self { view, stager, flushing: Arc::default(), next_filing: Default::default() }
+    }
+
+    /// Flushes, and stands by to be the steward, for as long as the process lives.
+    pub(crate) async fn keep_tidy(self: &Arc<Self>) {
+        let (steward, is_steward) = (self.steward(), AtomicBool::default());
+        tokio::join!(
+            self.keep_flushing(&is_steward),
+            self.keep_filing(&is_steward),
+            steward.keep_sweeping_the_neglected(&is_steward),
+            steward.stand_by(|| self.view.is_enrolled(), &is_steward)
+        );
+    }
+
+    fn steward(&self) -> Steward {
+        let Settings { name, tiling, upkeep, .. } = self.view.settings.clone();
+        let (roster, keys, workers) =
+            (self.view.roster.clone(), self.view.keys.clone(), self.view.workers.clone());
+        Steward { name, roster, keys, workers, upkeep, tiling }
+    }
+}

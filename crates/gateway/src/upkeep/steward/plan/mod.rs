@@ -1,0 +1,106 @@
+//! What the steward should do, as plain functions of what it sees.
+
+mod board;
+mod evening;
+mod rearrange;
+mod recut;
+mod repair;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use skyweave_ledger::{NodeId, Nodes, Placement, Segment, State, Status};
+use skyweave_sky::{Cell, TilingPolicy};
+use tokio::time::Instant;
+
+pub(super) use self::rearrange::{Mood, rearrange};
+pub(super) use self::recut::{Rewrite, Rewrites, Urgency, is_untidy, is_worth_merging, recut};
+pub(super) use self::repair::{Mend, out_of_reach, repair};
+use super::Upkeep;
+use crate::view::census::Census;
+
+/// A disk with less free than this gets nothing from the steward. What is left is for the night.
+const LEAST_FREE_BYTES: u64 = 64 << 20;
+
+/// A node that fails an errand gets no other for this long, so that it cannot hold up every round.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+
+/// All that a plan may depend on.
+pub(super) struct Scene {
+    pub(super) state: State,
+    pub(super) census: Census,
+    pub(super) now: Instant,
+    pub(super) upkeep: Upkeep,
+    pub(super) tiling: TilingPolicy,
+}
+
+impl Scene {
+    fn answers(&self, node: NodeId) -> bool {
+        self.census.of(node).absence.is_none()
+    }
+
+    /// Whether `node` answers, or has been silent for less than `patience`.
+    fn is_expected(&self, node: NodeId, patience: Duration) -> bool {
+        self.census.of(node).absence.as_ref().is_none_or(|(_, since)| self.now - *since < patience)
+    }
+
+    /// Whether `node` can be given more to store.
+    fn is_open(&self, node: NodeId) -> bool {
+        self.answers(node)
+            && self.state.members.status(node) == Status::Serving
+            && self.census.of(node).usage.free_bytes >= LEAST_FREE_BYTES
+            && !self.has_failed(node)
+    }
+
+    /// Whether `node` has lately failed an errand.
+    fn has_failed(&self, node: NodeId) -> bool {
+        self.census.of(node).failing.is_some_and(|(_, last)| self.now - last < SHUNNED_FOR)
+    }
+
+    fn merges_slowly(&self, node: NodeId) -> bool {
+        self.census.of(node).merging.is_slow(self.now)
+    }
+
+    /// Whether `node` is silent or failing, but not for so long that others should stand in for it.
+    fn is_awaited(&self, node: NodeId) -> bool {
+        let patience = self.upkeep.repair_after;
+        if !self.answers(node) {
+            return self.is_expected(node, patience);
+        }
+        let failing = self.census.of(node).failing;
+        self.has_failed(node) && failing.is_some_and(|(first, _)| self.now - first < patience)
+    }
+
+    /// Whether `segment` can be merged or divided. One that cannot must hold nothing else up.
+    fn can_rewrite(&self, segment: &Segment) -> bool {
+        !self.census.is_unmergeable(segment)
+            && !self.census.sources(&self.state.members, segment).is_empty()
+    }
+
+    /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:
+    /// on the cell's own nodes, and on the same stand-ins as a new batch would choose.
+    fn wanted(&self, cell: Cell, counted: &[NodeId]) -> Nodes {
+        self.wanted_among(cell, counted, |_| true)
+    }
+
+    /// The same, if only those nodes may be given a copy that `have_time`.
+    fn wanted_among(
+        &self,
+        cell: Cell,
+        counted: &[NodeId],
+        have_time: impl Fn(NodeId) -> bool,
+    ) -> Nodes {
+        let members = &self.state.members;
+        let will_do = |node: NodeId| {
+            (self.is_open(node) && have_time(node))
+                || (counted.contains(&node) && members.status(node) == Status::Serving)
+        };
+        let own = self.state.placement.nodes(cell).map_or(&[][..], |own| own);
+        let mut wanted: Nodes = own.iter().copied().filter(|&node| will_do(node)).collect();
+        members.make_safe(&mut wanted, counted.iter().chain(members.pods().around(own)), |node| {
+            will_do(node).then(|| (!counted.contains(&node), Placement::affinity(cell, node)))
+        });
+        wanted
+    }
+}

@@ -1,0 +1,119 @@
+//! What a gateway knows of its cluster: the ledger's state, which nodes answer, and old keys' records.
+//!
+//! Every other part of the gateway holds the [`View`], and reaches the ledger and the nodes through it.
+
+pub(crate) mod census;
+pub(crate) mod debt;
+mod enrolment;
+mod eras;
+pub(crate) mod gathering;
+pub(crate) mod keys;
+mod lateness;
+pub(crate) mod latest;
+pub(crate) mod leases;
+pub(crate) mod ledger_check;
+pub(crate) mod names;
+pub(crate) mod room;
+pub(crate) mod roster;
+pub(crate) mod speed;
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Digest, Layout, Ledger, Members, Placement, Segment, State, Version};
+use skyweave_protocol::Connect;
+use skyweave_runtime::Workers;
+use skyweave_runtime::peers::read_from;
+use skyweave_sky::TilingPolicy;
+use tokio::sync::OnceCell;
+
+pub use self::eras::Opening;
+use self::keys::Keys;
+pub use self::ledger_check::LedgerCheck;
+use self::roster::Roster;
+use crate::Settings;
+
+/// No more segments than this wait in memory, however slow the caller is.
+pub(crate) const READS_AT_ONCE: usize = 8;
+
+/// With fewer cells than this for each node, they cannot be spread evenly.
+const CELLS_PER_NODE: usize = 32;
+
+pub(crate) struct View {
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) keys: Arc<Keys>,
+    pub(crate) workers: Workers,
+    pub(crate) settings: Settings,
+    enrolled: OnceCell<()>,
+    /// Only an embedded store has this.
+    opening: OnceLock<Opening>,
+}
+
+impl View {
+    pub(crate) fn new(
+        ledger: Ledger,
+        connect: Connect,
+        workers: Workers,
+        settings: Settings,
+    ) -> Self {
+        let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
+        let keys = Arc::new(Keys::new(roster.clone()));
+        Self {
+            roster,
+            keys,
+            workers,
+            settings,
+            enrolled: OnceCell::new(),
+            opening: OnceLock::new(),
+        }
+    }
+
+    /// Whether its callers are in this process, and nothing runs in the background.
+    pub(crate) fn is_embedded(&self) -> bool {
+        self.opening.get().is_some()
+    }
+
+    pub(crate) fn tiling_policy(&self, state: &State) -> TilingPolicy {
+        let mut policy = self.settings.tiling.beside(state.catalogs.margins());
+        let nodes = state.members.serving().count();
+        while nodes > 1 && 12 << (2 * policy.shallowest_order) < CELLS_PER_NODE * nodes {
+            policy.shallowest_order += 1;
+        }
+        policy
+    }
+
+    /// Reads from whichever holder has a sound copy, and gives the columns their names.
+    pub(crate) async fn read_whole(
+        &self,
+        members: &Members,
+        layout: &Layout,
+        segment: &Segment,
+    ) -> Result<RecordBatch> {
+        let mut nodes: Vec<_> = segment.holders.iter().map(|holder| holder.node).collect();
+        nodes.sort_by_key(|&node| Placement::affinity(segment.cell, node));
+        let peers = nodes.into_iter().map(|node| self.roster.peer(members, node));
+        let columns = read_from(peers.collect::<Result<_>>()?, &(segment.id, None)).await?;
+        RecordBatch::try_new(layout.schema_of(segment.has_version_column()), columns)
+            .map_err(Error::internal)
+    }
+}
+
+/// The digest of the catalogs at each of `versions`, for a store that has no gateway yet.
+pub async fn digests_at(
+    ledger: Ledger,
+    node: Connect,
+    versions: &[Version],
+) -> Result<Vec<Result<Digest>>> {
+    let state = ledger.latest().await?;
+    let keys = Keys::new(Arc::new(Roster::new(ledger, node, Vec::new())));
+    let mut digests = Vec::new();
+    for &version in versions {
+        let digest = async {
+            state.check_version(version)?;
+            keys.recall_totals(state.clone(), version).await?.digest_at(version)
+        };
+        digests.push(digest.await);
+    }
+    Ok(digests)
+}

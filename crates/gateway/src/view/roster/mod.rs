@@ -1,0 +1,441 @@
+//! A process's view of its cluster: the ledger, and which nodes answer as whom.
+
+mod claims;
+mod doubts;
+mod rounds;
+#[cfg(test)]
+mod tests;
+mod witnesses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::{TryFutureExt, join_all};
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{
+    Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version, WriteError,
+};
+use skyweave_protocol::{Connect, Greeting, Hello, Priority};
+use skyweave_runtime::peers::{NodePeer, Peers};
+use skyweave_runtime::stagger::staggered;
+use skyweave_runtime::workers::start_at;
+use skyweave_store::{ClusterId, DiskCondition};
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::rounds::ROUND;
+use super::leases::{Lease, Leases};
+use super::ledger_check::LedgerCheck;
+
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
+
+/// A process that no node has answered for this long asks them again before it trusts the ledger,
+/// which may have been replaced by an old copy meanwhile. Replacing it takes longer than this.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
+
+/// What came of the last greeting to an address.
+#[derive(Clone)]
+pub(crate) struct Sighting {
+    pub(crate) answer: Result<Greeting>,
+    /// When it last began to answer, or ceased to.
+    pub(crate) since: Instant,
+    began: Instant,
+}
+
+/// The last sighting at each address.
+pub(crate) type Sightings = BTreeMap<String, Sighting>;
+
+pub(crate) struct Roster {
+    pub(crate) ledger: Arc<Ledger>,
+    peers: Peers,
+    /// The nodes to enter in the ledger when they first answer.
+    founders: Vec<String>,
+    pub(crate) leases: Leases,
+    /// Only an embedded store has this.
+    pub(crate) ledger_check: OnceLock<Arc<LedgerCheck>>,
+    sightings: Mutex<Sightings>,
+    /// The highest position that any node has been told of.
+    highest_position: Mutex<Position>,
+    /// Whether enough nodes have said so since this process was last out of touch.
+    has_heard_enough: AtomicBool,
+    /// The silent nodes for want of which this process, as the steward, could not finish its repairs.
+    out_of_reach: Mutex<BTreeSet<NodeId>>,
+    last_followed: Mutex<Option<Instant>>,
+    /// When the last greeting began that a node answered.
+    last_answered: Mutex<Option<Instant>>,
+    /// When the last roll began that was called for being out of touch.
+    last_return: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Roster {
+    pub(crate) fn new(ledger: Ledger, connect: Connect, founders: Vec<String>) -> Self {
+        let (leases, sightings, highest_position, last_followed) = Default::default();
+        let (peers, (last_answered, last_return)) = (Peers::new(connect), Default::default());
+        Self {
+            ledger: Arc::new(ledger),
+            peers,
+            founders,
+            leases,
+            ledger_check: OnceLock::new(),
+            sightings,
+            highest_position,
+            has_heard_enough: AtomicBool::default(),
+            out_of_reach: Mutex::default(),
+            last_followed,
+            last_answered,
+            last_return,
+        }
+    }
+
+    pub(crate) fn peer(&self, members: &Members, node: NodeId) -> Result<NodePeer> {
+        self.peers.get(&members.get(node).address)
+    }
+
+    /// Keeps whatever `state` names, and whatever is written from now on, until it is dropped.
+    pub(crate) fn lease(&self, state: &State) -> Lease {
+        self.leases.take(state.calendar.now)
+    }
+
+    /// When the oldest of this process's work began.
+    pub(crate) fn oldest_lease(&self) -> Option<skyweave_store::Epoch> {
+        self.leases.oldest()
+    }
+
+    /// Brings up to date the gauges that show whether collection is held up, and by which process.
+    pub(crate) fn measure(&self) {
+        let calendar = self.ledger.known().calendar;
+        let age = self.leases.oldest().map_or(0, |since| calendar.now.0.saturating_sub(since.0));
+        metrics::gauge!("skyweave_oldest_lease_seconds").set(age as f64);
+        metrics::gauge!("skyweave_held_up_seconds").set(calendar.fence_delay_seconds() as f64);
+    }
+
+    pub(crate) fn sightings(&self) -> Sightings {
+        self.sightings.lock().clone()
+    }
+
+    /// A state that has everything acknowledged before now, unless the ledger has lost some of it.
+    pub(crate) async fn latest(&self) -> Result<State> {
+        if self.is_out_of_touch() {
+            self.get_in_touch().await?;
+        }
+        let highest_position = *self.highest_position.lock();
+        let state = self.with_ledger(|ledger| async move { ledger.latest().await }).await?;
+        if state.position < highest_position {
+            return Err(Error::Unavailable(format!(
+                "the ledger ends at position {}, but a node has seen {highest_position}; restore the ledger's newest copy",
+                state.position
+            )));
+        }
+        Ok(state)
+    }
+
+    /// Waits a moment for a new entry, and gives a state that may be a moment old. That spares the
+    /// ledger's leader. Whenever the ledger may have lost entries, it is [`Self::latest`] instead.
+    pub(crate) async fn next(&self) -> Result<State> {
+        let highest_position = *self.highest_position.lock();
+        if !self.is_out_of_touch() {
+            let state = self.with_ledger(|ledger| async move { ledger.follow().await }).await?;
+            if state.position >= highest_position {
+                return Ok(state);
+            }
+        }
+        self.latest().await
+    }
+
+    /// Whether it follows the ledger, but has not heard from it for some seconds.
+    pub(crate) fn is_adrift(&self) -> bool {
+        self.last_followed.lock().is_some_and(|at| at.elapsed() > IN_TOUCH_FOR / 2)
+    }
+
+    pub(crate) fn is_out_of_touch(&self) -> bool {
+        self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
+    }
+
+    /// Greets the nodes once the ledger has answered, and so once the network is back.
+    async fn get_in_touch(&self) -> Result<()> {
+        let (state, reached) = (self.ledger.latest().await?, Instant::now());
+        let mut last_return = self.last_return.lock().await;
+        if let Some(cluster) = state.cluster
+            && self.is_out_of_touch()
+            && last_return.is_none_or(|began| began < reached)
+        {
+            let began = Instant::now();
+            self.greet_all(cluster, &state, None).await;
+            *last_return = Some(began);
+        }
+        Ok(())
+    }
+
+    /// A state that is a second or so old at most, for work that the ledger will check anyway.
+    pub(crate) async fn recent(&self) -> Result<State> {
+        match self.known_if_recent() {
+            Some(known) => Ok(known),
+            None => self.latest().await,
+        }
+    }
+
+    /// The same, if that takes no word from the ledger.
+    pub(crate) fn known_if_recent(&self) -> Option<State> {
+        let known = self.ledger.known();
+        let is_fresh = self.last_followed.lock().is_some_and(|at| at.elapsed() < 3 * FOLLOW_EVERY);
+        (is_fresh && known.position >= *self.highest_position.lock()).then_some(known)
+    }
+
+    /// Appends an entry, unless the ledger has lost some, or may have. One more would hide that for
+    /// good, for it could land beyond all that the nodes have seen.
+    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
+        if self.is_out_of_touch() {
+            self.latest().await.map_err(WriteError::Refused)?;
+        }
+        self.check_witnesses().map_err(WriteError::Refused)?;
+        if self.ledger.known().position < *self.highest_position.lock() {
+            self.latest().await.map_err(WriteError::Refused)?;
+        }
+        let propose = || {
+            let entry = entry.clone();
+            self.with_ledger(|ledger| async move { Ok(ledger.propose(&entry).await) })
+        };
+        let Some(check) = self.ledger_check.get() else { return propose().await? };
+        // A steady writer meets damage to an embedded ledger before any check does.
+        let (began, failures) = (Instant::now(), check.spoilt_appends());
+        match propose().await? {
+            Err(WriteError::Refused(refusal)) if check.spoilt_appends() > failures => {
+                if Box::pin(check.mend_after_failure(began)).await {
+                    return propose().await?;
+                }
+                Err(WriteError::Refused(check.explain(refusal)))
+            }
+            proposed => proposed,
+        }
+    }
+
+    /// Calls to the ledger wait for one another, so one on a low thread would hold up visits.
+    async fn with_ledger<T: Send + 'static, Call: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Arc<Ledger>) -> Call,
+    ) -> Result<T> {
+        let call = call(self.ledger.clone());
+        match Priority::current() {
+            Priority::High => call.await,
+            Priority::Low => start_at(Priority::High, call).await,
+        }
+    }
+
+    /// Appends an entry that does no harm twice, so that a doubt about it is only a failure.
+    pub(crate) async fn record(&self, entry: &Entry) -> Result<State> {
+        match self.propose(entry).await {
+            Ok((_, state)) => Ok(state),
+            Err(WriteError::InDoubt(cause)) => Err(Error::Unavailable(cause.to_string())),
+            Err(WriteError::Refused(reason)) => Err(reason),
+        }
+    }
+
+    /// Keeps up with the ledger, and renews this process's leases.
+    pub(crate) async fn follow(&self) {
+        loop {
+            let rest = sleep(FOLLOW_EVERY);
+            let followed = async {
+                let state = self.next().await?;
+                *self.last_followed.lock() = Some(Instant::now());
+                // A thread that waits for a dead disk would keep its lease for ever.
+                let oldest =
+                    self.leases.oldest().filter(|_| DiskCondition::now().unless_dead().is_ok());
+                if let Some(since) = oldest.filter(|&of| state.calendar.is_due(of)) {
+                    self.record(&Entry::Hold(since)).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            if let Err(error) = followed.await {
+                tracing::warn!(%error, "cannot follow the ledger");
+            }
+            rest.await;
+        }
+    }
+
+    /// Greets every node, and records whichever are new, have moved, have restarted, or have another disk.
+    pub(crate) async fn call_roll(&self) -> Result<State> {
+        self.call_roll_with(None).await
+    }
+
+    /// The same for an operator, who may name one more address, and may just have pointed a host
+    /// name at another machine.
+    pub(crate) async fn call_roll_afresh(&self, newcomer: Option<&String>) -> Result<State> {
+        let known = self.ledger.known();
+        let addresses = self.addresses(&known).into_iter().chain(newcomer);
+        let peers = Vec::from_iter(addresses.filter_map(|address| self.peers.get(address).ok()));
+        join_all(peers.iter().map(|peer| peer.far.look_up_again())).await;
+        self.call_roll_with(newcomer).await
+    }
+
+    async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
+        let (cluster, before) = self.found().await?;
+        let mut answering = self.greet_all(cluster, &before, newcomer).await;
+        let state = self.latest().await?;
+        // A cluster goes on beside a stray. But whoever joins a node is told if its name is in use.
+        let joining =
+            answering.iter().find(|of| Some(&of.address) == newcomer).map(|of| of.name.clone());
+        answering.retain(|member| {
+            Some(&member.name) == joining.as_ref() || !self.is_stray(&state, member)
+        });
+        let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
+        let mut names = BTreeSet::new();
+        let all = answering.iter().map(|member| member.name.clone());
+        let twice: BTreeSet<_> = all.filter(|name| !names.insert(name.clone())).collect();
+        let is_new = |name: &&String| Some(*name) == joining.as_ref() || !known.contains_key(name);
+        if let Some(name) = twice.iter().find(is_new) {
+            return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
+        }
+        // Of two that claim the name of a node that is silent, neither is believed.
+        answering.retain(|member| !twice.contains(&member.name));
+        let news = answering.iter().filter(|member| known.get(&member.name) != Some(member));
+        let with_record = |of: &Member| (before.members.named(&of.name).cloned(), of.clone());
+        let news = Vec::from_iter(news.map(with_record));
+        let state =
+            if news.is_empty() { state } else { self.record(&Entry::Greeted(news)).await? };
+        if let Some(member) = answering.iter().find(|of| Some(&of.address) == newcomer)
+            && state.members.named(&member.name) != Some(member)
+        {
+            let name = &member.name;
+            return Err(Error::Unavailable(format!("node '{name}' changed meanwhile; try again")));
+        }
+        Ok(self.note_starts(state, &answering).await)
+    }
+
+    /// Whether `member` answers to the name of a node that the ledger has elsewhere, and is not that
+    /// node after a move: it has another disk, the node still answers, or a person has placed the node. That
+    /// is how a machine looks that boots after it was replaced. Only a person's `join` lets such a one in.
+    fn is_stray(&self, state: &State, member: &Member) -> bool {
+        let members = &state.members;
+        let namesake = members.iter().find(|(_, known)| known.name == member.name);
+        let Some((node, known)) = namesake.filter(|(_, known)| known.address != member.address)
+        else {
+            return false;
+        };
+        let sightings = self.sightings.lock();
+        let greeting = sightings.get(&known.address).and_then(|last| last.answer.as_ref().ok());
+        let has_left = members.status(node) == Status::Left;
+        let still_answers = greeting.is_some_and(|greeting| greeting.name == known.name);
+        let is_placed = state.has_been_ordered(&known.name);
+        members.has_replaced(node, member.disk)
+            || (!has_left && (member.disk != known.disk || still_answers || is_placed))
+    }
+
+    /// The cluster's name, which is chosen now if it has none.
+    async fn found(&self) -> Result<(ClusterId, State)> {
+        let mut state = self.ledger.known();
+        if state.cluster.is_none() {
+            state = self.ledger.latest().await?;
+        }
+        if state.cluster.is_none() {
+            // If another process has got there first, this one is refused, for it has greeted no node.
+            let founded = self.record(&Entry::Found(ClusterId::fresh())).await;
+            state = self.ledger.known();
+            if state.cluster.is_none() {
+                state = founded?;
+            }
+        }
+        Ok((state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?, state))
+    }
+
+    /// Where the nodes are that have not left, and the founders that are yet to join.
+    fn addresses<'a>(&'a self, state: &'a State) -> BTreeSet<&'a String> {
+        let mut addresses: BTreeSet<&String> = self.founders.iter().collect();
+        let has_left = |&(node, _): &(NodeId, &Member)| state.members.status(node) == Status::Left;
+        let (left, present): (Vec<_>, Vec<_>) = state.members.iter().partition(has_left);
+        // In this order, for one that is present may have the address of one that has left.
+        for (_, member) in left {
+            addresses.remove(&member.address);
+        }
+        addresses.extend(present.into_iter().map(|(_, member)| &member.address));
+        addresses
+    }
+
+    async fn greet_all(
+        &self,
+        cluster: ClusterId,
+        state: &State,
+        newcomer: Option<&String>,
+    ) -> Vec<Member> {
+        let (began, mut addresses) = (Instant::now(), self.addresses(state));
+        addresses.extend(newcomer);
+        let greetings = addresses
+            .iter()
+            .map(|&at| self.greet(at, cluster, state, Some(at) == newcomer))
+            .collect();
+        let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
+        self.count_witnesses();
+        if !answering.is_empty() {
+            self.note_answer(began);
+        }
+        answering
+    }
+
+    fn note_answer(&self, asked: Instant) {
+        let mut last_answered = self.last_answered.lock();
+        *last_answered = Some(asked).max(*last_answered);
+    }
+
+    /// The other nodes of a node's pod that answered their last greetings.
+    fn neighbours_of(&self, address: &str, State { members, .. }: &State) -> Vec<String> {
+        let Some((node, _)) = members.iter().find(|(_, member)| member.address == address) else {
+            return Vec::new();
+        };
+        let sightings = self.sightings.lock();
+        let answers = |other: &str| sightings.get(other).is_some_and(|last| last.answer.is_ok());
+        let pod = members.pods().around(&[node]).iter().map(|&other| &members.get(other).address);
+        pod.filter(|&other| other != address && answers(other)).cloned().collect()
+    }
+
+    /// Greets the node at `address`, and claims its disk if that is empty. `is_asked_for` says that a person is joining it.
+    async fn greet(
+        &self,
+        address: &str,
+        cluster: ClusterId,
+        state: &State,
+        is_asked_for: bool,
+    ) -> Option<Member> {
+        let began = Instant::now();
+        let (position, fence) = (state.position, state.calendar.fence);
+        let greeted = async {
+            let peer = self.peers.get(address)?;
+            let greet = |claims| {
+                let (far, neighbours) = (&peer.far, self.neighbours_of(address, state));
+                let hello = Hello { cluster, claims, position, fence, neighbours };
+                // A link may first report a failure from before its node came back.
+                peer.check(far.greet(hello.clone()).or_else(move |_| far.greet(hello)))
+            };
+            let mut greeting = greet(None).await?;
+            if !greeting.is_claimed {
+                if !is_asked_for {
+                    self.check_may_claim(address, cluster, state).await?;
+                }
+                // This process may have outlived its cluster, and the disk be meant for the next one.
+                // So it claims only a disk that it saw before it last heard from its own ledger.
+                self.with_ledger(|ledger| async move { ledger.latest().await }).await?;
+                greeting = greet(Some(greeting.disk)).await?;
+            }
+            if !greeting.is_claimed {
+                return Err(Error::Unavailable("its disk changed while it was greeted".into()));
+            }
+            peer.note_disk(&greeting.condition);
+            Ok(greeting)
+        };
+        let answer = greeted.await;
+        if let Ok(greeting) = &answer {
+            let mut highest_position = self.highest_position.lock();
+            *highest_position = greeting.highest_position.max(*highest_position);
+        }
+        let mut sightings = self.sightings.lock();
+        // A greeting that timed out says nothing against a later one that was answered.
+        if sightings.get(address).is_some_and(|last| last.began > began) && answer.is_err() {
+            return None;
+        }
+        let before = sightings.get(address).filter(|last| last.answer.is_ok() == answer.is_ok());
+        let since = before.map_or_else(Instant::now, |last| last.since);
+        sightings.insert(address.to_owned(), Sighting { answer: answer.clone(), since, began });
+        let Greeting { name, rack, disk, .. } = answer.ok()?;
+        Some(Member { name, rack, address: address.to_owned(), disk })
+    }
+}

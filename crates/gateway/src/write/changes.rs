@@ -1,0 +1,70 @@
+//! Changes that bring no rows: retracting, dropping, sharing, draining and the like.
+
+use skyweave_error::Result;
+use skyweave_ledger::{Author, CallOutcome, Change, Entry, State, Version, not_looked_up};
+use skyweave_protocol::Moment;
+
+use super::Writer;
+use crate::view::names::check_catalog_name;
+use crate::view::room::retractions;
+
+impl Writer {
+    pub(crate) async fn make_change(
+        &self,
+        change: Change,
+        Moment { version: as_of, era }: Moment,
+        call: Option<u64>,
+        author: Option<Author>,
+    ) -> Result<Version> {
+        self.view.check_era(as_of, era).await?;
+        loop {
+            match (&change, self.try_change(&change, as_of, call, author.clone()).await) {
+                // The steward has just filed some keys, which it does only now and then.
+                (Change::Retract { catalog, .. }, Err(why)) if why == not_looked_up(catalog) => {}
+                (_, changed) => return changed,
+            }
+        }
+    }
+
+    async fn try_change(
+        &self,
+        change: &Change,
+        as_of: Version,
+        call: Option<u64>,
+        author: Option<Author>,
+    ) -> Result<Version> {
+        let state = self.view.latest().await?;
+        state.check_has_reached(as_of)?;
+        if let Some(CallOutcome::Committed(version)) = call.map(|of| state.outcome_of(of, as_of)) {
+            return Ok(version);
+        }
+        let (state, lookup) =
+            self.view.keys.recall_change(state.into_state(), change, as_of).await?;
+        self.check_change(state, change, as_of)?;
+        let entry = match (change, lookup) {
+            // The ledger counts the racks again, for another drain may be passing the same check.
+            (Change::Drain(name), _) => Entry::Drain(name.clone(), self.view.racks_needed()),
+            (_, Some(lookup)) => {
+                Entry::LookedUp(lookup, Entry::Change(change.clone(), as_of).into())
+            }
+            _ => Entry::Change(change.clone(), as_of),
+        };
+        let (version, _) =
+            self.view.roster.propose(&Entry::Asked(call, author, entry.into())).await?;
+        tracing::info!(?change, version = version.0, "changed");
+        Ok(version)
+    }
+
+    pub(crate) fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
+        let after = state.clone().after(change, as_of)?;
+        match change {
+            Change::Retract { .. } => {
+                let added = retractions(&after) - retractions(&state);
+                self.view.check_room_for_retractions(&state, added)
+            }
+            Change::Rename(_, new) => check_catalog_name(new),
+            Change::Drain(_) => after.members.check_racks(self.view.racks_needed()),
+            _ => Ok(()),
+        }
+    }
+}
