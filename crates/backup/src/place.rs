@@ -167,7 +167,7 @@ impl Place {
         use object_store::Error::{PermissionDenied, Unauthenticated};
         let kind = match cause {
             PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied,
-            _ => Error::Unavailable,
+            _ => Error::unavailable,
         };
         kind(format!("{self} failed ({cause}); check the bucket and the AWS_ variables"))
     }
@@ -189,7 +189,7 @@ fn found<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>> {
         ErrorKind::NotFound => Ok(None),
         ErrorKind::PermissionDenied => Err(Error::Denied(problem)),
         ErrorKind::NotADirectory | ErrorKind::IsADirectory => Err(Error::InvalidInput(problem)),
-        _ => Err(Error::Unavailable(problem)),
+        _ => Err(Error::unavailable(problem)),
     }
 }
 

@@ -51,7 +51,7 @@ pub async fn back_up(
         gateway.clone().back_up(wanted.map(Ok).boxed()).await?;
     // A later version will do, but only with all the older ones that there were.
     if contents.horizon > *horizon.get_or_init(|| contents.horizon) {
-        return Err(Error::Unavailable(format!(
+        return Err(Error::unavailable(format!(
             "the back-up was interrupted, and the versions before {} have expired since it began; run it again to back up what there is now",
             contents.horizon
         )));

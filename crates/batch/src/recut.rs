@@ -150,7 +150,7 @@ impl Recipe {
         let recorded: u64 = self.old.iter().map(|segment| segment.bytes).sum();
         let found = self.old.iter().map(|segment| old.bytes(segment.id)).sum::<Result<u64>>()?;
         if found > MOST_BYTES_PER_RECORDED_BYTE * recorded + MOST_UNRECORDED_BYTES {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "segments that were taken for {recorded} bytes have {found}, and are left as they are"
             )));
         }

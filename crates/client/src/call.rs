@@ -124,7 +124,7 @@ impl Call {
     pub(crate) fn check(&mut self) -> Result<()> {
         self.interruption().map_or(Ok(()), |reason| {
             Err(self.progress.refusal.lock().take().unwrap_or_else(|| {
-                Error::Unavailable(format!("the call {reason}; make it again, allowing it longer"))
+                Error::unavailable(format!("the call {reason}; make it again, allowing it longer"))
             }))
         })
     }

@@ -163,7 +163,7 @@ impl Doubt {
             // It shows that no attempt was applied, but not that none will be while the call is open.
             Error::Conflict(_) if self.call.lock().is_none() => error,
             _ if is_in_doubt => doubt(&error),
-            Error::OutcomeUnknown(problem) => Error::Unavailable(problem),
+            Error::OutcomeUnknown(problem) => Error::unavailable(problem),
             _ => error,
         }
     }

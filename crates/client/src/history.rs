@@ -93,7 +93,7 @@ impl Sky {
         let poll = Poll::new(catalog, Start::After(page.cursor));
         let next = async { Ok(self.0.session.await_events(poll, patience).await) };
         let stopped = |error| match error {
-            Error::Unavailable(_) => Error::Unavailable(format!(
+            Error::Unavailable(_) => Error::unavailable(format!(
                 "no news of catalog '{catalog}' came in time; ask again to go on waiting"
             )),
             other => other,

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use arrow::datatypes::FieldRef;
 use skyweave_batch::epochs_differ;
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_formats::Table;
-use skyweave_ledger::{columns_changed, conflict, key_taken_meanwhile};
+use skyweave_ledger::conflict;
 use skyweave_protocol::{Ingest, Receipt};
 use tokio::task::spawn_blocking;
 
@@ -168,8 +168,7 @@ impl<'a> Ingesting<'a> {
         let mut sent = send().await;
         // An embedded store is given only one attempt at a time.
         let is_raced = |error: &Error| {
-            *error == key_taken_meanwhile(&ingest.catalog, &ingest.key)
-                || *error == columns_changed(&ingest.catalog)
+            matches!(error.what_is_stale(), Some(Stale::Fingerprint | Stale::Columns))
                 || (!is_remote && error.is_outdated())
         };
         let mut races = 0..if is_remote { 1 } else { MOST_RACES };

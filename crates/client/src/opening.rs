@@ -30,7 +30,7 @@ pub fn on_own_thread<T: Send + 'static>(
     let (sender, done) = channel();
     let work = move || drop(sender.send(work()));
     spawn_detached(name, work).map_err(|cause| {
-        Error::Unavailable(format!("cannot start a thread ({cause}); raise the limits"))
+        Error::unavailable(format!("cannot start a thread ({cause}); raise the limits"))
     })?;
     loop {
         match done.recv_timeout(call.next_wait()) {

@@ -24,7 +24,7 @@ pub(crate) async fn look_up(
     let rest = stream::iter(pairs).flatten().boxed();
     match (Acknowledgement { receipt, rest }).gather().await {
         // Its version has expired just now, and the next look will say so.
-        Err(Error::NotFound(reason)) => Err(Error::Unavailable(reason)),
+        Err(Error::NotFound(reason)) => Err(Error::unavailable(reason)),
         gathered => gathered.map(Some),
     }
 }

@@ -24,7 +24,7 @@ impl Runtime {
             .enable_all()
             .build();
         let threads = threads.map_err(|cause| {
-            Error::Unavailable(format!("cannot start threads ({cause}); raise the limits"))
+            Error::unavailable(format!("cannot start threads ({cause}); raise the limits"))
         })?;
         Ok(Self {
             handle: threads.handle().clone(),

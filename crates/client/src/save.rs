@@ -89,7 +89,7 @@ impl Session {
         };
         for other in earlier {
             let settled = self.settle(other, None, time_left()).await;
-            settled.map_err(|_| Error::Unavailable(refusal.to_string()))?;
+            settled.map_err(|_| Error::unavailable(&refusal))?;
         }
         // One of them may have landed since the refusal.
         let may_be_there = doubt.is_clear() && !earlier.iter().all(Doubt::is_clear);

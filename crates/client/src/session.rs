@@ -293,7 +293,7 @@ impl Session {
                 _ => "may have stored it".into(),
             };
             // The key is in doubt, so this is concluded as `OutcomeUnknown`.
-            return Err(Error::Unavailable(format!("an earlier call {news}, but now {refusal}")));
+            return Err(Error::unavailable(format!("an earlier call {news}, but now {refusal}")));
         }
         sent
     }

@@ -140,7 +140,7 @@ pub(super) fn claim(folder: &Path) -> Result<()> {
             return Ok(());
         }
     };
-    Err(Error::Unavailable(format!(
+    Err(Error::unavailable(format!(
         "{0} has a link to a part of a store that was in another folder, so writing to it could ruin that one. Make a whole copy, as `cp -rL` does. If this is the only one now, {verb} {0}/{file}",
         folder.display()
     )))
@@ -161,7 +161,7 @@ fn check_apart(own: &Path, other: &Path) -> Result<()> {
         _ => return Ok(()),
     };
     let (own, other) = (own.display(), other.display());
-    Err(Error::Unavailable(format!(
+    Err(Error::unavailable(format!(
         "{own} shares `{shared}` with the store in {other} through a link, so using it would ruin that one. Make a whole copy, as `cp -rL` does. If this folder is to take the other's place, move {other}/{apart} away, and delete {own}/{HOME_FILE}"
     )))
 }

@@ -298,7 +298,7 @@ async fn check_has_its_segments(folder: &Path) -> Result<()> {
 }
 
 fn without_segments(folder: &Path) -> Error {
-    Error::Unavailable(format!(
+    Error::unavailable(format!(
         "{0}/{SEGMENTS_FOLDER} has none of the files that were stored under {0}/{LEDGER_FILE}; mount its disk or put it back, or else restore a back-up into a new folder",
         folder.display()
     ))
@@ -306,7 +306,7 @@ fn without_segments(folder: &Path) -> Error {
 
 fn unreadable(path: &Path, cause: &std::io::Error) -> Error {
     let path = path.display();
-    Error::Unavailable(format!("cannot read {path} ({cause}); check its permissions and the disk"))
+    Error::unavailable(format!("cannot read {path} ({cause}); check its permissions and the disk"))
 }
 
 async fn read_unwitnessed(folder: &Path) -> Result<State> {
@@ -339,7 +339,7 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
     };
     let is_own = if owner.is_some() { owner == state.cluster } else { !has_packs || has_some() };
     if !is_own {
-        return Err(Error::Unavailable(format!(
+        return Err(Error::unavailable(format!(
             "the segments in {0} were not stored under {0}/{LEDGER_FILE}, so they were left as they \
              are; put back the ledger that belongs with them",
             folder.display()
@@ -381,7 +381,7 @@ async fn check_not_left_behind(
     };
     // Another process may delete what `state` names meanwhile, but it first tells the segments of a later one.
     if is_behind()? && lacks_a_later_file().await? && is_behind()? {
-        return Err(Error::Unavailable(format!(
+        return Err(Error::unavailable(format!(
             "{0}/{SEGMENTS_FOLDER} is older than {0}/{LEDGER_FILE}, and lacks files that were stored under it; \
              mount its disk, or copy in the .pack files of the folder that was in its place. \
              If they are lost for good, delete {0}/{SEGMENTS_FOLDER}/highest-position to read the rest",
@@ -465,7 +465,7 @@ fn sweep(
     // A ledger that names what is not here may be that of a copy of this store, which has since gone
     // its own way. It would then take for garbage all that this one has been given.
     if let Some(segment) = first_missing(store, state) {
-        return Err(Error::Unavailable(format!(
+        return Err(Error::unavailable(format!(
             "segment {segment} is missing or damaged, so nothing is deleted"
         )));
     }

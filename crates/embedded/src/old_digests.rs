@@ -47,7 +47,7 @@ pub(super) async fn proven(folder: &Path, seen: Vec<Mark>, node: Connect) -> Res
         match then {
             Ok(found) if found == digest => {}
             Ok(_) => {
-                return Err(Error::Unavailable(format!(
+                return Err(Error::unavailable(format!(
                     "the segments were not stored under {}/{LEDGER_FILE}, which had other rows at version {version}; it is that of a copy which is older or has gone its own way. Nothing was deleted. Put back the ledger that belongs with them and delete {FOLDER} or, to use that copy, copy it into an empty folder",
                     folder.display()
                 )));

@@ -1,6 +1,7 @@
 //! The errors that Skyweave's callers see. Each kind tells the caller what to do next.
 
 mod contain;
+mod setback;
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
@@ -9,6 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use contain::contain;
+pub use setback::{Cause, Setback, Stale};
 
 /// The result of anything that can fail in Skyweave.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -30,7 +32,7 @@ pub enum Error {
     Conflict(String),
     /// A query was refused, or an ingest certainly did not and will not commit. Try again.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(Setback),
     /// An ingest may have committed. Send the same key again to find out.
     #[error("{0}")]
     OutcomeUnknown(String),
@@ -39,18 +41,13 @@ pub enum Error {
     Cancelled(String),
 }
 
-const INTERNAL: &str = "internal error: ";
-const OVERLOADED: &str = "overloaded: ";
-const OUTDATED: &str = "outdated: ";
-const OVERTAKEN: &str = "overtaken: ";
-
 impl Error {
     /// A failure to write under `path`, with the remedy that its cause suggests.
     pub fn writing(path: &Path, cause: &io::Error) -> Self {
         let path = path.display();
         match cause.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
-                Self::Unavailable(format!(
+                Self::unavailable(format!(
                     "the disk is full: cannot write {path} ({cause}); free some space and try again"
                 ))
             }
@@ -60,52 +57,81 @@ impl Error {
             ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::IsADirectory => {
                 Self::InvalidInput(format!("cannot write {path} ({cause}); check the path"))
             }
-            _ => Self::Unavailable(format!(
+            _ => Self::unavailable(format!(
                 "cannot write {path} ({cause}); check the disk and try again"
             )),
         }
     }
 
-    /// A failure that no input should be able to cause.
+    /// A failure that may pass, and that has no particular [`Cause`].
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::because(Cause::Other, message)
+    }
+
+    /// A failure that may pass, with the `cause` that says how to go on.
+    pub fn because(cause: Cause, problem: impl Display) -> Self {
+        Self::Unavailable(Setback { message: format!("{}{problem}", cause.label()), cause })
+    }
+
+    /// A failure with [`Cause::Internal`].
     pub fn internal(cause: impl Display) -> Self {
-        Self::Unavailable(format!("{INTERNAL}{cause}; please report this"))
+        Self::because(Cause::Internal, format_args!("{cause}; please report this"))
     }
 
-    /// Whether [`Error::internal`] is behind this. Nobody foresaw such a failure, so it does not
-    /// show how far the call had come.
-    pub fn is_internal(&self) -> bool {
-        matches!(self, Self::Unavailable(message) if message.contains(INTERNAL))
-    }
-
-    /// A refusal by a process that is well, but has no room for the call just now.
+    /// A refusal with [`Cause::Overloaded`].
     pub fn overloaded(problem: impl Display) -> Self {
-        Self::Unavailable(format!("{OVERLOADED}{problem}"))
+        Self::because(Cause::Overloaded, problem)
     }
 
-    /// Whether this came from [`Error::overloaded`], so that waiting is likely to help.
-    pub fn is_overload(&self) -> bool {
-        matches!(self, Self::Unavailable(message) if message.starts_with(OVERLOADED))
-    }
-
-    /// A verdict on every attempt at a batch that knew of the same version: none has committed, or will.
+    /// A refusal with [`Cause::Outdated`].
     pub fn outdated(problem: impl Display) -> Self {
-        Self::Unavailable(format!("{OUTDATED}{problem}"))
+        Self::because(Cause::Outdated, problem)
     }
 
-    /// Whether this came from [`Error::outdated`], so that the batch may be sent with a later version.
-    pub fn is_outdated(&self) -> bool {
-        matches!(self, Self::Unavailable(message) if message.starts_with(OUTDATED))
-    }
-
-    /// A refusal of every attempt from now on that knows of the same version, though an earlier one
-    /// may have committed.
+    /// A refusal with [`Cause::Overtaken`].
     pub fn overtaken(problem: impl Display) -> Self {
-        Self::Unavailable(format!("{OVERTAKEN}{problem}"))
+        Self::because(Cause::Overtaken, problem)
     }
 
-    /// Whether this came from [`Error::overtaken`], so that to repeat the attempt would be in vain.
+    /// A refusal with [`Cause::Stale`].
+    pub fn stale(what: Stale, problem: impl Display) -> Self {
+        Self::because(Cause::Stale(what), problem)
+    }
+
+    /// The cause, if this is [`Error::Unavailable`].
+    pub fn cause(&self) -> Option<Cause> {
+        match self {
+            Self::Unavailable(setback) => Some(setback.cause),
+            _ => None,
+        }
+    }
+
+    /// Whether this has [`Cause::Internal`].
+    pub fn is_internal(&self) -> bool {
+        self.cause() == Some(Cause::Internal)
+    }
+
+    /// Whether this has [`Cause::Overloaded`].
+    pub fn is_overload(&self) -> bool {
+        self.cause() == Some(Cause::Overloaded)
+    }
+
+    /// Whether this has [`Cause::Outdated`].
+    pub fn is_outdated(&self) -> bool {
+        self.cause() == Some(Cause::Outdated)
+    }
+
+    /// Whether this has [`Cause::Overtaken`].
     pub fn is_overtaken(&self) -> bool {
-        matches!(self, Self::Unavailable(message) if message.starts_with(OVERTAKEN))
+        self.cause() == Some(Cause::Overtaken)
+    }
+
+    /// What has changed, if this has [`Cause::Stale`].
+    pub fn what_is_stale(&self) -> Option<Stale> {
+        match self.cause()? {
+            Cause::Stale(what) => Some(what),
+            _ => None,
+        }
     }
 
     /// Whether the very same call may succeed later, or elsewhere.
@@ -136,18 +162,19 @@ impl Error {
     }
 
     /// The same kind of error, with `context` in front of its message. An overload still begins
-    /// with its mark, by which callers know to wait.
+    /// with its label.
     #[must_use]
     pub fn within(mut self, context: impl Display) -> Self {
-        let mark_bytes = if self.is_overload() { OVERLOADED.len() } else { 0 };
+        let label = Cause::Overloaded.label();
         let (Self::InvalidInput(message)
         | Self::NotFound(message)
         | Self::Denied(message)
         | Self::Conflict(message)
-        | Self::Unavailable(message)
+        | Self::Unavailable(Setback { message, .. })
         | Self::OutcomeUnknown(message)
         | Self::Cancelled(message)) = &mut self;
-        message.insert_str(mark_bytes, &format!("{context}: "));
+        let at = if message.starts_with(label) { label.len() } else { 0 };
+        message.insert_str(at, &format!("{context}: "));
         self
     }
 }

@@ -130,7 +130,7 @@ impl Bucket {
                 );
             }
             PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied,
-            _ => Error::Unavailable,
+            _ => Error::unavailable,
         };
         kind(format!(
             "cannot read s3://{} ({cause}); check the AWS_ variables, \

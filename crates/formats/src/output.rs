@@ -7,7 +7,7 @@ use std::path::Path;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use skyweave_error::{Error, Result};
+use skyweave_error::{Cause, Error, Result};
 
 use crate::batch::bounded;
 use crate::csv;
@@ -69,7 +69,9 @@ pub fn write_csv(
     let written = spelt_schema(&schema);
     let batches = counted([&schema, &written], batches, &mut rows);
     csv::write(out, b',', &written, batches, |cause| match cause.kind() {
-        ErrorKind::BrokenPipe => Error::Unavailable(CLOSED_PIPE.to_owned()),
+        ErrorKind::BrokenPipe => {
+            Error::because(Cause::ClosedPipe, "the output was closed before its last row")
+        }
         _ => Error::writing(Path::new("the output"), &cause),
     })?;
     Ok(rows)
@@ -77,10 +79,8 @@ pub fn write_csv(
 
 /// Whether [`write_csv`] stopped only because nobody was reading any more.
 pub fn is_closed_pipe(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(message) if message.ends_with(CLOSED_PIPE))
+    error.cause() == Some(Cause::ClosedPipe)
 }
-
-const CLOSED_PIPE: &str = "the output was closed before its last row";
 
 fn counted(
     [schema, written]: [&SchemaRef; 2],

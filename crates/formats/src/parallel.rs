@@ -163,7 +163,7 @@ pub(crate) fn side_by_side<Item: Send, T: Send>(
 }
 
 fn no_thread(cause: std::io::Error) -> Error {
-    Error::Unavailable(format!("cannot start a thread ({cause}); try again with less running"))
+    Error::unavailable(format!("cannot start a thread ({cause}); try again with less running"))
 }
 
 fn panicked() -> Error {

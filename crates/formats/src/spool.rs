@@ -117,7 +117,7 @@ impl Source for Spool {
 
     fn read(&self, selection: Selection) -> Result<Batches> {
         let failed = |cause| {
-            Error::Unavailable(format!(
+            Error::unavailable(format!(
                 "cannot read a stream's copy in {} ({cause}); check the disk and try again",
                 temp_dir().display()
             ))

@@ -82,7 +82,7 @@ impl WebFile {
             let bytes = reply.bytes().await.map_err(|cause| broken(address, cause))?;
             let is_whole = bytes.len() as u64 == piece.end - piece.start;
             is_whole.then_some(bytes).ok_or_else(|| {
-                Error::Unavailable(format!(
+                Error::unavailable(format!(
                     "{address} sent other bytes than were asked for; try again"
                 ))
             })
@@ -125,13 +125,13 @@ fn refusal(address: &str, status: StatusCode) -> Error {
     let said = format!("cannot read {address}, for its server answers {status}");
     match status.as_u16() {
         401 | 403 => Error::Denied(format!("{said}; download it, and give its path")),
-        408 | 429 | 500.. => Error::Unavailable(format!("{said}; try again later")),
+        408 | 429 | 500.. => Error::unavailable(format!("{said}; try again later")),
         _ => invalid!("{said}; check the address"),
     }
 }
 
 fn broken(address: &str, cause: reqwest::Error) -> Error {
-    let kind = if cause.is_builder() { |text| invalid!("{text}") } else { Error::Unavailable };
+    let kind = if cause.is_builder() { |text| invalid!("{text}") } else { Error::unavailable };
     let causes = std::iter::successors(Some(&cause as &dyn std::error::Error), |of| of.source());
     let root = causes.last().map(ToString::to_string).unwrap_or_default();
     kind(format!("cannot read {address} ({root}); check the address and the network"))

@@ -179,7 +179,7 @@ impl Catalogs {
     pub(crate) fn check_not_dropped(&self, name: &str, as_of: Version) -> Result<()> {
         match self.last_dropped.after(name, as_of) {
             None => Ok(()),
-            Some(dropped) => Err(Error::Unavailable(format!(
+            Some(dropped) => Err(Error::unavailable(format!(
                 "catalog '{name}' was dropped at version {dropped}; ask again to create it anew"
             ))),
         }

@@ -21,7 +21,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
 
 /// The value in `bytes`, which a message calls `what`.
 pub(crate) fn decode<T: DeserializeOwned + Upgrade>(bytes: &[u8], what: impl Display) -> Result<T> {
-    let refuse = |problem: &str| Error::Unavailable(format!("{what} {problem}"));
+    let refuse = |problem: &str| Error::unavailable(format!("{what} {problem}"));
     let checked =
         bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
     match checked.ok_or_else(|| refuse("fails its checksum; restore it from a copy"))?.0 {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_sky::Extremes;
 
 use crate::catalog::footprint;
@@ -62,7 +62,7 @@ impl Catalogs {
             (Target::Existing(created, at), Some(catalog)) if catalog.created == *created => {
                 Ok(catalog.layout_at(*at))
             }
-            (Target::Existing(..), _) => Err(Error::Unavailable(format!(
+            (Target::Existing(..), _) => Err(Error::unavailable(format!(
                 "the batch was cut for a catalog '{}' that has been dropped; send it again",
                 commit.catalog
             ))),
@@ -311,14 +311,18 @@ impl Catalogs {
 
 /// The verdict on a commit that was fitted to columns which have changed since.
 pub fn columns_changed(catalog: &str) -> Error {
-    Error::Unavailable(format!(
-        "the columns of catalog '{catalog}' have changed meanwhile; send the batch again"
-    ))
+    Error::stale(
+        Stale::Columns,
+        format!("the columns of catalog '{catalog}' have changed meanwhile; send the batch again"),
+    )
 }
 
 /// The verdict on a commit whose key another has just used, with columns that hash differently.
 pub fn key_taken_meanwhile(catalog: &str, key: &str) -> Error {
-    Error::Unavailable(format!(
-        "key '{key}' was taken meanwhile, when catalog '{catalog}' had other columns; send the batch again to compare them"
-    ))
+    Error::stale(
+        Stale::Fingerprint,
+        format!(
+            "key '{key}' was taken meanwhile, when catalog '{catalog}' had other columns; send the batch again to compare them"
+        ),
+    )
 }

@@ -279,7 +279,7 @@ impl EmbeddedLog {
     }
 
     fn damaged(&self, how: &str) -> Error {
-        Error::Unavailable(format!("{} has {how}; restore it from a copy", self.path.display()))
+        Error::unavailable(format!("{} has {how}; restore it from a copy", self.path.display()))
     }
 
     async fn with<T: Send + 'static>(
@@ -599,7 +599,7 @@ fn witnessed_head(
 }
 
 fn replaced(path: &Path) -> Error {
-    Error::Unavailable(format!(
+    Error::unavailable(format!(
         "the ledger {} has been moved, deleted or replaced since it was opened; open the store again",
         path.display()
     ))
@@ -635,7 +635,7 @@ fn last_position(connection: &Connection) -> rusqlite::Result<Position> {
 fn sync_journal(path: &Path) -> Result<()> {
     let [_, journal] = real_paths(path);
     match File::open(&journal).and_then(|file| file.sync_all()) {
-        Err(cause) if cause.kind() != ErrorKind::NotFound => Err(Error::Unavailable(format!(
+        Err(cause) if cause.kind() != ErrorKind::NotFound => Err(Error::unavailable(format!(
             "cannot sync {} ({cause}); check the disk",
             journal.display()
         ))),
@@ -728,5 +728,5 @@ fn unavailable(path: &Path, cause: &rusqlite::Error) -> Error {
         Some(ErrorCode::DatabaseBusy) => "end the process that holds it",
         _ => "check that the disk has space and may be written",
     };
-    Error::Unavailable(format!("cannot use the ledger {} ({cause}); {remedy}", path.display()))
+    Error::unavailable(format!("cannot use the ledger {} ({cause}); {remedy}", path.display()))
 }

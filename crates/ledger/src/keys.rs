@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, Stale};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Batch, Catalog, Catalogs, OwnerId, Record, Totals, Version};
@@ -156,9 +156,12 @@ impl Catalogs {
 
 /// The verdict on an entry whose look-up is too old, because more records have been filed since.
 pub fn not_looked_up(catalog: &str) -> Error {
-    Error::Unavailable(format!(
-        "the keys of catalog '{catalog}' were moved to files while one was being looked up; try again"
-    ))
+    Error::stale(
+        Stale::KeyLookup,
+        format!(
+            "the keys of catalog '{catalog}' were moved to files while one was being looked up; try again"
+        ),
+    )
 }
 
 #[cfg(test)]

@@ -50,7 +50,7 @@ impl Ledger {
         let position = self.log.append(bytes).await?;
         if position <= known {
             let cause = format!("the ledger has gone back from position {known}");
-            return Err(WriteError::InDoubt(Error::Unavailable(cause)));
+            return Err(WriteError::InDoubt(Error::unavailable(cause)));
         }
         let state = self.through(position).await?;
         let verdict = self.verdicts.lock().remove(&position);
@@ -68,7 +68,7 @@ impl Ledger {
         let known = self.state.read().position;
         let pinned = self.log.pin().await?;
         if pinned < known {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "the ledger has gone back from position {known} to {pinned}; restore its newest copy"
             )));
         }
@@ -156,7 +156,7 @@ impl Ledger {
             state = State::from_checkpointed(decode(&bytes, "the ledger's checkpoint")?);
             // The log chose the entries by the position that it had filed, which has no checksum.
             if state.position != position {
-                return Err(Error::Unavailable(format!(
+                return Err(Error::unavailable(format!(
                     "the ledger's checkpoint of position {} is filed under {position}; restore the ledger from a copy",
                     state.position
                 )));
@@ -175,7 +175,7 @@ impl Ledger {
             }
         }
         if state.position < through {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "the ledger has lost entry {through}; restore its newest copy"
             )));
         }

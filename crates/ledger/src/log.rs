@@ -75,7 +75,7 @@ pub trait Log: Send + Sync {
 /// Refuses a checkpoint that would hide entries yet to be appended.
 pub(crate) fn check_reached(checkpoint: Position, head: Position) -> Result<()> {
     if checkpoint > head {
-        return Err(Error::Unavailable(format!(
+        return Err(Error::unavailable(format!(
             "the ledger has gone back from position {checkpoint} to {head}; restore its newest copy"
         )));
     }

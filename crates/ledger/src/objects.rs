@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_sky::{Cell, Radius};
 
 use crate::groups::{InLog, Progress, Room};
@@ -200,12 +200,12 @@ pub(crate) fn check_not_companion(name: &str) -> Result<()> {
 
 /// The verdict on an association whose match is out of date.
 pub fn objects_changed() -> Error {
-    Error::Unavailable("other batches founded objects nearby meanwhile; send it again".into())
+    Error::stale(Stale::Objects, "other batches founded objects nearby meanwhile; send it again")
 }
 
 /// The verdict on an association of several batches, one of which is void or stored already.
 pub fn group_is_divided() -> Error {
-    Error::Unavailable("another batch of its group was refused; send it again".into())
+    Error::stale(Stale::Group, "another batch of its group was refused; send it again")
 }
 
 impl State {

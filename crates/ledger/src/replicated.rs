@@ -19,28 +19,28 @@ impl From<Client> for ReplicatedLog {
 impl Log for ReplicatedLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         self.0.append(entry).await.map(Position).map_err(|failure| match failure {
-            AppendError::Refused(reason) => WriteError::Refused(Error::Unavailable(reason)),
-            AppendError::InDoubt(cause) => WriteError::InDoubt(Error::Unavailable(cause)),
+            AppendError::Refused(reason) => WriteError::Refused(Error::unavailable(reason)),
+            AppendError::InDoubt(cause) => WriteError::InDoubt(Error::unavailable(cause)),
         })
     }
 
     async fn pin(&self) -> Result<Position> {
-        self.0.pin().await.map(Position).map_err(Error::Unavailable)
+        self.0.pin().await.map(Position).map_err(Error::unavailable)
     }
 
     async fn follow(&self, after: Position) -> Result<Position> {
-        self.0.follow(after.0).await.map(Position).map_err(Error::Unavailable)
+        self.0.follow(after.0).await.map(Position).map_err(Error::unavailable)
     }
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
-        let read = self.0.read(after.0, through.0).await.map_err(Error::Unavailable)?;
+        let read = self.0.read(after.0, through.0).await.map_err(Error::unavailable)?;
         let checkpoint = |(position, state)| Checkpoint { position: Position(position), state };
         let entries = read.entries.into_iter().map(|(position, entry)| (Position(position), entry));
         Ok(Stretch { checkpoint: read.checkpoint.map(checkpoint), entries: entries.collect() })
     }
 
     async fn fold(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
-        self.0.fold(position.0, state).await.map_err(Error::Unavailable)
+        self.0.fold(position.0, state).await.map_err(Error::unavailable)
     }
 
     fn in_memory_after(&self) -> Option<Position> {

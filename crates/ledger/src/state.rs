@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, Stale};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
@@ -380,9 +380,9 @@ impl State {
         if staged.into_iter().all(|segment| self.are_safe(&segment.holders, since)) {
             return Ok(());
         }
-        Err(Error::Unavailable(
-            "nothing was applied, for a disk was lost while the rows were staged; send them again"
-                .into(),
+        Err(Error::stale(
+            Stale::Copies,
+            "nothing was applied, for a disk was lost while the rows were staged; send them again",
         ))
     }
 

@@ -113,7 +113,7 @@ impl Witness {
             Ok(files) => files,
             Err(cause) if cause.kind() == ErrorKind::NotFound => Vec::new(),
             Err(cause) => {
-                return Err(Error::Unavailable(format!(
+                return Err(Error::unavailable(format!(
                     "cannot list {} ({cause}), which shows whether the ledger is this store's own; check its permissions and the disk",
                     self.segments.path().join(FOLDER).display()
                 )));
@@ -163,11 +163,11 @@ impl Seen {
         let strange = self.notes.iter().map(|note| note.last).find(|mark| !own.contains(mark));
         match strange.map(|mark| mark.position) {
             Some(position) if position <= head || highest <= head.0 => {
-                Err(Error::Unavailable(format!(
+                Err(Error::unavailable(format!(
                     "the segments were not stored under {ledger}, which lacks the entry {position} that they have seen; it is damaged, or another store's, or that of a copy which is older or has gone its own way. Nothing was deleted. Put back the ledger that belongs with them or, to use that copy, copy it into an empty folder"
                 )))
             }
-            _ if head.0 < highest => Err(Error::Unavailable(format!(
+            _ if head.0 < highest => Err(Error::unavailable(format!(
                 "the ledger {ledger} ends at position {head}, but the store has seen {highest}; restore its newest copy"
             ))),
             _ => Ok(()),

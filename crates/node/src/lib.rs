@@ -183,7 +183,7 @@ impl StorageNode {
         let free_kib = &self.free_kib[Priority::current() as usize];
         take_turn(free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
             let name = &self.name;
-            Error::Unavailable(format!("the disk of node {name} is not keeping up; try again"))
+            Error::unavailable(format!("the disk of node {name} is not keeping up; try again"))
         })
     }
 
@@ -225,7 +225,7 @@ impl StorageNode {
     }
 
     fn other_disk(&self) -> Error {
-        Error::Unavailable(format!("node {} has another disk than the ledger knows", self.name))
+        Error::unavailable(format!("node {} has another disk than the ledger knows", self.name))
     }
 
     /// Answers a few cells in each turn, so that a large request keeps nobody waiting for long.

@@ -212,7 +212,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             result = call => result,
             () = self.is_gone() => Err(self.silence()),
             () = self.wait_for_news(&self.has_dead_disk, GIVE_UP_AFTER) => {
-                Err(Error::Unavailable(format!("the disk of {} stands still", self.address)))
+                Err(Error::unavailable(format!("the disk of {} stands still", self.address)))
             }
         };
         match &result {
@@ -368,7 +368,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     }
 
     fn silence(&self) -> Error {
-        Error::Unavailable(format!("{} does not answer", self.address))
+        Error::unavailable(format!("{} does not answer", self.address))
     }
 }
 

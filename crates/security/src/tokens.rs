@@ -220,7 +220,7 @@ impl Tokens {
         match list {
             Ok(list) => Ok(list),
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(String::new()),
-            Err(cause) => Err(Error::Unavailable(format!(
+            Err(cause) => Err(Error::unavailable(format!(
                 "cannot read the list of revoked users ({cause}); the cluster's operator must \
                  mend gateway/revoked"
             ))),

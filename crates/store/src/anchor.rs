@@ -41,7 +41,7 @@ impl Anchor {
         if leads_to(&self.path, &self.folder) {
             return Ok(());
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "{} has been moved, deleted or replaced since it was opened; open the store again",
             self.path.display()
         )))

@@ -106,7 +106,7 @@ impl Label {
                 && (kind == OWNER || self.former_names.iter().all(|name| disk.stamp(name).is_err()))
                 && establish(disk, kind, name)? != *name
             {
-                return Err(Error::Unavailable(format!(
+                return Err(Error::unavailable(format!(
                     "{} has become another disk while it was open; restart the process",
                     disk.path().display()
                 )));

@@ -224,7 +224,7 @@ impl Store {
         if columns.is_none() {
             self.packs.sync_if_found(name).map_err(|cause| {
                 let path = self.packs.disk.path().display();
-                Error::Unavailable(format!("cannot sync {path} ({cause}); check the disk"))
+                Error::unavailable(format!("cannot sync {path} ({cause}); check the disk"))
             })?;
         }
         Ok(())
@@ -369,7 +369,7 @@ impl Store {
             }
         }
         Err(failure.unwrap_or_else(|| {
-            Error::Unavailable(format!(
+            Error::unavailable(format!(
                 "segment {segment} is not in {}; restore the file from a copy",
                 self.packs.disk.path().display()
             ))
@@ -398,7 +398,7 @@ impl Store {
 
 fn unreadable(packs: &Packs, name: PackName, cause: &io::Error) -> Error {
     let path = packs.disk.path().join(name.to_string());
-    Error::Unavailable(format!(
+    Error::unavailable(format!(
         "cannot read {}: {cause}; restore the file from a copy",
         path.display()
     ))

@@ -67,7 +67,7 @@ impl ScratchFile {
             Ok(()) => io::Error::other("it fails its checksum"),
             Err(cause) => cause,
         };
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "cannot read a scratch file in {}: {cause}; check the disk and try again",
             self.folder.display()
         )))

@@ -238,7 +238,7 @@ impl Spill {
     }
 
     fn unreadable(&self, cause: &io::Error) -> Error {
-        Error::Unavailable(format!(
+        Error::unavailable(format!(
             "cannot read a scratch file in {}: {cause}; check the disk and try again",
             self.folder.display()
         ))

@@ -160,7 +160,7 @@ impl Store {
         let disk = &*self.packs.disk;
         let failed = |path: &Path, cause| match unwritable(path, &cause) {
             // The path is not the caller's to mend.
-            Error::InvalidInput(message) => Error::Unavailable(message),
+            Error::InvalidInput(message) => Error::unavailable(message),
             other => other,
         };
         self.confirm_label()?;
@@ -242,7 +242,7 @@ impl Store {
         let _alone = self.noting_position.lock();
         self.stored_position().map_err(|cause| {
             let path = self.packs.disk.path().join(POSITION_FILE);
-            Error::Unavailable(format!("cannot read {} ({cause}); check the disk", path.display()))
+            Error::unavailable(format!("cannot read {} ({cause}); check the disk", path.display()))
         })
     }
 
@@ -304,5 +304,5 @@ fn seal(position: u64) -> Vec<u8> {
 }
 
 fn unlisted(disk: &dyn Disk, cause: &io::Error) -> Error {
-    Error::Unavailable(format!("cannot list {} ({cause}); check the disk", disk.path().display()))
+    Error::unavailable(format!("cannot list {} ({cause}); check the disk", disk.path().display()))
 }

@@ -79,7 +79,7 @@ impl DiskCondition {
     /// The same condition, unless the disk is dead.
     pub fn unless_dead(self) -> Result<Self> {
         match self {
-            Self::Dead(fault) => Err(Error::Unavailable(fault)),
+            Self::Dead(fault) => Err(Error::unavailable(fault)),
             alive => Ok(alive),
         }
     }
@@ -132,7 +132,7 @@ pub(crate) fn writing<T>(act: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
 /// and another server may do better. The folder of an embedded store is its caller's own.
 pub(crate) fn unwritable(path: &Path, cause: &io::Error) -> Error {
     match Error::writing(path, cause) {
-        Error::Denied(_) | Error::InvalidInput(_) if is_server() => Error::Unavailable(format!(
+        Error::Denied(_) | Error::InvalidInput(_) if is_server() => Error::unavailable(format!(
             "a server cannot write {} ({cause}); try again, and check its disk",
             path.display()
         )),

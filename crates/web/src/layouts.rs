@@ -36,7 +36,7 @@ impl Layouts {
             }
             if self.attempts == MOST_ATTEMPTS {
                 let cause = format!("the columns of '{catalog}' keep changing; try again");
-                return Err(Error::Unavailable(cause));
+                return Err(Error::unavailable(cause));
             }
             return Ok(false);
         }

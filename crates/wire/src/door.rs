@@ -294,11 +294,20 @@ async fn read_mark(socket: &mut TcpStream) -> io::Result<Priority> {
     }
 }
 
+/// A status has this among its metadata if the server is well, but has no room for the call.
+pub(crate) const OVERLOADED: &str = "skyweave-overloaded";
+
 /// One of the door's own refusals, as gRPC says it.
 pub(crate) fn status_of(refusal: &Error) -> Status {
     match refusal {
         Error::Denied(reason) => Status::unauthenticated(reason),
-        Error::Unavailable(reason) => Status::unavailable(reason),
+        Error::Unavailable(reason) => {
+            let mut status = Status::unavailable(&reason.message);
+            if refusal.is_overload() {
+                status.metadata_mut().insert(OVERLOADED, 1.into());
+            }
+            status
+        }
         other => Status::resource_exhausted(other.to_string()),
     }
 }

@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use skyweave_error::{Error, Result};
+use skyweave_error::{Cause, Error, Result, Setback};
 use skyweave_security::Role;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
@@ -52,7 +52,7 @@ impl Inbox {
     /// The one parcel that another server has sent.
     pub(crate) fn of_one(parcel: FlightData) -> Self {
         let parcels = stream::iter([Ok(parcel)]).boxed();
-        Self { from: "a server".into(), parcels, broken: Error::Unavailable, meter: None }
+        Self { from: "a server".into(), parcels, broken: Error::unavailable, meter: None }
     }
 
     pub(crate) async fn parcel<Note: DeserializeOwned>(
@@ -128,9 +128,9 @@ fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
         return Error::Denied(status.message().to_owned());
     }
     // A port says this only of a call that has changed nothing.
-    let refusal = Error::Unavailable(status.message().to_owned());
-    if refusal.is_overload() {
-        return refusal;
+    if status.metadata().contains_key(crate::door::OVERLOADED) {
+        let message = status.message().to_owned();
+        return Error::Unavailable(Setback { message, cause: Cause::Overloaded });
     }
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     let cause = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);
@@ -190,7 +190,7 @@ impl<H: Handler> FlightService for Exchanges<H> {
                 Caller::Outsider(outsider) => Some(outsider.meter.clone()),
             },
             parcels: request.into_inner().boxed(),
-            broken: Error::Unavailable,
+            broken: Error::unavailable,
         };
         let outbox = self
             .0

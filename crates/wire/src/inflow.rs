@@ -140,7 +140,7 @@ impl Meter {
                         continue;
                     };
                     let bytes = frame.map_err(|cause| {
-                        Error::Unavailable(format!("the link failed ({cause}); try again"))
+                        Error::unavailable(format!("the link failed ({cause}); try again"))
                     })?;
                     framing.pass(&bytes, |length| self.admit(length))?;
                     match waiting.back_mut() {

@@ -188,6 +188,6 @@ fn check_is_local(address: &str) -> Result<()> {
 pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
     let bound = TcpListener::bind(address).await;
     bound.map_err(|cause| {
-        Error::Unavailable(format!("cannot listen at {address} ({cause}); choose another address"))
+        Error::unavailable(format!("cannot listen at {address} ({cause}); choose another address"))
     })
 }

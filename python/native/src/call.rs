@@ -26,7 +26,7 @@ pub(crate) fn raise(error: Error) -> PyErr {
         Error::NotFound(message) => errors::NotFound::new_err(message),
         Error::Denied(message) => errors::Denied::new_err(message),
         Error::Conflict(message) => errors::Conflict::new_err(message),
-        Error::Unavailable(message) => errors::Unavailable::new_err(message),
+        Error::Unavailable(setback) => errors::Unavailable::new_err(setback.message),
         Error::OutcomeUnknown(message) => errors::OutcomeUnknown::new_err(message),
         Error::Cancelled(message) => errors::Cancelled::new_err(message),
     }

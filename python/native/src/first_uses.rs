@@ -34,7 +34,7 @@ pub(crate) fn make_first_uses(
         Error::NotFound,
         Error::Denied,
         Error::Conflict,
-        Error::Unavailable,
+        Error::unavailable,
         Error::OutcomeUnknown,
         Error::Cancelled,
     ];

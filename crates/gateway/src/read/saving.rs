@@ -8,8 +8,6 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use futures::FutureExt;
-use futures::stream::StreamExt;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, NodeId, Segment, State};
@@ -137,7 +135,7 @@ impl Reader {
         let secured =
             self.stager.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, &[], copy);
         let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(|| {
-            Error::Unavailable(format!("node {} lost a piece", members.get(node).name))
+            Error::unavailable(format!("node {} lost a piece", members.get(node).name))
         })?;
         let stored = secured?.pop();
         let takers = stored.iter().flat_map(|of| &of.holders).filter(|of| of.node != node);

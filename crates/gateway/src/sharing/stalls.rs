@@ -46,7 +46,7 @@ fn unless_stalled_or_empty<T: Send + 'static>(
                 item => return Ok(item.map(|item| (item, items))),
             }
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "the call was ended after waiting {idle:?} for its client; make it again, and keep sending"
         )))
     };

@@ -186,7 +186,7 @@ impl Ticket {
             (_, Duration::ZERO, _) => {
                 Error::Unavailable("the call timed out; make it again, allowing it longer".into())
             }
-            (.., Duration::ZERO) => Error::Unavailable(format!(
+            (.., Duration::ZERO) => Error::unavailable(format!(
                 "the query was ended after waiting {idle:?} for its client; ask again, and keep reading"
             )),
             (_, time_left, _) => return Ok(time_left.min(patience_left)),

@@ -211,7 +211,7 @@ pub(crate) fn sighted<'a>(
     status: Status,
     all: &'a Sightings,
 ) -> Result<&'a Greeting, (Error, Instant)> {
-    let unseen = |why: &str| (Error::Unavailable(why.to_owned()), Instant::now());
+    let unseen = |why: &str| (Error::unavailable(why), Instant::now());
     if status == Status::Left {
         return Err(unseen("it has left"));
     }

@@ -52,12 +52,12 @@ impl View {
             let sighting = self.roster.sightings().remove(absent);
             let why = sighting.and_then(|sighting| sighting.answer.err());
             let why = why.map(|error| format!(" ({error})")).unwrap_or_default();
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "the node at {absent} has never answered{why}; start it"
             )));
         }
         let racks = state.members.check_racks(self.racks_needed());
-        racks.map_err(|refusal| Error::Unavailable(refusal.to_string()))
+        racks.map_err(Error::unavailable)
     }
 
     pub(crate) fn racks_needed(&self) -> usize {

@@ -112,7 +112,7 @@ impl LedgerCheck {
             checked => return checked.inspect(|()| *self.unmended.lock() = None),
         };
         let mended = self.mend(&damage).await.map_err(|cause| {
-            Error::Unavailable(format!(
+            Error::unavailable(format!(
                 "{damage}. It cannot be mended ({cause}), so keep this process running. Remove that cause and write again, \
                  or else take a back-up through this process, or export its catalogs"
             ))

@@ -1,7 +1,7 @@
 //! Changes that bring no rows: retracting, dropping, sharing, draining and the like.
 
-use skyweave_error::Result;
-use skyweave_ledger::{Author, CallOutcome, Change, Entry, State, Version, not_looked_up};
+use skyweave_error::{Result, Stale};
+use skyweave_ledger::{Author, CallOutcome, Change, Entry, State, Version};
 use skyweave_protocol::Moment;
 
 use super::Writer;
@@ -18,10 +18,10 @@ impl Writer {
     ) -> Result<Version> {
         self.view.check_era(as_of, era).await?;
         loop {
-            match (&change, self.try_change(&change, as_of, call, author.clone()).await) {
+            match self.try_change(&change, as_of, call, author.clone()).await {
                 // The steward has just filed some keys, which it does only now and then.
-                (Change::Retract { catalog, .. }, Err(why)) if why == not_looked_up(catalog) => {}
-                (_, changed) => return changed,
+                Err(why) if why.what_is_stale() == Some(Stale::KeyLookup) => {}
+                changed => return changed,
             }
         }
     }

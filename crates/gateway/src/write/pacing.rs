@@ -156,7 +156,7 @@ fn refusal(standing: Standing, name: &str, added: Addition) -> Option<Error> {
     // Like a full disk, and unlike an overload, this does not pass by itself.
     if !standing.will_have_room_for(added) {
         let small = added.small;
-        return Some(Error::Unavailable(format!(
+        return Some(Error::unavailable(format!(
             "the cluster has too many small segments that cannot be merged, and this batch would add {small}; \
              drop the small catalogs that are not needed, and then expire the versions that still have them"
         )));

@@ -93,7 +93,7 @@ impl Writer {
         };
         let read_all = stream::iter(reads).map(Ok).try_for_each_concurrent(READS_AT_ONCE, read);
         read_all.await.map_err(|error: Error| {
-            Error::Unavailable(format!(
+            Error::unavailable(format!(
                 "this back-up was restored here earlier, but cannot all be read now ({error}); if its copies are lost, restore it into a new store or cluster"
             ))
         })

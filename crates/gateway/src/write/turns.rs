@@ -163,7 +163,7 @@ impl<'a> Contender<'a> {
         } else if took < LONG_TURN {
             self.local_turns.note_sent_away(members);
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "the gateway needs {took:.0?} to find the batch's objects, and other senders keep adding \
              objects there meanwhile; try another gateway, or send smaller batches"
         )))

@@ -174,7 +174,7 @@ impl LedgerMember {
             };
             let is_taken = cause.kind() == std::io::ErrorKind::AddrInUse;
             if is_taken && statuses(std::slice::from_ref(me), &self.tls).await?[0].is_some() {
-                return Err(Error::Unavailable(format!(
+                return Err(Error::unavailable(format!(
                     "this member is running already, at {}; end it before starting it again",
                     me.peer_address
                 )));

@@ -37,7 +37,7 @@ impl LocalCluster {
         for Process { name, address, second_address, .. } in processes {
             for address in [address].into_iter().chain(second_address) {
                 if TcpStream::connect_timeout(&parse(address)?, CONNECT_TIMEOUT).is_ok() {
-                    return Err(Error::Unavailable(format!(
+                    return Err(Error::unavailable(format!(
                         "{name} cannot listen at {address}, because a process that is not this \
                          folder's does. {ONE_AT_A_TIME}, or end whatever else has that port"
                     )));
@@ -54,7 +54,7 @@ impl LocalCluster {
             None if self.is_down_yet_answers() => String::new(),
             None => return Ok(()),
         };
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "cannot use the cluster in {}, because a copy of it is running{place}. {ONE_AT_A_TIME}",
             self.folder.0.display()
         )))

@@ -100,7 +100,7 @@ impl Folder {
         let text = String::from_utf8_lossy(&bytes);
         let lines: Vec<_> = text.lines().collect();
         let tail = lines[lines.len().saturating_sub(TAIL_LINES)..].join("\n  ");
-        Error::Unavailable(format!(
+        Error::unavailable(format!(
             "{} {problem}; {} ends:\n  {tail}",
             process.name,
             path.display()

@@ -234,7 +234,7 @@ impl LocalCluster {
         let lives: Vec<_> = processes.iter().filter_map(|it| self.folder.life_to_end(it)).collect();
         lives.iter().for_each(life::Life::kill);
         match lives.iter().find(|life| !wait_until(STOP_TIMEOUT, || !life.is_alive())) {
-            Some(life) => Err(Error::Unavailable(format!(
+            Some(life) => Err(Error::unavailable(format!(
                 "process {} will not end; check that it is yours, and that its disk answers",
                 life.pid
             ))),

@@ -93,7 +93,7 @@ impl LocalCluster {
                 self.join_unclaimed(&health);
                 let silent = health.nodes.iter().find(|node| is_awaited(node));
                 silent.map_or(Ok(()), |node| {
-                    Err(Error::Unavailable(format!("{} does not answer", node.member.name)))
+                    Err(Error::unavailable(format!("{} does not answer", node.member.name)))
                 })
             })
         })?;
@@ -201,5 +201,5 @@ fn is_listening(process: &Process) -> Result<()> {
     let address = process.second_address.as_ref().unwrap_or(&process.address);
     let address = address.parse().map_err(Error::internal)?;
     let connected = TcpStream::connect_timeout(&address, HEALTH_TIMEOUT);
-    connected.map(drop).map_err(|cause| Error::Unavailable(format!("{address}: {cause}")))
+    connected.map(drop).map_err(|cause| Error::unavailable(format!("{address}: {cause}")))
 }

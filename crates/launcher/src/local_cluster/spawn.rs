@@ -22,7 +22,7 @@ impl LocalCluster {
         command.args(["-c", ONCE_RECORDED, "sh"]).arg(wanted.get_program()).args(wanted.get_args());
         command.stdin(Stdio::piped()).stdout(log()?).stderr(log()?).current_dir(&self.folder.0);
         let mut child = in_own_session(&mut command).spawn().map_err(|cause| {
-            Error::Unavailable(format!("cannot start {} ({cause}); raise the limits", process.name))
+            Error::unavailable(format!("cannot start {} ({cause}); raise the limits", process.name))
         })?;
         // No life outlasts a loss of power, so its file need not.
         folder::write(&self.folder.life_file(process), &Life::of(child.id())?, false)?;

@@ -121,7 +121,7 @@ impl Database {
         };
         let fill =
             |_: &mut File, draft: &Path| write(&opened.connection, draft).map_err(io::Error::other);
-        put_successor(&ledger, fill).map_err(|cause| Error::Unavailable(cause.to_string()))
+        put_successor(&ledger, fill).map_err(Error::unavailable)
     }
 
     /// Connects to the file that is now the ledger. Nobody parts it until the result is dropped.
@@ -129,7 +129,7 @@ impl Database {
         let path = &self.path;
         let failed = |cause: io::Error| match cause.kind() {
             ErrorKind::NotFound => replaced(path),
-            _ => Error::Unavailable(format!("cannot use the ledger {} ({cause})", path.display())),
+            _ => Error::unavailable(format!("cannot use the ledger {} ({cause})", path.display())),
         };
         loop {
             let gate = take_gate(path, is_parting).map_err(failed)?;

@@ -65,7 +65,7 @@ impl Link {
         &self,
         serve: impl FnOnce(Arc<Gateway>) -> Served + Send + 'static,
     ) -> Result<T> {
-        self.call_or(Error::Unavailable, serve).await
+        self.call_or(Error::unavailable, serve).await
     }
 
     /// Reads a table once the gateway has been reached, so that a sender can give up before its end.
@@ -301,7 +301,7 @@ impl Service for Link {
             uploaded.push(self.upload(rows).await?);
         }
         let (world, number) = (self.world.clone(), self.number);
-        let broken = if run.save.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
+        let broken = if run.save.is_some() { Error::OutcomeUnknown } else { Error::unavailable };
         let begin = move |gateway: Arc<Gateway>| async move {
             // A survey is worked out at once, and needs nothing while its one reply waits.
             let began = (run.want != Want::Survey).then(|| (world.trace.now_ms(), Instant::now()));

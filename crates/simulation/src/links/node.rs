@@ -74,7 +74,7 @@ impl Link {
         }
         world.spring(name, *from);
         let reply = world.call(*from, to, attempt(request)).await;
-        reply.unwrap_or_else(|| Err(Error::Unavailable(format!("the link to {to} broke"))))
+        reply.unwrap_or_else(|| Err(Error::unavailable(format!("the link to {to} broke"))))
     }
 }
 

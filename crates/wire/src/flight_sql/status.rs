@@ -15,7 +15,7 @@ pub(super) fn status(error: Error) -> Status {
         Error::NotFound(message) => (Code::NotFound, message),
         Error::Denied(message) => (Code::PermissionDenied, message),
         Error::Conflict(message) => (Code::AlreadyExists, message),
-        Error::Unavailable(message) => (Code::Unavailable, message),
+        Error::Unavailable(setback) => (Code::Unavailable, setback.message),
         Error::Cancelled(message) => (Code::Cancelled, message),
         Error::OutcomeUnknown(message) => (Code::Unknown, message),
     };

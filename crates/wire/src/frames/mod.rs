@@ -80,7 +80,7 @@ impl Outgoing {
         let FlightData { app_metadata: note, data_body: body, .. } = parcel;
         let bytes = note.len() + body.len();
         if bytes > LARGEST_PARCEL_BYTES {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "a message of {bytes} bytes is too large to send; ask for less at once"
             )));
         }

@@ -63,7 +63,7 @@ impl RemoteGateway {
             | Request::Drain(..)
             | Request::Restore => Error::OutcomeUnknown,
             Request::Run(Run { save: Some(_), .. }, ..) => Error::OutcomeUnknown,
-            _ => Error::Unavailable,
+            _ => Error::unavailable,
         };
         call(
             channel,

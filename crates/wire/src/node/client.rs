@@ -119,7 +119,7 @@ impl RemoteNode {
             Connection::OfServer(line) => Inbox::of_one(line.call(parcel?).await?),
             Connection::OfSender(channel, pass) => {
                 let outbox = stream::iter([parcel]).boxed();
-                call(channel, address, Some(pass), outbox, Error::Unavailable).await?
+                call(channel, address, Some(pass), outbox, Error::unavailable).await?
             }
         };
         inbox.parcel().await

@@ -58,13 +58,13 @@ impl Crowder {
         program.env("SKYWEAVE_TOKEN", users.token(user)?);
         program.envs(users.authority.iter().map(|path| ("SKYWEAVE_AUTHORITY", path)));
         let child = program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
-        child.map(Self).map_err(|cause| Error::Unavailable(format!("no {user} started ({cause})")))
+        child.map(Self).map_err(|cause| Error::unavailable(format!("no {user} started ({cause})")))
     }
 
     pub(super) fn stop(self) -> Result<Haul> {
         let output = self.0.wait_with_output().map_err(Error::internal)?;
         serde_json::from_slice(&output.stdout).map_err(|_| {
-            Error::Unavailable(format!("a user of the crowd failed ({})", output.status))
+            Error::unavailable(format!("a user of the crowd failed ({})", output.status))
         })
     }
 }

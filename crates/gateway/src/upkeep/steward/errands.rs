@@ -49,7 +49,7 @@ pub(super) async fn attend<T>(
     call: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let patience = PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
-    let overdue = |_| Error::Unavailable(format!("a node took over {patience:?} on an errand"));
+    let overdue = |_| Error::unavailable(format!("a node took over {patience:?} on an errand"));
     timeout(patience, peer.watch(call)).await.map_err(overdue)?
 }
 

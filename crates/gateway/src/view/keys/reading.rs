@@ -140,7 +140,7 @@ impl Keys {
         reads.into_iter().for_each(|(nodes, of)| by_nodes.entry(nodes).or_default().push(of));
         let calls = by_nodes.iter().map(|(nodes, all)| self.read_among(members, nodes, all));
         let read = try_join_all(Vec::from_iter(calls)).await.map_err(|cause| {
-            Error::Unavailable(format!(
+            Error::unavailable(format!(
                 "the records of the older batches of catalog '{}' cannot be read ({cause}); try again when their nodes are back",
                 catalog.name
             ))

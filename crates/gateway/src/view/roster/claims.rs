@@ -41,7 +41,7 @@ impl Roster {
                 return Ok(());
             }
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "its disk is empty, and may be meant for another cluster, for none of this one's disks answers; bring one back or, if all are lost, run `skyweave join {address}`"
         )))
     }

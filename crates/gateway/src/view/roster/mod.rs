@@ -123,7 +123,7 @@ impl Roster {
         let highest_position = *self.highest_position.lock();
         let state = self.with_ledger(|ledger| async move { ledger.latest().await }).await?;
         if state.position < highest_position {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "the ledger ends at position {}, but a node has seen {highest_position}; restore the ledger's newest copy",
                 state.position
             )));
@@ -227,7 +227,8 @@ impl Roster {
     pub(crate) async fn record(&self, entry: &Entry) -> Result<State> {
         match self.propose(entry).await {
             Ok((_, state)) => Ok(state),
-            Err(WriteError::InDoubt(cause)) => Err(Error::Unavailable(cause.to_string())),
+            Err(WriteError::InDoubt(cause @ Error::Unavailable(_))) => Err(cause),
+            Err(WriteError::InDoubt(cause)) => Err(Error::unavailable(cause)),
             Err(WriteError::Refused(reason)) => Err(reason),
         }
     }
@@ -298,7 +299,7 @@ impl Roster {
             && state.members.named(&member.name) != Some(member)
         {
             let name = &member.name;
-            return Err(Error::Unavailable(format!("node '{name}' changed meanwhile; try again")));
+            return Err(Error::unavailable(format!("node '{name}' changed meanwhile; try again")));
         }
         Ok(self.note_starts(state, &answering).await)
     }
