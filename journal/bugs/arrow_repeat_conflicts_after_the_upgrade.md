@@ -10,7 +10,7 @@ refused as "other data". A sender who chose a new key would have stored the rows
 
 **Fix.** Before such a table is refused, it is compared with the key's batch once more, just as it was given (`Table::as_read_earlier`). As before, that second sending can never store anything.
 
-**Test.** `test_pyarrows_table_is_a_repeat_of_the_columns_that_its_file_has`, in `tests/test_earlier_repeats.py`. All its twelve cases were seen to fail without the fix.
+**Test.** `test_pyarrows_table_is_a_repeat_of_the_columns_that_its_file_has`, in `tests/test_astropy_repeats.py`. All its twelve cases were seen to fail without the fix.
 
 **Cost.** None beyond that of the earlier fix.
 

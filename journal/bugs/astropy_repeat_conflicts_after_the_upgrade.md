@@ -17,7 +17,7 @@ the first receipt, and otherwise the first refusal. This covers a table in memor
 - **To hash the stored rows with their blanks as nulls.** A table with a masked value would then be acknowledged as a repeat of one with a NaN.
 - **To send the earlier form as an ordinary batch.** If the catalog were dropped in between, that would store the NaN as a number.
 
-**Test.** `tests/test_earlier_repeats.py`, for a store and a cluster.
+**Test.** `tests/test_astropy_repeats.py`, for a store and a cluster.
 
 **Cost.** An astropy table that is refused is read and sent twice. An embedded store now copies a *stream* that has astropy's notes and a key before it ingests it, to a
 temporary file if it is large, as a cluster's client does with every stream. The protocol's `Ingest` has one more field.

@@ -11,7 +11,6 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
-import pyarrow.parquet as pq
 import pytest
 
 import skyweave
@@ -53,12 +52,13 @@ def test_it_does_not_vouch_for_a_table_with_the_same_names(sky):
         sky.sql(f"SELECT 1 FROM t JOIN named n ON {near}", tables=tables).count()
 
 
-@pytest.mark.parametrize(("name", "version"), [("main", 2), ("both", 3), ("half", 4)])
-def test_a_resent_batch_gets_its_receipt(sky, tmp_path, name, version):
-    path = tmp_path / f"{name}.parquet"
-    for given in (path, pq.read_table(path)):
-        assert sky.ingest(name, given, key="first").version == version
-    pq.write_table(pq.read_table(path).slice(1), path)
+@pytest.mark.parametrize(("name", "version"), [("main", 2), ("both", 3)])
+def test_a_misread_batch_keeps_its_receipt_and_is_not_stored_again(sky, tmp_path, name, version):
     with pytest.raises((Conflict, InvalidInput)):
-        sky.ingest(name, path, key="first")
+        sky.ingest(name, tmp_path / f"{name}.parquet", key="first")
+    assert sky.receipt(name, "first").version == version
     assert sky.search(name).count() == 3
+
+
+def test_one_that_was_stored_as_it_is_read_today_gets_its_receipt(sky, tmp_path):
+    assert sky.ingest("half", tmp_path / "half.parquet", key="first").version == 4

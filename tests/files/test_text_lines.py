@@ -296,20 +296,6 @@ def test_a_file_beside_its_gzip_is_refused(select, tmp_path, name):
     assert select(tmp_path).count() == 2
 
 
-@pytest.mark.parametrize("first", ["#b", "# b"])
-def test_a_comment_that_an_earlier_release_stored_still_gets_its_receipt(
-    sky, name, tmp_path, first
-):
-    stored = {"id": ["1", first], "ra": [1.5, 2.5], "dec": [1.5, 2.5]}
-    receipt = sky.ingest(name, stored, key="visit")
-    (path := tmp_path / "a.csv").write_text(f"id,ra,dec\n1,1.5,1.5\n{first},2.5,2.5\n")
-    assert sky.ingest(name, path, key="visit") == receipt
-    path.write_text(path.read_text().replace("2.5", "3.5"))
-    with pytest.raises((skyweave.Conflict, InvalidInput)):
-        sky.ingest(name, path, key="visit")
-    assert sky.search(name).count() == 2
-
-
 @pytest.mark.parametrize(
     "rows",
     [

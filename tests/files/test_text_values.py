@@ -1,11 +1,7 @@
 """A missing number in a text file is null however it is spelt, and numbers stay numbers."""
 
-import math
-
 import pyarrow as pa
 import pytest
-
-import skyweave
 
 MISSING = [
     "nan",
@@ -91,24 +87,3 @@ def test_a_number_of_ecsv_may_be_missing_in_the_same_ways(select, tmp_path):
     head = "# %ECSV 1.0\n# ---\n# datatype:\n# - {name: x, datatype: float64}\nx\n"
     (tmp_path / "a.ecsv").write_text(head + "1.5\n-nan\n--\nINDEF\n")
     assert select(tmp_path / "a.ecsv").to_arrow()["x"].to_pylist() == [1.5, None, None, None]
-
-
-@pytest.mark.parametrize(
-    ("fields", "stored"),
-    [
-        (["nan", "1.5"], [math.nan, 1.5]),
-        (["nan", "1"], [math.nan, 1.0]),
-        (["---", "1.5"], ["---", "1.5"]),
-        (["009", "1200"], ["009", "1200"]),
-    ],
-)
-def test_what_an_earlier_release_stored_still_gets_its_receipt(sky, name, tmp_path, fields, stored):
-    rows = {"id": [1, 2], "ra": [1.5, 2.5], "dec": [1.5, 2.5], "x": stored}
-    receipt = sky.ingest(name, rows, key="visit")
-    (path := tmp_path / "a.csv").write_text(
-        "id,ra,dec,x\n1,1.5,1.5,{}\n2,2.5,2.5,{}\n".format(*fields)
-    )
-    assert sky.ingest(name, path, key="visit") == receipt
-    path.write_text(path.read_text().replace("2.5", "3.5"))
-    with pytest.raises((skyweave.Conflict, skyweave.InvalidInput)):
-        sky.ingest(name, path, key="visit")

@@ -150,15 +150,13 @@ impl<'a> Ingesting<'a> {
         self.session.conclude(self.ingest, self.may_be_resent, self.doubt, sent).await
     }
 
-    /// Earlier releases read an astropy table in another way. So before such a table is refused, it
-    /// is compared in that form too with the batch that has its key. So is a CSV file as it was read
-    /// before a column of its catalog became text.
+    /// A table's columns may depend on what its catalog had when it came. So before a table whose key
+    /// may have been used is refused, it is compared in each such form with the batch that has the key.
     pub(crate) async fn send_or_repeat(&self, mut input: Input) -> Result<Receipt> {
         let &Self { ref ingest, ref doubt, may_be_resent, .. } = self;
-        let as_earlier =
-            |input: &Input| if may_be_resent { input.as_read_earlier() } else { Vec::new() };
+        let has_other_form = may_be_resent && input.table.with_stored_columns().is_some();
         let is_remote = matches!(self.session.gateways, Gateways::Remote(..));
-        if !input.table.is_repeatable() && (is_remote || !as_earlier(&input).is_empty()) {
+        if !input.table.is_repeatable() && (is_remote || has_other_form) {
             let copy = spawn_blocking(|| input.table.repeatable());
             input.table = copy.await.map_err(Error::internal)??;
         }
@@ -193,8 +191,8 @@ impl<'a> Ingesting<'a> {
         let refitted =
             [input.table.with_epochs_of_files(&input.names), input.table.with_stored_columns()];
         let refitted = refitted.into_iter().flatten().filter(|_| may_be_resent);
-        let earlier = as_guessed.into_iter().chain(as_earlier(&input)).map(Input::from);
-        let others = earlier.chain(refitted.map(|table| Input { table, ..input.clone() }));
+        let refitted = refitted.map(|table| Input { table, ..input.clone() });
+        let others = as_guessed.into_iter().map(Input::from).chain(refitted);
         for other in Vec::from_iter(others) {
             match self.send(&repeat, &doubt.for_a_repeat(), &other).await {
                 Err(error) if is_refusal(&error) => {}

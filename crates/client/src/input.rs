@@ -49,19 +49,6 @@ impl Input {
         Ok(Self { table: table.with_degrees_in(&names.positions(&schema), stated)?, names })
     }
 
-    /// Each other way in which an earlier release may have read the table. Those releases chose the
-    /// columns to convert by their names alone.
-    pub(crate) fn as_read_earlier(&self) -> Vec<Table> {
-        let by_name = (self.names.ra.is_none() && self.names.dec.is_none())
-            .then(|| ColumnNames::positions_by_name(&self.table.schema()))
-            .and_then(|columns| self.table.converting_instead(&columns));
-        let both = by_name.as_ref().and_then(Table::as_read_earlier);
-        let earlier = self.table.as_read_earlier();
-        // This release stores that of the same table if it has come without its notes.
-        let masked = earlier.as_ref().and_then(|table| table.with_bare_masks().ok()?);
-        [earlier, masked, by_name, both].into_iter().flatten().collect()
-    }
-
     /// The same with text where CSV only looks like numbers, if a catalog with this `layout` has text there.
     pub(crate) fn with_text_of(&self, layout: &Layout) -> Result<Option<Self>> {
         let stored = |name| layout.schema.field_with_name(name).ok();

@@ -135,8 +135,8 @@ impl Sky {
         if earlier.iter().all(|key| key.rows != sums.rows) {
             return Ok(None);
         }
-        let misread = [input.table.converting_instead(&[]), without_signs(input)];
-        for table in misread.into_iter().flatten().chain(input.as_read_earlier()) {
+        let misread = [input.table.unconverted(), without_signs(input)];
+        for table in misread.into_iter().flatten() {
             let sums = self.sums_of(&Input { table, ..input.clone() }, &[], &mut call.part()?);
             let Some(sums) = unless_unreadable(sums)? else { continue };
             let keys = [sums.key_of_all(), sums.key_of_values()];

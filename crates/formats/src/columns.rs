@@ -36,12 +36,6 @@ impl FileColumns {
         Self { file: file.clone(), stored, columns }
     }
 
-    /// As [`Column::all_with_blanks`].
-    pub(crate) fn with_blanks(&self) -> Option<Self> {
-        Column::all_with_blanks(&self.columns)
-            .map(|all| Self::new(&self.file, self.stored.clone(), all))
-    }
-
     fn names(&self) -> Vec<String> {
         self.columns.iter().map(|column| column.field.name().clone()).collect()
     }

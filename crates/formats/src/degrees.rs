@@ -115,25 +115,8 @@ impl Source for InDegrees {
         self.source.doubt_about(name)
     }
 
-    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
-        let earlier = Self::new(self.source.as_parsed_earlier()?, &self.columns, self.stated);
-        Some(Arc::new(earlier.ok()?))
-    }
-
-    fn converting_instead(&self, columns: &[usize]) -> Option<Arc<dyn Source>> {
-        let other = Self::new(self.source.clone(), columns, Stated::default()).ok()?;
-        (other.factors != self.factors).then(|| Arc::new(other) as _)
-    }
-
-    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
-        let (source, factors) = (self.source.with_blanks()?, self.factors.clone());
-        Some(Arc::new(Self {
-            source,
-            schema: self.schema(),
-            factors,
-            columns: self.columns.clone(),
-            ..*self
-        }))
+    fn unconverted(&self) -> Option<Arc<dyn Source>> {
+        self.factors.iter().any(Option::is_some).then(|| self.source.clone())
     }
 }
 

@@ -103,13 +103,6 @@ impl AsNoted {
         Ok(Self::of(source, decoded, columns))
     }
 
-    /// `source`, with a null for each NaN and each empty string.
-    pub(crate) fn with_blanks_as_nulls(source: Arc<dyn Source>) -> Arc<dyn Source> {
-        let stored = source.schema();
-        let columns = Column::all_stored(&stored).into_iter().map(Column::with_blanks_as_nulls);
-        Self::of(source, stored, columns.collect())
-    }
-
     fn of(source: Arc<dyn Source>, decoded: SchemaRef, columns: Vec<Column>) -> Arc<dyn Source> {
         let fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
         Arc::new(Self { source, decoded, columns, schema: Arc::new(Schema::new(fields)) })
@@ -135,11 +128,6 @@ impl Source for AsNoted {
 
     fn is_repeatable(&self) -> bool {
         self.source.is_repeatable()
-    }
-
-    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
-        let columns = Column::all_with_blanks(&self.columns)?;
-        Some(Self::of(self.source.clone(), self.decoded.clone(), columns))
     }
 
     fn with_stored_columns(&self) -> Option<Arc<dyn Source>> {

@@ -36,11 +36,6 @@ impl Source for InOneOrder {
     fn read(&self, selection: Selection) -> Result<Batches> {
         sorted(selection.schema.clone(), self.0.read(selection)?, RUN_BYTES)
     }
-
-    /// Earlier releases stored the rows as they came.
-    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
-        Some(self.0.clone())
-    }
 }
 
 fn sorted(schema: SchemaRef, batches: Batches, run_bytes: usize) -> Result<Batches> {

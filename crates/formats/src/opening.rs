@@ -125,7 +125,7 @@ fn with_room_for_nulls(field: &Field) -> Field {
 impl Table {
     /// The same table with a null in `mag` wherever a column `mag.mask` is true, if it has any such pair.
     /// That is how astropy stores a mask, and other libraries keep the pair but drop its note.
-    pub fn with_bare_masks(&self) -> Result<Option<Self>> {
+    fn with_bare_masks(&self) -> Result<Option<Self>> {
         let (schema, mut rules) = (self.schema(), Vec::new());
         for (mask, field) in schema.fields().iter().enumerate() {
             if let Some(name) = field.name().strip_suffix(".mask")

@@ -60,18 +60,6 @@ impl Column {
         Self { field, recipe: Recipe::BlanksAsNulls(Box::new(given)) }
     }
 
-    /// The same `columns`, with [`Self::with_blanks_as_nulls`] undone, if it was done to any.
-    pub(crate) fn all_with_blanks(columns: &[Self]) -> Option<Vec<Self>> {
-        let undo = |column: &Self| match &column.recipe {
-            Recipe::BlanksAsNulls(given) => {
-                Self { field: column.field.clone(), recipe: given.recipe.clone() }
-            }
-            _ => column.clone(),
-        };
-        let has_any = columns.iter().any(|of| matches!(of.recipe, Recipe::BlanksAsNulls(_)));
-        has_any.then(|| columns.iter().map(undo).collect())
-    }
-
     /// Adds the positions of the stored columns that this one is made from, or says why it is refused.
     pub(crate) fn list_needs(&self, positions: &mut Vec<usize>) -> Result<(), &str> {
         let parts: &[Self] = match &self.recipe {

@@ -33,11 +33,6 @@ pub(crate) trait SequentialFile: Sized + Send + Sync + 'static {
 
     fn rows(&self) -> Option<u64>;
 
-    /// The same table as earlier releases parsed it, if that may differ.
-    fn as_parsed_earlier(&self) -> Option<Self> {
-        None
-    }
-
     /// The work of decoding some of this file's own columns.
     fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs>;
 }
@@ -89,11 +84,6 @@ impl<Part: SequentialFile> Source for Sequential<Part> {
 
     fn read(&self, selection: Selection) -> Result<Batches> {
         Ok(Box::new(in_order(self.jobs(&selection)?)))
-    }
-
-    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
-        let parts = self.parts.iter().map(|part| part.as_parsed_earlier().map(Arc::new));
-        Some(Arc::new(Self::of(parts.collect::<Option<_>>()?).ok()?))
     }
 
     fn files(&self) -> &[FileColumns] {

@@ -74,18 +74,8 @@ pub(crate) trait Source: Send + Sync {
         None
     }
 
-    /// The same text files as earlier releases parsed them, if that may differ.
-    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
-        None
-    }
-
-    /// The same rows with these columns converted to degrees instead of its own, if that differs.
-    fn converting_instead(&self, _columns: &[usize]) -> Option<Arc<dyn Source>> {
-        None
-    }
-
-    /// The same rows with their NaNs and empty strings as values, if this makes nulls of those.
-    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
+    /// The same rows with their positions in their own unit, if this converts them.
+    fn unconverted(&self) -> Option<Arc<dyn Source>> {
         None
     }
 

@@ -154,43 +154,16 @@ impl Table {
         if self.source.is_repeatable() {
             return Ok(self);
         }
-        // The copy can still be read as earlier releases read the stream.
+        // A catalog may still need the copy's stored columns.
         if let Some(given) = self.without_notes() {
             return Self::whole(spool::keep(given.schema(), given.read()?)?).as_noted();
         }
-        Ok(Self::whole(match self.with_blanks() {
-            Some(all) => AsNoted::with_blanks_as_nulls(spool::keep(all.schema(), all.read()?)?),
-            None => spool::keep(self.schema(), self.read()?)?,
-        }))
+        Ok(Self::whole(spool::keep(self.schema(), self.read()?)?))
     }
 
-    /// The same table as earlier releases read it, if that differs. They kept the NaNs and empty
-    /// strings of astropy as values, heeded its notes only in a file, and knew fewer ways in which
-    /// text files write a comment or a missing number. They also read a HATS catalog as plain files,
-    /// unless it was whole and on a disk.
-    pub fn as_read_earlier(&self) -> Option<Self> {
-        self.without_notes()
-            .or_else(|| self.with_blanks())
-            .or_else(|| self.as_parsed_earlier())
-            .or_else(|| self.as_plain_files())
-    }
-
-    /// The same table with these columns converted to degrees instead of those that were, if that
-    /// differs and it can be read again.
-    pub fn converting_instead(&self, columns: &[usize]) -> Option<Self> {
-        let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
-        let source = self.source.converting_instead(&columns).filter(|of| of.is_repeatable())?;
-        let selection = Selection::of(&source.schema(), self.selection.columns.clone()).ok()?;
-        Some(Self { source, selection, ..self.clone() })
-    }
-
-    fn as_plain_files(&self) -> Option<Self> {
-        let hats = self.hats.as_ref().filter(|hats| !hats.is_whole_on_disk());
-        hats.map(|_| Self::whole(self.source.clone()))
-    }
-
-    fn as_parsed_earlier(&self) -> Option<Self> {
-        let source = self.source.as_parsed_earlier()?;
+    /// The same table with its positions in their own unit, if that is not degrees.
+    pub fn unconverted(&self) -> Option<Self> {
+        let source = self.source.unconverted().filter(|of| of.is_repeatable())?;
         let selection = Selection::of(&source.schema(), self.selection.columns.clone()).ok()?;
         Some(Self { source, selection, ..self.clone() })
     }
@@ -209,10 +182,6 @@ impl Table {
         let source = self.source.with_stored_columns()?;
         let table = Self { is_lent: self.is_lent, ..Self::whole(source) };
         table.with_nulls(&[]).ok()
-    }
-
-    fn with_blanks(&self) -> Option<Self> {
-        Some(Self { source: self.source.with_blanks()?, ..self.clone() })
     }
 
     /// Marks the rows as lying in memory that the caller may edit once its call has returned.

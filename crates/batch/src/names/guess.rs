@@ -34,7 +34,7 @@ pub(super) fn position(all: &[Name<'_>]) -> [Option<usize>; 2] {
     pair.map_or(named, |pair| pair.map(Some))
 }
 
-pub(super) fn by_name(all: &[Name<'_>]) -> [Option<usize>; 2] {
+fn by_name(all: &[Name<'_>]) -> [Option<usize>; 2] {
     let likeliest = |role: Role| role.candidates(all).first().copied();
     match usual_pairs(all, |_| true).next().map(|[ra, _]| ra).or_else(|| likeliest(Role::Ra)) {
         Some(ra) => [Some(ra), Role::Dec.companion(ra, all)],

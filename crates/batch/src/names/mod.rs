@@ -31,11 +31,6 @@ impl ColumnNames {
         [Role::Ra, Role::Dec].into_iter().filter_map(|role| role.find(self, schema)).collect()
     }
 
-    /// The columns that the usual names alone lead to, which is how earlier releases chose them.
-    pub fn positions_by_name(schema: &Schema) -> Vec<usize> {
-        guess::by_name(&Name::each_in(schema)).into_iter().flatten().collect()
-    }
-
     /// The same names, with the position that they lead to in `schema` spelled out.
     pub fn with_position_in(self, schema: &Schema) -> Result<Self> {
         let name = |role: Role| match role.find(&self, schema) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use skyweave_batch::{NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS, names_an_id};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Result, invalid};
 
 use super::blocks::{Block, Sheet};
 use super::layout::flawed;
@@ -29,14 +29,9 @@ pub(crate) struct Files {
     schema: SchemaRef,
     /// The types of the columns that are in the files themselves, in the first file's order.
     types: Vec<DataType>,
-    /// The types that earlier releases found, if they read the files in another way.
-    earlier_types: Option<Vec<DataType>>,
     /// The columns that look like numbers and may yet be text, each with why it is refused, or
     /// with one of its words if it is only marked.
     doubts: Doubts,
-    /// Why the rows cannot be read. That waits until they are asked for, because an earlier release
-    /// may have stored them, and they must then still get their receipt.
-    refusal: Option<Error>,
     parts: Vec<Arc<Part>>,
     columns: Vec<FileColumns>,
 }
@@ -50,7 +45,6 @@ struct Part {
     blocks: Vec<Rows>,
     /// Whether a line that starts with `#` is a row, if it has a field for each column.
     keeps_hashed: bool,
-    keeps_nan: bool,
 }
 
 type Doubts = HashMap<String, (Doubt, Option<String>)>;
@@ -86,7 +80,7 @@ impl Files {
             }
             let positions = columns::positions((first, names), (&sheet.file, &sheet.layout.names))?;
             let (sheet, blocks) = (sheet.clone(), Vec::new());
-            Ok(Part { sheet, positions, blocks, keeps_hashed: false, keeps_nan: false })
+            Ok(Part { sheet, positions, blocks, keeps_hashed: false })
         };
         let mut parts = sheets.iter().map(part).collect::<Result<Vec<_>>>()?;
 
@@ -106,8 +100,7 @@ impl Files {
 
         let mut plain = vec![Fit::ANY; names.len()];
         zip(&parts, &surveys).for_each(|(part, survey)| part.merge(&survey.plain, &mut plain));
-        let (mut fits, mut earlier_fits) = (plain.clone(), plain.clone());
-        let (mut refusal, mut drops_lines) = (None, false);
+        let mut fits = plain.clone();
         let (mut censuses, mut strays) =
             (vec![Census::default(); names.len()], vec![None; names.len()]);
         for (part, survey) in zip(&mut parts, surveys) {
@@ -124,19 +117,15 @@ impl Files {
                 zip(&mut fits, names).for_each(|(fit, name)| fit.admit(name));
             }
             let first = zip(&part.positions, &plain).find(|(position, _)| **position == 0);
-            match survey.keeps_hashed(&part.sheet, first.map_or(Fit::ANY, |(_, fit)| *fit)) {
-                Ok(keeps_hashed) => part.keeps_hashed = keeps_hashed,
-                Err(error) => refusal = refusal.or(Some(error)),
-            }
-            refusal = refusal.or(survey.check_blank_lines(&part.sheet).err());
+            part.keeps_hashed =
+                survey.keeps_hashed(&part.sheet, first.map_or(Fit::ANY, |(_, fit)| *fit))?;
+            survey.check_blank_lines(&part.sheet)?;
             if let Some(label) = survey.ends_in_totals.flatten() {
-                refusal = refusal.or(totals::refusal(&part.sheet, label)?);
+                totals::refusal(&part.sheet, label)?.map_or(Ok(()), Err)?;
             }
             if part.keeps_hashed {
                 part.merge(&survey.hashed, &mut fits);
             }
-            part.merge(&survey.hashed, &mut earlier_fits);
-            drops_lines |= !part.keeps_hashed && !survey.hashed.is_empty();
             part.blocks = survey.blocks;
         }
 
@@ -149,7 +138,6 @@ impl Files {
             type_of(&names[column], *fit, Hints { has_unit: has_unit(column), is_of_characters })
         };
         let types: Vec<_> = fits.iter().enumerate().map(data_type).collect();
-        let earlier: Vec<_> = earlier_fits.iter().map(|fit| fit.literal_type()).collect();
         let doubt = |column: usize| {
             let (fit, kind) = (fits[column], &types[column]);
             // VizieR writes nothing but numbers in a column of them.
@@ -183,17 +171,7 @@ impl Files {
         };
         let doubts: Doubts =
             (0..names.len()).filter_map(|at| Some((names[at].clone(), doubt(at)?))).collect();
-        let differs = drops_lines
-            || refusal.is_some()
-            || doubts.values().any(|(doubt, _)| *doubt == Doubt::Strays)
-            || earlier != types
-            || fits.iter().any(|fit| fit.has_nan());
-        let parts = parts.into_iter().map(Arc::new).collect();
-        Ok(Self {
-            earlier_types: differs.then_some(earlier),
-            refusal,
-            ..Self::new(types, doubts, parts)?
-        })
+        Self::new(types, doubts, parts.into_iter().map(Arc::new).collect())
     }
 
     fn new(types: Vec<DataType>, doubts: Doubts, parts: Vec<Arc<Part>>) -> Result<Self> {
@@ -220,13 +198,10 @@ impl Files {
         };
         let mut columns: Vec<_> = parts.iter().map(of_file).collect();
         let schema = columns::share(&mut columns)?;
-        Ok(Self { schema, types, earlier_types: None, doubts, refusal: None, parts, columns })
+        Ok(Self { schema, types, doubts, parts, columns })
     }
 
     pub(super) fn jobs(&self, selection: &Selection) -> Result<Jobs> {
-        if let Some(refusal) = &self.refusal {
-            return Err(refusal.clone());
-        }
         let readings = columns::readings(&self.columns, selection)?;
         Ok(Box::new(zip(self.parts.clone(), readings).flat_map(|(part, reading)| {
             part.jobs(Arc::new(reading.stored().clone())).map(move |job| reading.finish(job))
@@ -274,7 +249,7 @@ impl Part {
         let mut columns: Vec<_> = schema
             .fields()
             .iter()
-            .map(|field| Column::new(field.data_type(), surveyed_rows, self.keeps_nan))
+            .map(|field| Column::new(field.data_type(), surveyed_rows))
             .collect();
         let mut rows = 0;
         let used = Vec::from_iter(selected.iter().map(|&column| self.positions[column]));
@@ -314,7 +289,7 @@ impl Source for Files {
 
     fn rows(&self) -> Option<u64> {
         let rows = self.parts.iter().flat_map(|part| part.rows()).map(|rows| rows as u64);
-        self.refusal.is_none().then(|| rows.sum())
+        Some(rows.sum())
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
@@ -329,25 +304,14 @@ impl Source for Files {
         let types = zip(&self.parts[0].sheet.layout.names, &self.types).map(|(name, found)| {
             if names.contains(&name.as_str()) { DataType::Utf8 } else { found.clone() }
         });
-        let (earlier_types, refusal) = (self.earlier_types.clone(), self.refusal.clone());
         let mut doubts = self.doubts.clone();
         doubts.retain(|name, _| !names.contains(&name.as_str()));
         let files = Self::new(types.collect(), doubts, self.parts.clone());
-        Some(files.map(|files| Arc::new(Self { earlier_types, refusal, ..files }) as _))
+        Some(files.map(|files| Arc::new(files) as _))
     }
 
     fn doubt_about(&self, name: &str) -> Option<Doubt> {
         self.doubts.get(name).map(|(doubt, _)| *doubt)
-    }
-
-    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
-        let types = self.earlier_types.clone()?;
-        let literal = |part: &Arc<Part>| {
-            Arc::new(Part { keeps_hashed: true, keeps_nan: true, ..Part::clone(part) })
-        };
-        Some(Arc::new(
-            Self::new(types, Doubts::new(), self.parts.iter().map(literal).collect()).ok()?,
-        ))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

@@ -152,7 +152,7 @@ impl Fit {
     }
 
     /// The type if `nan` is a value, leading zeros are kept, and few placeholders are known. The
-    /// names of partitions are read so, and earlier releases read all CSV so.
+    /// names of partitions are read so.
     pub(crate) fn literal_type(self) -> DataType {
         let every = if self.has_nan() { self.every & FLOAT } else { self.every };
         let has_only_placeholders = every == u8::MAX && self.some & FIRST_PLACEHOLDER != 0;
@@ -255,19 +255,17 @@ fn boolean(field: &str) -> Option<bool> {
 pub(crate) enum Column {
     Signed(Int64Builder),
     Unsigned(UInt64Builder),
-    Float { values: Float64Builder, keeps_nan: bool },
+    Float(Float64Builder),
     Boolean(BooleanBuilder),
     Text(StringBuilder),
 }
 
 impl Column {
-    pub(crate) fn new(data_type: &DataType, rows: usize, keeps_nan: bool) -> Self {
+    pub(crate) fn new(data_type: &DataType, rows: usize) -> Self {
         match data_type {
             DataType::Int64 => Self::Signed(Int64Builder::with_capacity(rows)),
             DataType::UInt64 => Self::Unsigned(UInt64Builder::with_capacity(rows)),
-            DataType::Float64 => {
-                Self::Float { values: Float64Builder::with_capacity(rows), keeps_nan }
-            }
+            DataType::Float64 => Self::Float(Float64Builder::with_capacity(rows)),
             DataType::Boolean => Self::Boolean(BooleanBuilder::with_capacity(rows)),
             _ => Self::Text(StringBuilder::with_capacity(rows, rows)),
         }
@@ -278,8 +276,8 @@ impl Column {
         match self {
             Self::Signed(column) => column.append_option(number(field)?),
             Self::Unsigned(column) => column.append_option(number(field)?),
-            Self::Float { values, keeps_nan } => {
-                values.append_option(number::<f64>(field)?.filter(|x| *keeps_nan || !x.is_nan()));
+            Self::Float(column) => {
+                column.append_option(number::<f64>(field)?.filter(|x| !x.is_nan()))
             }
             Self::Boolean(column) => match boolean(field) {
                 None if !field.is_empty() && !is_placeholder(field) => return None,
@@ -294,7 +292,7 @@ impl Column {
         match self {
             Self::Signed(mut column) => Arc::new(column.finish()),
             Self::Unsigned(mut column) => Arc::new(column.finish()),
-            Self::Float { mut values, .. } => Arc::new(values.finish()),
+            Self::Float(mut column) => Arc::new(column.finish()),
             Self::Boolean(mut column) => Arc::new(column.finish()),
             Self::Text(mut column) => Arc::new(column.finish()),
         }

@@ -4,7 +4,7 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use skyweave_batch::fixed_bytes;
 use skyweave_error::{Result, invalid};
 
@@ -24,18 +24,11 @@ pub(crate) struct Part {
     schema: SchemaRef,
     columns: Vec<Column>,
     are_json: Vec<bool>,
-    /// Whether a line that starts with `#` is a row, if it has a field for each column.
-    keeps_hashed: bool,
 }
 
 impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
         Ok(vec![Self::of(Sheet::open(file)?)?])
-    }
-
-    fn as_parsed_earlier(&self) -> Option<Self> {
-        let starts_with_text = self.schema.fields().first()?.data_type() == &DataType::Utf8;
-        starts_with_text.then(|| Self { keeps_hashed: true, ..self.clone() })
     }
 
     fn file(&self) -> &InputFile {
@@ -88,7 +81,7 @@ impl Part {
         }
         let schema = Arc::new(Schema::new(header.fields.clone()));
         let (sheet, columns) = (Arc::new(sheet), astropy::columns(&schema, &header));
-        Ok(Self { sheet, columns, schema, are_json: header.are_json, keeps_hashed: false })
+        Ok(Self { sheet, columns, schema, are_json: header.are_json })
     }
 
     fn decode(&self, block: &Block, selection: &Selection) -> Result<RecordBatch> {
@@ -102,7 +95,7 @@ impl Part {
         let mut columns: Vec<_> = zip(fields, &selection.columns).map(declared).collect();
         let mut rows = 0;
         self.sheet.parse(block, &selection.columns, |values, is_hashed, line| {
-            if is_hashed && !self.keeps_hashed {
+            if is_hashed {
                 if self.schema.field(0).data_type().is_string() && looks_like_a_row(values) {
                     return Err(invalid!("line {} of {file} {COMMENT_OR_ROW}", line()));
                 }

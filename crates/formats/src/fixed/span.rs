@@ -70,7 +70,7 @@ impl Span {
         let null = self.null.as_deref();
         let null_number =
             null.and_then(|null| null.parse::<f64>().ok()).filter(|_| kind.is_numeric());
-        let mut column = Column::new(kind, rows.len(), false);
+        let mut column = Column::new(kind, rows.len());
         for (row, line) in rows.iter().enumerate() {
             let cut = |start, end| characters_at(line, start..end).trim_ascii();
             let text = cut(start, end);

@@ -79,10 +79,6 @@ impl HatsCatalog {
         Ok(first)
     }
 
-    pub(crate) fn is_whole_on_disk(&self) -> bool {
-        self.is_whole && !is_remote(&self.folder)
-    }
-
     fn at(folder: &Path) -> Result<Option<Self>> {
         for name in CATALOG_PROPERTIES {
             let Some(properties) = properties::read(&folder.join(name))? else { continue };

@@ -138,13 +138,6 @@ impl Source for Files {
         Some(Arc::new(Self { schema: self.schema(), parts, columns }))
     }
 
-    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
-        self.columns.iter().find_map(FileColumns::with_blanks)?;
-        let columns = self.columns.iter().map(|of| of.with_blanks().unwrap_or_else(|| of.clone()));
-        let (schema, parts) = (self.schema(), self.parts.clone());
-        Some(Arc::new(Self { schema, parts, columns: columns.collect() }))
-    }
-
     fn locate(&self, mut row: u64) -> Option<String> {
         for part in &self.parts {
             if row < part.rows {
