@@ -15,6 +15,7 @@ mod csv;
 mod decimals;
 mod degrees;
 mod derived;
+mod destination;
 mod ecsv;
 mod epochs;
 mod files;

@@ -1,8 +1,6 @@
 //! Hands rows back: as a file that is whole or absent, or as text down a pipe.
 
-use std::fs::{File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use arrow::array::RecordBatch;
@@ -11,6 +9,7 @@ use skyweave_error::{Cause, Error, Result};
 
 use crate::batch::bounded;
 use crate::csv;
+use crate::destination::Destination;
 use crate::format::Format;
 use crate::periods::{spell, spelt_schema};
 use crate::source::conform;
@@ -18,7 +17,8 @@ use crate::source::conform;
 /// Writes a file in the format that its extension names, and returns the number of rows.
 ///
 /// The file appears only once it is whole and synced. A failure, of the disk or of `batches`,
-/// leaves nothing behind and any older file untouched.
+/// leaves nothing behind and any older file untouched. A file that is replaced keeps its permissions,
+/// and a symbolic link goes on leading to it.
 pub fn write_file(
     path: &Path,
     schema: SchemaRef,
@@ -36,23 +36,15 @@ pub fn write_file_while(
     may_go_on: impl Fn() -> Result<()>,
 ) -> Result<u64> {
     let format = Format::of(path)?;
-    let failed = |cause| Error::writing(path, &cause);
-    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-    // The dot keeps what a killed process leaves out of any table that is opened on this folder.
-    let mut partial = tempfile::Builder::new()
-        .prefix(".skyweave-")
-        .suffix(".partial")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(folder)
-        .map_err(failed)?;
+    let destination = Destination::new(path)?;
+    let mut partial = destination.draft_file()?;
     let mut rows = 0;
     let written = if format == Format::Parquet { schema.clone() } else { spelt_schema(&schema) };
     let batches = counted([&schema, &written], batches, &mut rows);
     format.write(partial.as_file_mut(), path, &written, batches, may_go_on)?;
-    partial.as_file().sync_all().map_err(failed)?;
-    partial.persist(path).map_err(|refusal| failed(refusal.error))?;
-    // Not every file system can sync a folder, and by now the older file cannot be brought back.
-    let _ = File::open(folder).and_then(|folder| folder.sync_all());
+    partial.as_file().sync_all().map_err(|cause| destination.failure(&cause))?;
+    destination.replace_with(partial.path())?;
+    partial.disable_cleanup(true);
     Ok(rows)
 }
 

@@ -11,6 +11,7 @@ use parquet::errors::ParquetError;
 use skyweave_error::{Error, Result};
 
 use crate::fits;
+use crate::parquet::for_pandas::NullableIntegers;
 use crate::parquet::{times, write};
 
 /// A server holds one row group for each answer.
@@ -20,20 +21,22 @@ const ROW_GROUP_BYTES: usize = 4 << 20;
 pub struct ParquetStream {
     schema: SchemaRef,
     writer: ArrowWriter<Vec<u8>>,
+    nullable: NullableIntegers,
 }
 
 impl ParquetStream {
     /// Begins a table with these columns.
     pub fn new(schema: &SchemaRef) -> Result<Self> {
         let schema = times::written_schema(schema);
-        let properties = write::properties(&schema).map_err(failed)?;
-        let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties));
-        Ok(Self { schema, writer: writer.map_err(failed)? })
+        let writer = write::writer(Vec::new(), &schema).map_err(failed)?;
+        Ok(Self { nullable: NullableIntegers::new(&schema), schema, writer })
     }
 
     /// Takes more rows, and gives whatever bytes are ready.
     pub fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
-        self.writer.write(&times::convert(batch, &self.schema)?).map_err(failed)?;
+        let batch = times::convert(batch, &self.schema)?;
+        self.nullable.note(&batch);
+        self.writer.write(&batch).map_err(failed)?;
         if self.writer.in_progress_size() >= ROW_GROUP_BYTES {
             self.writer.flush().map_err(failed)?;
         }
@@ -42,6 +45,7 @@ impl ParquetStream {
 
     /// The last bytes. Without them, no reader takes the others for a table.
     pub fn end(&mut self) -> Result<Vec<u8>> {
+        self.nullable.footer().into_iter().for_each(|of| self.writer.append_key_value_metadata(of));
         self.writer.finish().map_err(failed)?;
         Ok(take(self.writer.inner_mut()))
     }

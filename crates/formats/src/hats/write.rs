@@ -1,20 +1,17 @@
 //! Writes a HATS collection, a catalog and its margin, in a folder that is whole or absent.
 
-use std::fs::{self, File, Permissions};
-use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use arrow::datatypes::SchemaRef;
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::Result;
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
-use tempfile::TempDir;
 
 use super::dataset::{Dataset, write_synced};
 use super::margin::Margins;
 use super::sorted::Sorter;
 use super::{COLLECTION_PROPERTIES, INDEX, OWN_INDEX_PROPERTY, ROLE_PROPERTIES, properties};
 use crate::batch::Batches;
+use crate::destination::Destination;
 
 const CATALOG: &str = "catalog";
 const MARGIN: &str = "margin";
@@ -50,11 +47,11 @@ pub struct HatsCollection<'a> {
 impl HatsCollection<'_> {
     /// Writes it as `folder`, which must be new or empty, and returns the number of rows.
     pub fn write(&self, folder: &Path, rows: &impl RowsByCell) -> Result<u64> {
-        let partial = make_room(folder)?;
+        let destination = Destination::new(folder)?;
+        let mut partial = destination.draft_folder()?;
         let written = self.fill(partial.path(), rows)?;
-        fs::rename(&partial, folder).map_err(|cause| Error::writing(folder, &cause))?;
-        // Not every file system can sync a folder.
-        let _ = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
+        destination.replace_with(partial.path())?;
+        partial.disable_cleanup(true);
         Ok(written)
     }
 
@@ -124,20 +121,4 @@ impl HatsCollection<'_> {
         write_synced(&folder.join(COLLECTION_PROPERTIES), text.as_bytes())?;
         Ok(rows)
     }
-}
-
-/// A hidden folder that can be renamed to `folder`. If that is not so, it is best to know now.
-fn make_room(folder: &Path) -> Result<TempDir> {
-    if let Err(cause) = fs::remove_dir(folder)
-        && cause.kind() != ErrorKind::NotFound
-    {
-        return Err(invalid!("{} is in the way ({cause}); name a new folder", folder.display()));
-    }
-    let parent = folder.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-    tempfile::Builder::new()
-        .prefix(".skyweave-")
-        .suffix(".partial")
-        .permissions(Permissions::from_mode(0o777))
-        .tempdir_in(parent)
-        .map_err(|cause| Error::writing(folder, &cause))
 }

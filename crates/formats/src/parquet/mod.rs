@@ -2,6 +2,7 @@
 
 mod decode;
 mod footer;
+pub(crate) mod for_pandas;
 mod guard;
 mod int96;
 mod joined;

@@ -6,7 +6,9 @@ use std::path::Path;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, compute_leaves};
+use parquet::arrow::arrow_writer::{
+    ArrowColumnChunk, ArrowColumnWriter, ArrowWriterOptions, compute_leaves,
+};
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Type};
 use parquet::errors::ParquetError;
@@ -14,6 +16,7 @@ use parquet::file::properties::WriterProperties;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::batch_bytes;
 
+use super::for_pandas::NullableIntegers;
 use super::times;
 use crate::parallel::{Job, in_order};
 
@@ -29,16 +32,16 @@ pub(crate) fn write(
 ) -> Result<()> {
     let failed = |cause| failure(path, cause);
     let schema = &times::written_schema(schema);
-    let (mut file, encoders) = properties(schema)
-        .and_then(|properties| ArrowWriter::try_new(out, schema.clone(), Some(properties)))
-        .and_then(ArrowWriter::into_serialized_writer)
-        .map_err(failed)?;
+    let (mut file, encoders) =
+        writer(out, schema).and_then(ArrowWriter::into_serialized_writer).map_err(failed)?;
+    let mut nullable = NullableIntegers::new(schema);
 
     let mut next_job = |index| {
         let (mut group, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while rows < ROW_GROUP_ROWS && bytes < ROW_GROUP_BYTES {
             let Some(batch) = batches.next().transpose()? else { break };
             let batch = times::convert(&batch, schema)?;
+            nullable.note(&batch);
             rows += batch.num_rows();
             bytes += batch_bytes(&batch);
             group.push(batch);
@@ -59,10 +62,15 @@ pub(crate) fn write(
         }
         group.close().map_err(failed)?;
     }
+    nullable.footer().into_iter().for_each(|entry| file.append_key_value_metadata(entry));
     file.close().map(drop).map_err(failed)
 }
 
-pub(crate) fn properties(schema: &SchemaRef) -> Result<WriterProperties, ParquetError> {
+/// Its Arrow schema is left for [`NullableIntegers::footer`] to give.
+pub(crate) fn writer<Out: Write + Send>(
+    out: Out,
+    schema: &SchemaRef,
+) -> Result<ArrowWriter<Out>, ParquetError> {
     // Identifiers and measurements hardly repeat, so only text is worth a dictionary.
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
@@ -72,7 +80,8 @@ pub(crate) fn properties(schema: &SchemaRef) -> Result<WriterProperties, Parquet
             properties = properties.set_column_dictionary_enabled(column.path().clone(), true);
         }
     }
-    Ok(properties.build())
+    let options = ArrowWriterOptions::new().with_properties(properties.build());
+    ArrowWriter::try_new_with_options(out, schema.clone(), options.with_skip_arrow_metadata(true))
 }
 
 fn encode(
