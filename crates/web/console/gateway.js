@@ -1,5 +1,7 @@
 // Asking the gateway that served this page. The token goes in a header, and nowhere else.
 
+import { token } from "./sign-in.js";
+
 export class Refusal extends Error {
   constructor(status, reason) {
     super(reason);
@@ -13,25 +15,6 @@ export const NO_ANSWER = "This gateway does not answer.";
 export function inPlainWords(problem) {
   return ["TypeError", "TimeoutError"].includes(problem.name) ? NO_ANSWER : problem.message;
 }
-
-/**
- * A page in the tab's history may keep its own copy of the tab's storage, and so does a duplicated tab.
- * So each sign-in has a random name, and its end is noted where all of them see it.
- */
-const markOfItsEnd = () => `ended ${sessionStorage.getItem("sign-in")}`;
-
-export const token = {
-  hasEnded: () => localStorage.getItem(markOfItsEnd()) !== null,
-  get: () => (token.hasEnded() ? null : sessionStorage.getItem("token")),
-  set(text) {
-    sessionStorage.setItem("sign-in", Math.random());
-    sessionStorage.setItem("token", text);
-  },
-  forget() {
-    if (sessionStorage.getItem("sign-in")) localStorage.setItem(markOfItsEnd(), "");
-    for (const key of ["token", "sign-in"]) sessionStorage.removeItem(key);
-  },
-};
 
 export async function ask(page, parameters = {}, signal = undefined) {
   const headers = token.get() ? { Authorization: `Bearer ${encodeURI(token.get())}` } : {};

@@ -2,9 +2,10 @@
 
 import { hasChoices, keepChoices } from "./choices.js";
 import { byId } from "./elements.js";
-import { NO_ANSWER, askJson, inPlainWords, token } from "./gateway.js";
+import { NO_ANSWER, askJson, inPlainWords } from "./gateway.js";
 import { MatchPanel } from "./match.js";
 import { showNodes } from "./nodes.js";
+import { signOut, startAfresh, takeReason, token } from "./sign-in.js";
 import { SkyPanel } from "./sky.js";
 import { say, showStatus } from "./status.js";
 import { TonightPanel } from "./tonight.js";
@@ -13,7 +14,6 @@ const REFRESH_MS = 2000;
 const PATIENCE_MS = 20_000;
 /** A gateway that is frozen or cut off refuses nothing, so its silence must be noticed. */
 const LATE_MS = 6000;
-const SIGNED_OUT = "signed out";
 
 for (const form of ["map-options", "match-form"]) keepChoices(byId(form));
 keepChoices(byId("every-column").parentElement);
@@ -22,12 +22,17 @@ const panels = document.querySelector("main");
 const sky = new SkyPanel((direction) => match.pick(direction));
 const match = new MatchPanel((cone) => sky.map.showCone(cone));
 const tonight = new TonightPanel();
+let lastRefusal = takeReason();
 
 async function refresh() {
+  if (token.hasEnded()) await startAfresh("");
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const late = setTimeout(showStale, LATE_MS, NO_ANSWER);
   const overview = await askJson("overview", {}, signal).finally(() => clearTimeout(late));
-  [panels.hidden, panels.className, byId("sign-out").hidden] = [false, "", !token.get()];
+  [panels.hidden, panels.className] = [false, ""];
+  [byId("sign-out").hidden, byId("show-sign-in").hidden] = [!token.get(), Boolean(token.get())];
+  if (lastRefusal && !token.get()) askForToken(lastRefusal);
+  lastRefusal = "";
   const largestFirst = overview.catalogs
     .toSorted((a, b) => b.rows - a.rows)
     .map(({ name }) => name);
@@ -43,26 +48,11 @@ function showStale(reason) {
   say("bad", [reason, "What you see may be out of date. Any other gateway has the same console."]);
 }
 
-/** Loads the page anew, with nothing left of its last user. The form then gives the `reason`. */
-function signOut(reason) {
-  panels.hidden = true;
-  token.forget();
-  sessionStorage.clear();
-  sessionStorage.setItem(SIGNED_OUT, reason);
-  // After a reload, some browsers would fill the forms in again.
-  location.replace(location.pathname);
-  return new Promise(() => {});
-}
-
-function signIn(refusal) {
-  const reason = token.get() ? refusal.message : (sessionStorage.getItem(SIGNED_OUT) ?? "");
-  if (!panels.hidden || hasChoices()) return signOut(reason);
-  sessionStorage.removeItem(SIGNED_OUT);
-  say("", []);
+/** Shows the form, until a token has been given. */
+function askForToken(reason) {
   byId("sign-in-problem").textContent = reason;
-  [panels.hidden, byId("sign-in").hidden] = [true, false];
+  byId("sign-in").hidden = false;
   byId("token").focus();
-  token.forget();
   return new Promise((resolve) => {
     byId("sign-in").onsubmit = (event) => {
       event.preventDefault();
@@ -73,8 +63,17 @@ function signIn(refusal) {
   });
 }
 
-byId("sign-out").onclick = () => signOut("");
-addEventListener("pageshow", () => token.hasEnded() && signOut(""));
+function signIn(refusal) {
+  const reason = token.get() ? refusal.message : lastRefusal;
+  if (!panels.hidden || hasChoices()) return startAfresh(reason);
+  sessionStorage.clear();
+  say("", []);
+  return askForToken(reason);
+}
+
+byId("sign-out").onclick = signOut;
+// Where reading is anonymous, nothing asks for the token that shows a user's own tables.
+byId("show-sign-in").onclick = () => askForToken("");
 
 for (;;) {
   try {

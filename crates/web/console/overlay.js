@@ -44,7 +44,8 @@ export function drawGrid(pen, view) {
   for (const latitude of steps(-60, 60, 30)) {
     const name = `${["−", "", "+"][Math.sign(latitude) + 1]}${Math.abs(latitude)}°`;
     const [left, top] = view.pixelAt(180, latitude);
-    pen.fillText(name, left - 6, top + 4 - latitude / 12);
+    // A label that does not fit beside the rim goes over it, for without its sign it would be wrong.
+    if (left >= 0) pen.fillText(name, Math.max(left - 6, pen.measureText(name).width), top + 4 - latitude / 12);
   }
 }
 

@@ -16,13 +16,13 @@ FLAGS = """--headless --window-size=1440,1040 --disable-gpu --disable-quic --no-
     --disable-dev-shm-usage"""
 
 
-def chromium():
+def chromium(*more_flags):
     """With both paths given, Selenium fetches nothing."""
     browser, driver = shutil.which("chromium"), shutil.which("chromedriver")
     assert browser and driver, "install Chromium and its driver, as `make test-tools` does"
     options = ChromeOptions()
     options.binary_location = browser
-    for flag in FLAGS.split() + ["--no-sandbox"] * (os.geteuid() == 0):
+    for flag in [*FLAGS.split(), *more_flags] + ["--no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(flag)
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE", "performance": "ALL"})
     return Chrome(options, ChromeService(driver))

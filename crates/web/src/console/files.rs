@@ -23,7 +23,7 @@ pub(crate) fn files() -> Router {
         "text/css": "page.css", "panels.css";
         "text/javascript": "angle.js", "chart.js", "choices.js", "download.js", "elements.js", "figures.js",
             "gateway.js", "healpix.js", "layers.js", "main.js", "map.js", "match.js", "nodes.js",
-            "overlay.js", "question.js", "raster.js", "sky.js", "sphere.js", "status.js",
+            "overlay.js", "question.js", "raster.js", "sign-in.js", "sky.js", "sphere.js", "status.js",
             "tonight.js", "view.js";
     };
     let page =
