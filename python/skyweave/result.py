@@ -123,7 +123,8 @@ class Result:
         same result again settles the doubt.
 
         A name such as `"vera~pairs"` is in that user's private space. Any other is for everyone
-        to read, and takes the right to ingest.
+        to read, and takes the right to ingest. It is `Denied` for a result that is made from a
+        private table.
 
         >>> version = sky.match("optical", "infrared", radius=2.0).save("pairs")
         >>> sky.search("pairs").count()

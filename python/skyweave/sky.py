@@ -10,20 +10,16 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
-import pyarrow as pa
-
-from skyweave import _arguments, _batch, _html, _motion, _native
+from skyweave import _arguments, _batch, _html, _motion, _native, _receipts
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
-from skyweave._objects import Objects
 from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
 from skyweave._rereading import BatchName
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
-from skyweave._unread import UnreadMatches
 from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
@@ -32,7 +28,6 @@ from skyweave.result import Result
 from skyweave.spaces import Space
 
 if TYPE_CHECKING:
-    import pyarrow as pa
     from matplotlib.axes import Axes
 
 _GLANCE_SECONDS = 2.0
@@ -263,6 +258,8 @@ class Sky:
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces)
         reach = None if associate is None else radius_arcsec("associate", associate)
+        if isinstance(table, Result):
+            table._answer.check_stays_private_as(catalog)
         native = self._open()
         with (
             _batch.spare_key(key) as spare_key,
@@ -307,48 +304,8 @@ class Sky:
         timeout: float | None,
         skipped: int = 0,
     ) -> Receipt:
-        # Like a result, a receipt goes on working once this has been closed.
-        sky = Sky(native, self._place, self._progress, self._timeout)
-        digest, queries = fields.pop("digest"), fields.pop("queries")
-
-        def check_is_same(other_digest: int | None) -> None:
-            if digest is not None and other_digest not in (digest, None):
-                raise NotFound(
-                    "this receipt is of another store, or of another copy of this one, which had "
-                    "other rows; send the batch again"
-                )
-
-        def read(right: str) -> pa.Table:
-            pairs = sky._ask(
-                f"{catalog} x {right}", queries[right].in_catalog(catalog), [], False, timeout, None
-            )
-            check_is_same(pairs._answer.digest())
-            return pairs.to_arrow()
-
-        def read_objects(id_column: str, stream: bytes | None) -> pa.Table:
-            if stream is not None:
-                return pa.ipc.open_stream(stream).read_all()
-            columns, key = [id_column, "object_id"], fields["key"]
-            stored = fields["version"], fields["rows"]
-            rows = sky.search(catalog, columns=columns, batch=key, timeout=timeout)
-            if rows.version == fields["version"]:
-                check_is_same(rows._answer.digest())
-            else:
-                latest = sky.receipt(catalog, key, timeout=timeout)
-                if latest is None or (latest.version, latest.rows) != stored:
-                    raise NotFound(
-                        f"batch '{key}' went when '{catalog}' was dropped, or else this receipt is "
-                        "of another store; send it again"
-                    )
-            return rows.to_arrow()
-
-        # Those functions hold `fields`, and a cycle would keep a closed store in use.
-        lazy: dict[str, Any] = {}
-        if objects := fields.pop("objects"):
-            lazy["_objects"] = Objects(partial(read_objects, *objects))
-        if fields["unread"]:
-            lazy["matches"] = UnreadMatches(fields["matches"], read)
-        return Receipt(**fields | lazy, skipped=skipped)
+        limits = self._seconds(timeout), self._progress
+        return _receipts.receipt_of(native, catalog, fields | {"skipped": skipped}, limits)
 
     def batches(
         self, catalog: str, since: int | None = None, *, timeout: float | None = None
@@ -787,6 +744,9 @@ class Sky:
     def unshare(self, table: str, user: str, *, timeout: float | None = None) -> int:
         """Takes back what `share` gave `user`, for all versions. It returns the new version.
 
+        It is refused if it would hide nothing: if the table is shared only with others, or with
+        everyone. Outside the private spaces it takes back only the right to write.
+
         >>> _ = sky.search("optical").save("vera~candidates")
         >>> _ = sky.share("vera~candidates", skyweave.EVERYONE)
         >>> _ = sky.unshare("vera~candidates", skyweave.EVERYONE)
@@ -901,6 +861,8 @@ class Sky:
             if isinstance(question, Question):
                 check_distinct(uploads, tables)
             answer = native.query(question, tables, allow_partial, call)
+        for table in given:
+            answer = answer.made_from(table._answer) if isinstance(table, Result) else answer
         pairing = question.pairing if isinstance(question, Question) else None
         radius = pairing and (math.inf if pairing.radius_arcsec is None else pairing.radius_arcsec)
         result = Result(answer, *limits, radius)

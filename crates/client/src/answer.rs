@@ -2,6 +2,7 @@
 
 mod held;
 mod partition;
+mod privacy;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -62,6 +63,8 @@ pub struct Answer {
     /// For a partition, the key under which its whole answer may have been saved.
     key_of_whole: Option<String>,
     held: Held,
+    /// A table that it is made from, and that not everyone may read.
+    private_source: Option<String>,
 }
 
 impl Answer {
@@ -152,6 +155,7 @@ impl Answer {
             saved_as: Names::default(),
             key_of_whole: None,
             held: Held::new(prepared.may_vary),
+            private_source: prepared.private_source,
         })
     }
 
@@ -273,6 +277,7 @@ impl Answer {
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
     pub fn save(&self, name: &str, call: Call) -> Result<Version> {
+        self.check_stays_private_as(name)?;
         let answer = self.of_held_rows().unwrap_or_else(|| self.clone());
         self.saved_as.save(name, |doubt, earlier| {
             // A save that is in doubt began before the reading, and must be settled.

@@ -14,6 +14,7 @@ use crate::call::{SharedProgress, time_left};
 use crate::gateways::Gateways;
 use crate::input::locate;
 use crate::patch::Patch;
+use crate::receipt::with_all_tables;
 use crate::session::new_call;
 use crate::{Batch, Call, Doubt, Input, Session, Sky};
 
@@ -27,7 +28,7 @@ impl Sky {
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
     ///
     /// A batch that is known to be stored always gets its receipt. If the pairs are too many to
-    /// hold, or did not arrive in time, the receipt lacks them, and [`Receipt::query`] reads them.
+    /// hold, or did not arrive in time, the receipt lacks them, and [`Sky::pairs_of`] reads them.
     pub fn ingest(&self, batch: Batch, call: Call) -> Result<Receipt> {
         self.ingest_with_spare_key(batch, uuid::Uuid::new_v4().to_string(), call)
     }
@@ -147,6 +148,7 @@ impl<'a> Ingesting<'a> {
     /// What the caller is told, once the sending has ended or has been given up.
     pub(crate) async fn conclude(self, sent: Result<Receipt>) -> Result<Receipt> {
         let sent = sent.or_else(|error| self.doubt.acknowledged().ok_or(error));
+        let sent = sent.map(|receipt| with_all_tables(receipt, &self.ingest.matches));
         self.session.conclude(self.ingest, self.may_be_resent, self.doubt, sent).await
     }
 

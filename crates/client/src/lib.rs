@@ -73,7 +73,7 @@ pub use skyweave_batch::{ColumnNames, Declared, DeclaredMotion, Icrs, PositionUn
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{
-    EVERYONE, Event, Grant, Layout, Match, MatchList, Part, Space, Status, Version,
+    EVERYONE, Event, Grant, Layout, Match, MatchList, Part, Space, Status, Version, split_name,
 };
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,

@@ -1,10 +1,21 @@
-//! Looking a receipt up. Its pairs are read as queries, and so count against their reader's share.
+//! Looking a receipt up, and reading what did not come with it.
+//!
+//! By then the batch's name and key may be another's, or its address another store's. So whatever is
+//! read later must prove to be of the batch's own version, in a store whose digest there is the receipt's.
+//! These are queries, and so count against their reader's share.
 
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_error::{Error, Result};
-use skyweave_protocol::{Acknowledgement, Receipt, Run, Sequel, Service, Want};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Match, OBJECT_ID};
+use skyweave_protocol::{Acknowledgement, Matches, Receipt, Run, Sequel, Service, Want};
+use skyweave_query::{Query, Source};
+
+use crate::export::Shared;
+use crate::gateways::GatewayPeer;
+use crate::{Answer, Call, Sky};
 
 /// The receipt for `key` as `gateway` has it, with its pairs unless they are too many.
 pub(crate) async fn look_up(
@@ -27,4 +38,68 @@ pub(crate) async fn look_up(
         Err(Error::NotFound(reason)) => Err(Error::unavailable(reason)),
         gathered => gathered.map(Some),
     }
+}
+
+/// Lists as unread each of the `wanted` tables that a gateway has left out of `receipt`, as it does
+/// once a table is no longer shared with the sender. They named it themselves, so this tells them nothing new.
+pub(crate) fn with_all_tables(mut receipt: Receipt, wanted: &[Match]) -> Receipt {
+    if receipt.has_expired || receipt.parts_awaited > 0 {
+        return receipt;
+    }
+    for wanted in wanted {
+        if receipt.matches.iter().all(|table| table.wanted.name != wanted.name) {
+            let (wanted, schema) = (wanted.clone(), Schema::empty().into());
+            receipt.matches.push(Matches { wanted, schema, batches: None });
+        }
+    }
+    receipt
+}
+
+impl Sky {
+    /// The pairs of one of the `matches` of `receipt`, whose batch was sent to `catalog`.
+    pub fn pairs_of(
+        &self,
+        catalog: &str,
+        receipt: &Receipt,
+        matches: &Matches,
+        call: Call,
+    ) -> Result<Answer> {
+        if_of_same_store(self.query(receipt.query(catalog, matches), Vec::new(), call)?, receipt)
+    }
+
+    /// The id and the object of each row of the batch that was sent to `catalog` and got `receipt`.
+    pub fn objects_of(&self, catalog: &str, receipt: &Receipt, call: Call) -> Result<Answer> {
+        let Receipt { key, version, rows, objects, .. } = receipt;
+        let objects = objects.as_ref().ok_or_else(|| {
+            invalid!("batch '{key}' has no objects; set associate from a catalog's first batch")
+        })?;
+        let call = Shared::new(call);
+        let columns = vec![objects.id_column.clone(), OBJECT_ID.into()];
+        let all = Query::search(Source::Catalog(catalog.into()));
+        // A batch is searched at its own version for as long as that is kept.
+        let query = Query { batch: Some(key.clone()), columns, ..all };
+        let answer = self.query(query, Vec::new(), call.part()?)?;
+        if answer.version() == *version {
+            return if_of_same_store(answer, receipt);
+        }
+        // Either that has expired, or the name and the key are another batch's by now. A name never
+        // goes back to a catalog, so if they are this batch's after the search, they were so for it.
+        let look = |gateway: GatewayPeer| gateway.far.clone().receipt(catalog.into(), key.clone());
+        match self.ask_quickly(&mut call.part()?, look)? {
+            Some(latest) if (latest.version, latest.rows) == (*version, *rows) => Ok(answer),
+            _ => Err(Error::NotFound(format!(
+                "batch '{key}' went when '{catalog}' was dropped, or else this receipt is of another store; send it again"
+            ))),
+        }
+    }
+}
+
+/// An `answer` at the version of `receipt`, unless that number stands for other rows here.
+fn if_of_same_store(answer: Answer, receipt: &Receipt) -> Result<Answer> {
+    if receipt.digest.zip(answer.digest()).is_some_and(|(then, now)| then != now) {
+        return Err(Error::NotFound(
+            "this receipt is of another store, or of another copy of this one, which had other rows; send the batch again".into(),
+        ));
+    }
+    Ok(answer)
 }

@@ -48,6 +48,7 @@ pub mod schema_bytes;
 mod segments;
 mod service_orders;
 mod shapes;
+mod sharing;
 mod sizes;
 mod spots;
 mod starts;

@@ -6,14 +6,13 @@ use arrow::ipc::writer::StreamWriter;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, OBJECT_ID};
-use skyweave_query::{Query, Source};
 
 /// Each row's id and the id of its object.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Objects {
     /// What the catalog calls its ids.
     pub id_column: String,
-    /// The table as an Arrow stream, if the gateway had it at hand. Otherwise use [`Objects::query`].
+    /// The table as an Arrow stream, if the gateway had it at hand. Otherwise the client reads it.
     pub stream: Option<Vec<u8>>,
 }
 
@@ -47,11 +46,5 @@ impl Objects {
         };
         let mut tables = StreamReader::try_new(&stream[..], None).map_err(Error::internal)?;
         tables.next().map(|table| named(table?)).transpose().map_err(Error::internal)
-    }
-
-    /// The query that reads them, for the batch of `catalog` that has `key`.
-    pub fn query(&self, catalog: &str, key: &str) -> Query {
-        let (batch, columns) = (Some(key.into()), vec![self.id_column.clone(), OBJECT_ID.into()]);
-        Query { batch, columns, ..Query::search(Source::Catalog(catalog.into())) }
     }
 }

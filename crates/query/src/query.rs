@@ -89,6 +89,14 @@ impl Query {
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
         std::iter::once(&self.left).chain(self.join.as_ref().map(|join| &join.right))
     }
+
+    /// The names of those that are stored.
+    pub fn catalogs(&self) -> impl Iterator<Item = &str> {
+        self.sources().filter_map(|source| match source {
+            Source::Catalog(name) => Some(&**name),
+            Source::Upload(_) => None,
+        })
+    }
 }
 
 /// Where rows come from. A match with the same source on both sides is a self-match.

@@ -1,7 +1,7 @@
 //! What a statement is planned and run with.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::execution::memory_pool::MemoryPool;
 use futures::stream::BoxStream;
@@ -51,6 +51,8 @@ pub struct Context {
     pub(crate) stop: CancellationToken,
     /// How much of each leaf is done.
     pub(crate) progress: watch::Sender<Vec<f64>>,
+    /// The first private table that planning has come across.
+    private_source: OnceLock<String>,
 }
 
 impl Context {
@@ -63,7 +65,19 @@ impl Context {
         stop: CancellationToken,
     ) -> Arc<Self> {
         let (uploads, progress) = (uploads.into_iter().map(Arc::new).collect(), Default::default());
-        Arc::new(Self { cluster, state, version, uploads, memory, stop, progress })
+        let private_source = OnceLock::new();
+        Arc::new(Self { cluster, state, version, uploads, memory, stop, progress, private_source })
+    }
+
+    /// A table that the statements planned here name or describe, and that not everyone may read.
+    pub fn private_source(&self) -> Option<String> {
+        self.private_source.get().cloned()
+    }
+
+    pub(crate) fn note_sources<'a>(&self, names: impl IntoIterator<Item = &'a str>) {
+        if let Some(name) = self.state.catalogs.first_private(names, self.version) {
+            self.private_source.get_or_init(|| name);
+        }
     }
 
     pub(crate) fn catalogs(&self) -> impl Iterator<Item = &Catalog> {

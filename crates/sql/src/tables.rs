@@ -91,12 +91,17 @@ impl<'a> Tables<'a> {
     }
 
     fn table(&self, reference: &TableReference) -> Result<Arc<dyn TableProvider>> {
+        let listed = || {
+            let all = self.all();
+            self.context.note_sources(all.iter().map(|(name, _)| *name));
+            all
+        };
         match &*reference.to_string().to_lowercase() {
             "information_schema.tables" => {
-                listing(["table_name"], &self.all(), |name, _| vec![[name.to_owned()]])
+                listing(["table_name"], &listed(), |name, _| vec![[name.to_owned()]])
             }
             "information_schema.columns" => {
-                listing(["table_name", "column_name", "data_type"], &self.all(), |table, schema| {
+                listing(["table_name", "column_name", "data_type"], &listed(), |table, schema| {
                     let fields = schema.fields().iter();
                     fields
                         .map(|of| [table.to_owned(), of.name().clone(), of.data_type().to_string()])
@@ -107,7 +112,10 @@ impl<'a> Tables<'a> {
                 let name = reference.to_string();
                 match self.context.uploads.iter().find(|upload| upload.name == name) {
                     Some(upload) => Ok(Arc::new(UploadTable(upload.clone()))),
-                    None => Ok(Arc::new(Scan::of_catalog(self.context, &name).map_err(carry)?)),
+                    None => {
+                        self.context.note_sources([&*name]);
+                        Ok(Arc::new(Scan::of_catalog(self.context, &name).map_err(carry)?))
+                    }
                 }
             }
         }

@@ -20,8 +20,13 @@ impl Answer {
         self.0.version().0
     }
 
-    fn digest(&self) -> Option<u64> {
-        self.0.digest().map(|digest| digest.0)
+    /// The same, as an answer to which the rows of `other` were sent.
+    fn made_from(&self, other: &Self) -> Self {
+        Self(self.0.clone().made_from(&other.0))
+    }
+
+    fn check_stays_private_as(&self, name: &str) -> PyResult<()> {
+        self.0.check_stays_private_as(name).map_err(crate::call::raise)
     }
 
     fn schema<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {

@@ -11,6 +11,7 @@ mod first_uses;
 mod grid;
 mod history;
 mod outbox;
+mod receipt;
 mod region;
 mod sky;
 mod table;
@@ -29,7 +30,7 @@ mod _native {
         history::Following,
         outbox::Outbox,
         region::{Region, arcsec_up_to_degrees},
-        sky::{Outgoing, Sky, UnreadTable},
+        sky::{Outgoing, Sky},
         table::{Feed, Table, frame_marks, noted_angles, position_columns},
     };
 

@@ -7,7 +7,8 @@ use pyo3::prelude::*;
 use skyweave_client::{self as client, Receipt, Result};
 
 use crate::call::{Waiter, raise};
-use crate::sky::{Outgoing, Sky, receipt_fields};
+use crate::receipt::receipt_fields;
+use crate::sky::{Outgoing, Sky};
 
 /// The number that a batch was put in with, and how it ended.
 type Outcome = (u64, Result<Receipt>);

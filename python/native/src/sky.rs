@@ -8,14 +8,15 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
     self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Match, Part,
-    Query, Radius, Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
+    Query, Radius, Running, Side, Source, Statement, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
 use crate::call::{Waiter, guarded, raise};
 use crate::history::{BatchFields, Following, batch_fields};
+use crate::receipt::receipt_fields;
 use crate::region::Region;
-use crate::table::{Table, export};
+use crate::table::Table;
 
 /// A batch that is ready to send, and the key that it gets if it has none.
 #[pyclass(frozen, skip_from_py_object, module = "skyweave._native")]
@@ -296,7 +297,6 @@ impl Sky {
         waiter: Waiter,
     ) -> PyResult<Answer> {
         let question: client::Question = match question {
-            Asked::Unread(table) => table.get().0.clone().into(),
             Asked::Groups { catalogs, radius_arcsec, at_epoch, at } => {
                 let at_epoch = at_epoch.as_deref().map(str::parse).transpose().map_err(raise)?;
                 let (radius, at) = (radius(radius_arcsec)?, at.map(Version));
@@ -317,23 +317,10 @@ impl Sky {
     }
 }
 
-/// The query for a table that did not come with its receipt.
-#[pyclass(frozen, module = "skyweave._native")]
-pub(crate) struct UnreadTable(Query);
-
-#[pymethods]
-impl UnreadTable {
-    /// The same for a batch of `catalog`, which a receipt does not name.
-    fn in_catalog(&self, catalog: String) -> Self {
-        Self(Query { left: Source::Catalog(catalog), ..self.0.clone() })
-    }
-}
-
-/// From one of those, from a `skyweave._question.Statement` or `Grouping`, or else from its `Question`.
+/// From a `skyweave._question.Statement` or `Grouping`, or else from its `Question`.
 #[derive(FromPyObject)]
 #[allow(clippy::large_enum_variant, reason = "a call has only one question")]
 pub(crate) enum Asked<'py> {
-    Unread(Bound<'py, UnreadTable>),
     Statement { text: String, uploads: Vec<String>, at: Option<u64>, is_filter: bool },
     Groups { catalogs: Vec<String>, radius_arcsec: f64, at_epoch: Option<String>, at: Option<u64> },
     Query(Question<'py>),
@@ -437,38 +424,6 @@ impl From<NameOrUpload> for Source {
 
 fn radius(arcsec: f64) -> PyResult<Radius> {
     Radius::from_arcsec(arcsec).map_err(raise)
-}
-
-/// The fields of a `skyweave.Receipt`.
-pub(crate) fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, PyDict>> {
-    let [fields, matches, unread, queries, timings] = [(); 5].map(|()| PyDict::new(python));
-    for pairs in &receipt.matches {
-        let Match { name, radius, .. } = &pairs.wanted;
-        let table = pairs.batches.clone().map(|all| export(python, pairs.schema.clone(), all));
-        if table.is_none() {
-            unread.set_item(name, radius.angle().arcsec())?;
-            queries.set_item(name, UnreadTable(receipt.query("", pairs)))?;
-        }
-        matches.set_item(name, table.transpose()?)?;
-    }
-    for (phase, took) in receipt.timings.0 {
-        timings.set_item(phase, took.as_secs_f64())?;
-    }
-    fields.set_item("key", receipt.key)?;
-    fields.set_item("version", receipt.version.0)?;
-    fields.set_item("rows", receipt.rows)?;
-    fields.set_item("parts_awaited", receipt.parts_awaited)?;
-    fields.set_item("matches", matches)?;
-    fields.set_item("unread", unread)?;
-    fields
-        .set_item("objects", receipt.objects.map(|objects| (objects.id_column, objects.stream)))?;
-    fields.set_item("queries", queries)?;
-    fields.set_item("digest", receipt.digest.map(|digest| digest.0))?;
-    fields.set_item("expired", receipt.has_expired)?;
-    fields.set_item("retracted", receipt.retracted.is_some())?;
-    fields.set_item("retracted_at", receipt.retracted.map(|version| version.0))?;
-    fields.set_item("timings", timings)?;
-    Ok(fields)
 }
 
 /// The fields of a `skyweave.Catalog`.

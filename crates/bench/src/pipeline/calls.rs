@@ -95,12 +95,9 @@ impl<'a> Caller<'a> {
             answered.objects = objects;
             return Ok(0.0);
         }
-        let objects = receipt.objects.as_ref();
-        let objects =
-            objects.ok_or_else(|| Error::internal("a receipt came without its objects"))?;
-        let (began, query) =
-            (Instant::now(), objects.query(&pipeline.catalog(DETECTIONS), &part.key));
-        let tables = sky.query(query, Vec::new(), self.call(began)?)?.collect(self.call(began)?)?;
+        let began = Instant::now();
+        let objects = sky.objects_of(&pipeline.catalog(DETECTIONS), receipt, self.call(began)?)?;
+        let tables = objects.collect(self.call(began)?)?;
         answered.objects = objects_of(&tables, &part.spots)?;
         Ok(since_ms(began))
     }

@@ -112,8 +112,8 @@ impl Ingest {
         let deliver = |matches: &Matches| {
             let path = self.output.as_ref().map(|folder| pairs_file(folder, &matches.wanted.name));
             let Some(batches) = &matches.batches else {
-                let query = receipt.query(&self.catalog, matches);
-                let (answer, call) = (sky.query(query, Vec::new(), watch.call())?, watch.call());
+                let answer = sky.pairs_of(&self.catalog, &receipt, matches, watch.call())?;
+                let call = watch.call();
                 return match path {
                     Some(path) => answer.write(&path, call),
                     None => answer.count(call),
@@ -134,8 +134,8 @@ impl Ingest {
             if let Some(table) = objects.table()? {
                 return write_file(path, table.schema(), [Ok(table)].into_iter()).map(drop);
             }
-            let query = objects.query(&self.catalog, &receipt.key);
-            sky.query(query, Vec::new(), watch.call())?.write(path, watch.call()).map(drop)
+            let answer = sky.objects_of(&self.catalog, &receipt, watch.call())?;
+            answer.write(path, watch.call()).map(drop)
         });
         let printed = terminal::print(to_json(
             &self.catalog,

@@ -2,7 +2,7 @@
 
 use indicatif::HumanBytes;
 use serde_json::json;
-use skyweave_client::{EVERYONE, Grant, Space};
+use skyweave_client::{EVERYONE, Grant, Space, split_name};
 use skyweave_error::Result;
 
 use super::change::Options;
@@ -106,9 +106,15 @@ impl Sharing {
         let (Self { table, options, .. }, store) = (self, &self.options.store);
         let user = self.user.as_deref().unwrap_or(EVERYONE);
         let version = store.open()?.share(table, user, grant, store.watch().call())?;
-        let what = grant
-            .map_or("no longer shared with".into(), |of| format!("shared to {} with", of.name()));
-        options.report(&format!("'{table}' is {what} {user} from version"), version)
+        let news = match (grant, split_name(table).0) {
+            (Some(Grant::Write), _) => format!("'{table}' is shared to write with {user}"),
+            (Some(Grant::Read), Some(_)) => format!("'{table}' is shared to read with {user}"),
+            (None, Some(_)) => format!("'{table}' is not shared with {user}"),
+            (_, None) => format!(
+                "everyone can still read '{table}', and it is not shared for writing with {user}"
+            ),
+        };
+        options.report(&format!("{news} from version"), version)
     }
 }
 

@@ -88,6 +88,7 @@ impl Answer {
             saved_as,
             key_of_whole: saved_key,
             held,
+            private_source: None,
         })
     }
 }

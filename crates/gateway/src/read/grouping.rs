@@ -44,7 +44,7 @@ impl Reader {
         grouping: Grouping,
         ticket: Arc<Ticket>,
     ) -> Result<Prepared> {
-        let Grouper { pinned: (state, version), schema, .. } =
+        let Grouper { pinned: (state, version), schema, names, .. } =
             self.grouper(grouping, ticket).await?;
         let (origin, digest) = (state.origin_at(version), Some(state.digest_at(version)?));
         Ok(Prepared {
@@ -55,6 +55,7 @@ impl Reader {
             upload_columns: Vec::new(),
             cuts: Vec::new(),
             may_vary: false,
+            private_source: state.catalogs.first_private(names.iter().map(|of| &**of), version),
         })
     }
 

@@ -49,6 +49,7 @@ impl Reader {
         ticket: &Ticket,
     ) -> Result<Prepared> {
         let (state, version) = self.pin_query(&query, ticket).await?;
+        let private_source = state.catalogs.first_private(query.catalogs(), version);
         let mut headings = uploads.to_vec();
         if run.may_cut_saved {
             take_as_uploads(&mut query, &mut headings, (&state, version))?;
@@ -75,6 +76,7 @@ impl Reader {
             origin: state.origin_at(version),
             digest: Some(state.digest_at(version)?),
             may_vary: false,
+            private_source,
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
             cuts: if headings.is_empty() {

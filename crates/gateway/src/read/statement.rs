@@ -88,20 +88,29 @@ impl Reader {
         let context = leaves.clone().context(empty, CancellationToken::new());
         let planner = leaves.clone();
         let plan = async move {
-            let planned = planner.plan(&statement, context, Want::Rows).await?;
+            let planned = planner.plan(&statement, context.clone(), Want::Rows).await?;
             // A stripe is a partial answer, which lacks the other stripes.
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
-            Ok((planned.schema().clone(), striped, planned.may_vary()))
+            Ok((planned.schema().clone(), striped, planned.may_vary(), context.private_source()))
         };
-        let (schema, striped, may_vary) = leaves.aside(plan).await?;
+        let (schema, striped, may_vary, private_source) = leaves.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
             .map(|task| self.cuts_for(&task.binding().query, &state, version, partitions));
         let upload_columns = uploads.iter().map(names).collect();
         let (origin, digest) = (state.origin_at(version), Some(state.digest_at(version)?));
         let cuts = cuts.unwrap_or_default();
-        Ok(Prepared { version, schema, upload_columns, cuts, origin, digest, may_vary })
+        Ok(Prepared {
+            version,
+            schema,
+            upload_columns,
+            cuts,
+            origin,
+            digest,
+            may_vary,
+            private_source,
+        })
     }
 
     pub(crate) async fn run_statement(

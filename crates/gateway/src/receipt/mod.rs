@@ -93,7 +93,8 @@ impl Receipts {
         let (receipt, tables) = self.receipt_of(ingest, &stored).await.map_err(although_stored)?;
         let receipt = with_digest(receipt, &stored.state).map_err(although_stored)?;
         // A batch with no rows may come before its catalog has any objects.
-        let asked = ingest.associate.and_then(|_| stored.state.catalogs.get(&ingest.catalog));
+        let asked =
+            ingest.associate.and_then(|_| stored.state.catalogs.called(catalog.0, catalog.1));
         let asked = asked.map(|catalog| Objects::unread(&catalog.layout));
         let objects = stored.objects.take().or(receipt.objects).or(asked);
         let receipt = Receipt { era: self.view.era(&stored.state), objects, ..receipt };

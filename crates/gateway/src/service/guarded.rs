@@ -169,6 +169,25 @@ impl Guarded {
         state.check_has_reached(as_of)
     }
 
+    /// Refuses a change that would open a private table in passing, or would only seem to hide one.
+    async fn check_is_meant(&self, change: Change, now: Moment) -> Result<()> {
+        match &change {
+            Change::Rename(name, new) => {
+                self.gateway.latest().await?.catalogs.check_rename_opens_nothing(name, new)
+            }
+            Change::Share { catalog, user, grant: None } => {
+                let catalogs = self.gateway.latest().await?.into_state().catalogs;
+                let verdict = catalogs.check_unshare_has_effect(catalog, user);
+                // A share that ended in doubt may be on its way. This changes nothing, but voids that.
+                if verdict.is_err() && !catalogs.is_shared_with(catalog, user) {
+                    self.gateway.make_change(change, now, None, Some(self.who.author())).await?;
+                }
+                verdict
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// `run` in the caller's name. It is planned on a state that hides what they may not see.
     async fn own(&self, run: Run) -> Result<Run> {
         self.who.require(Right::Read)?;
@@ -407,7 +426,9 @@ impl Service for Guarded {
 
     async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         self.check_change(&change, Version(0)).await?;
-        self.gateway.clone().rehearse(change).await.map_err(|error| self.discreet(error))
+        let now = self.gateway.clone().rehearse(change.clone()).await;
+        let now = now.map_err(|error| self.discreet(error))?;
+        self.check_is_meant(change, now).await.map(|()| now)
     }
 
     async fn settle(
