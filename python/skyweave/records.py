@@ -28,9 +28,10 @@ class Receipt:
             that a `Match` asked for.
         unread: The matches whose pairs did not come with the receipt, each with its radius in
             arcseconds. It is empty unless the pairs took over 256 MiB, or could not be found before
-            the timeout, or had a `where` that failed on some row. `matches` then reads them when
-            you first ask for them, and raises `OutcomeUnknown` if it still can't. To count them, or
-            to write them to a file without holding them all, use `Sky.match` with `batch=key`.
+            the timeout, or had a `where` that failed on some row, or are with a table that is no
+            longer shared with you. `matches` then reads them when you first ask for them, and
+            raises `OutcomeUnknown` if it still can't. To count them, or to write them to a file
+            without holding them all, use `Sky.match` with `batch=key`.
         expired: Whether its version has expired, so that `matches` is empty.
         timings: The seconds that each phase took.
         retracted: Whether the batch has been retracted since. Its rows are then not in the

@@ -185,12 +185,19 @@ def test_a_part_does_not_get_the_receipt_of_a_later_load(site, scene, ending, ne
     assert (receipt.version, receipt.rows, receipt.parts_awaited) == (before + 1, 1, 2)
 
 
+def assert_has_only_optical(again, first, hidden):
+    assert set(again.matches) == {"optical", hidden} and again.unread == {hidden: 1}
+    assert again.matches["optical"] == first.matches["optical"]
+    with pytest.raises(OutcomeUnknown, match="no catalog"):
+        again.matches[hidden]
+
+
 def test_a_resent_batch_keeps_the_tables_that_its_sender_may_still_see(site, scene):
     radii = {scene.catalog: 1, "optical": 1}
     first = site.ada.ingest("night", rows(2), key=scene.copy, radius=radii)
     scene.reload()
     again = site.ada.ingest("night", rows(2), key=scene.copy, radius=radii)
-    assert dict(again.matches) == {"optical": first.matches["optical"]}
+    assert_has_only_optical(again, first, hidden=scene.catalog)
 
 
 def test_a_direct_visit_gets_its_own_pairs_though_one_table_is_hidden_by_then(site, scene):
@@ -297,7 +304,7 @@ def test_a_resent_batch_gets_its_receipt_though_a_matched_table_is_hidden(site, 
     getattr(scene, between)()
     again = send(rows(2), key=scene.copy)
     assert again.version == first.version
-    assert dict(again.matches) == {"optical": first.matches["optical"]}
+    assert_has_only_optical(again, first, hidden=scene.catalog)
     with pytest.raises(Conflict):
         send(rows(3), key=scene.copy)
     with pytest.raises(NotFound):

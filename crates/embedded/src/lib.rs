@@ -4,6 +4,7 @@
 //! Nothing runs in the background: a batch now and then waits for a flush and for merges, and
 //! garbage is deleted by whichever process writes to the store, or opens it alone.
 
+mod closing;
 mod collector;
 mod home;
 mod old_digests;
@@ -191,6 +192,7 @@ async fn open(
     let (its_store, its_lock) = (store.clone(), lock.clone());
     let collector = on_disk(&folder, move |_| Ok(Collector::new(its_store, log, &its_lock, now)));
     gateway.be_hosted_by(Tidying::new(
+        folder.clone(),
         gateway.keeper().clone(),
         collector.await?,
         ledger_check.clone(),

@@ -1,6 +1,7 @@
 //! What the store does between calls, where a cluster would do it in the background.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,6 +14,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::collector::Collector;
+use crate::{closing, on_disk};
 
 /// The store sees whether a catalog needs tidying after so many entries.
 const ENTRIES_BETWEEN_TIDYINGS: u64 = 32;
@@ -24,6 +26,7 @@ const MOST_ENTRIES_BESIDE_A_TIDYING: u64 = 256;
 const MOST_BYTES_CHECKED_FOR_HEALTH: u64 = 256 << 20;
 
 pub(crate) struct Tidying {
+    folder: PathBuf,
     keeper: Arc<Keeper>,
     collector: Collector,
     ledger_check: Arc<LedgerCheck>,
@@ -35,11 +38,13 @@ pub(crate) struct Tidying {
 
 impl Tidying {
     pub(crate) fn new(
+        folder: PathBuf,
         keeper: Arc<Keeper>,
         collector: Collector,
         ledger_check: Arc<LedgerCheck>,
     ) -> Self {
         Self {
+            folder,
             keeper,
             collector,
             ledger_check,
@@ -86,6 +91,10 @@ impl Host for Tidying {
         if ingest.associate.is_some() {
             self.tidy(&companion_name(&ingest.catalog), false).await;
         }
+    }
+
+    async fn close_to_others(&self) -> Result<()> {
+        on_disk(&self.folder, closing::close_to_others).await
     }
 
     /// The gateway's look finds the files that other processes have added, so this reads those at once.

@@ -60,6 +60,26 @@ def test_a_map_that_was_drawn_in_an_outage_is_counted_once_that_is_over(console,
         eventually(lambda: "400 rows, counted" in console.text("#map-source"), 60)
 
 
+def test_a_copy_that_is_gone_from_a_node_that_answers_is_not_taken_for_sound(console, tmp_path):
+    options = "--gateways=1", "--nodes=1", "--accept-weaker-promise"
+    with Cluster(tmp_path / "cluster", *options) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", all_sky(1, 20_000))
+        [gateway] = cluster.processes(role="gateway")
+        console.open(Site(gateway["http"], cluster.token("ada"), sky))
+        eventually(
+            lambda: (
+                "no segment lacks a copy" in console.text("#status")
+                or "All can be read" in console.text("#status")
+            )
+        )
+        packs = list((tmp_path / "cluster").rglob("*.pack"))
+        assert packs
+        for pack in packs:
+            pack.unlink()
+        eventually(lambda: "cannot be reached" in console.text("#status"), 180)
+        assert console.figures("#nodes-figures")["up"] == "1 of 1"
+
+
 def assert_shows_lost(console, missing):
     square_degrees = sum(end - start for start, end in missing) / (12 * 4**29) * 129600 / np.pi
     assert f" {float(f'{square_degrees:.3g}'):,.0f} deg²" in console.text("#map-unreachable")

@@ -1,6 +1,8 @@
 //! Which store or cluster a command uses, and how long it may take.
 
 use std::env;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -50,7 +52,13 @@ impl StoreOptions {
     pub(crate) fn open_to_restore(&self, source: &str, version: Option<Version>) -> Result<Sky> {
         self.reach(|folder, call| {
             Sky::check_restore(source, version, folder, self.watch().call())?;
-            Sky::open_within(folder, TilingPolicy::default(), call)
+            let is_new = !folder.exists();
+            let sky = Sky::open_within(folder, TilingPolicy::default(), call)?;
+            // A store stays open to a group that may write to it, but the umask does not make a team.
+            if is_new {
+                let _ = fs::set_permissions(folder, Permissions::from_mode(0o700));
+            }
+            Ok(sky)
         })
     }
 

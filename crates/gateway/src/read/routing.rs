@@ -63,12 +63,15 @@ impl Reader {
         race(peers, patience, &call).await.map_err(|error| match error {
             Error::Unavailable(_) => {
                 let place = cell.centre();
+                let tried = holders.iter().take(MOST_ATTEMPTS);
+                let names = Vec::from_iter(tried.map(|(node, _)| &*job.members.get(*node).name));
                 error.within(format_args!(
-                    "the sky at keys [{}, {}), near RA {:.2} and Dec {:.2}, is unreachable",
+                    "the sky at keys [{}, {}), near RA {:.2} and Dec {:.2}, is unreachable on {}",
                     sky.start,
                     sky.end,
                     place.ra_deg(),
-                    place.dec_deg()
+                    place.dec_deg(),
+                    names.join(", ")
                 ))
             }
             other => other,

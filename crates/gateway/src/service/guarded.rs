@@ -173,14 +173,17 @@ impl Guarded {
     async fn check_is_meant(&self, change: Change, now: Moment) -> Result<()> {
         match &change {
             Change::Rename(name, new) => {
-                self.gateway.latest().await?.catalogs.check_rename_opens_nothing(name, new)
+                self.gateway.view.latest().await?.catalogs.check_rename_opens_nothing(name, new)
             }
             Change::Share { catalog, user, grant: None } => {
-                let catalogs = self.gateway.latest().await?.into_state().catalogs;
+                let catalogs = self.gateway.view.latest().await?.into_state().catalogs;
                 let verdict = catalogs.check_unshare_has_effect(catalog, user);
                 // A share that ended in doubt may be on its way. This changes nothing, but voids that.
                 if verdict.is_err() && !catalogs.is_shared_with(catalog, user) {
-                    self.gateway.make_change(change, now, None, Some(self.who.author())).await?;
+                    self.gateway
+                        .writer
+                        .make_change(change, now, None, Some(self.who.author()))
+                        .await?;
                 }
                 verdict
             }
@@ -324,6 +327,7 @@ impl Service for Guarded {
             },
         };
         let ingest = Ingest { author: Some(self.who.author()), ..ingest };
+        self.gateway.make_fit_for(&ingest.catalog).await?;
         let rows = self.within_quota(&ingest, rows);
         let matches = ingest.matches.clone();
         let sent = self.gateway.clone().ingest(ingest, rows).await;
@@ -452,6 +456,9 @@ impl Service for Guarded {
         call: Option<u64>,
     ) -> Result<Version> {
         self.check_change(&change, as_of.version).await?;
+        if let Change::Rename(_, new) = &change {
+            self.gateway.make_fit_for(new).await?;
+        }
         let changed = self.gateway.writer.make_change(change, as_of, call, Some(self.who.author()));
         changed.await.map_err(|error| self.discreet(error))
     }
@@ -509,6 +516,9 @@ impl Service for Guarded {
             }
             (_, run) => run?,
         };
+        if let Some(save) = &run.save {
+            self.gateway.make_fit_for(&save.name).await?;
+        }
         let replies = self.gateway.clone().run(run, uploads);
         replies.await.map_err(|error| self.discreet(error))
     }

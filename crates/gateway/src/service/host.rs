@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use skyweave_error::Result;
-use skyweave_ledger::EmbeddedLog;
+use skyweave_ledger::{EmbeddedLog, split_name};
 use skyweave_protocol::{Health, Ingest};
 use skyweave_store::Epoch;
 
@@ -15,6 +15,9 @@ use crate::{Gateway, Keeper, LedgerCheck, Opening};
 pub trait Host: Send + Sync {
     /// Does the upkeep that is due, for nothing runs in the background.
     async fn before_batch(&self, ingest: &Ingest);
+
+    /// Closes the store to the machine's other users.
+    async fn close_to_others(&self) -> Result<()>;
 
     /// How the store is. The `gateway` can [say](Gateway::assess) only what its node has checked.
     async fn health(&self, gateway: &Gateway) -> Result<Health>;
@@ -39,6 +42,26 @@ impl Gateway {
     /// Gives the gateway its `host`, once the store is ready for calls.
     pub fn be_hosted_by(&self, host: impl Host + 'static) {
         self.host.get_or_init(|| Box::new(host));
+    }
+
+    /// Closes an embedded store before it gets its first private table. Its owner may open it again.
+    pub(super) async fn make_fit_for(&self, name: &str) -> Result<()> {
+        let is_private = |name: &str| split_name(name).0.is_some();
+        match self.host.get().filter(|_| is_private(name)) {
+            Some(host)
+                if !self
+                    .view
+                    .roster
+                    .ledger
+                    .known()
+                    .catalogs
+                    .kept()
+                    .any(|of| is_private(&of.name)) =>
+            {
+                host.close_to_others().await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The part that flushes and merges.

@@ -234,6 +234,12 @@ impl Service for Gateway {
     }
 
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
+        // A back-up is closed to other users, and so is what is made from it.
+        if let Some(host) = self.host.get()
+            && self.view.latest().await?.version() == Version(0)
+        {
+            host.close_to_others().await?;
+        }
         let _admitted = self.writer.take_place().await?;
         self.writer.take_shipment(shipment).await
     }

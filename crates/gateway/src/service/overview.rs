@@ -1,4 +1,4 @@
-//! What a gateway can tell of its cluster without asking a node anything.
+//! What a gateway can tell of its cluster without waiting for a node.
 
 use std::ops::Range;
 
@@ -7,9 +7,7 @@ use skyweave_ledger::{Status, Tonight, Version};
 use skyweave_sky::Key;
 use skyweave_store::{Epoch, Usage};
 
-/// A cluster, by the ledger and by the greetings that a gateway makes anyway.
-///
-/// Unlike its [`Health`](skyweave_protocol::Health), this takes every copy on a node that answers to be sound.
+/// A cluster, by the ledger, by the greetings that a gateway makes anyway, and by a recent census.
 #[derive(Clone, Debug)]
 pub struct Overview {
     /// The latest version that the gateway has read.
@@ -30,7 +28,7 @@ pub struct Overview {
     pub cells: u64,
     /// How many segments there are.
     pub segments: u64,
-    /// How many have too few copies on nodes that answer to survive a rack and a node.
+    /// How many have too few sound copies on nodes that answer to survive a rack and a node.
     pub endangered_segments: u64,
     /// How many have none.
     pub unreachable_segments: u64,
@@ -66,7 +64,7 @@ pub struct CatalogOverview {
     pub version: Version,
     /// How many rows it has.
     pub rows: u64,
-    /// The cells that have rows on no node that answers, in order.
+    /// The cells that have rows of which no sound copy can be reached, in order.
     pub unreachable: Vec<Range<Key>>,
 }
 

@@ -146,6 +146,11 @@ impl Census {
         }
     }
 
+    /// Whether `node` was found to have lost or damaged its copy of `segment`.
+    pub(crate) fn lacks(&self, node: NodeId, segment: SegmentId) -> bool {
+        self.0.get(node.0 as usize).is_some_and(|finding| finding.lacking.contains(&segment))
+    }
+
     pub(crate) fn of(&self, node: NodeId) -> &Finding {
         &self.0[node.0 as usize]
     }

@@ -1,4 +1,4 @@
-//! What an open console keeps asking for. The gateway knows all of it without asking a node.
+//! What an open console keeps asking for. The gateway answers without waiting for a node.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 

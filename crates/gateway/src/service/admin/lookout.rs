@@ -1,4 +1,4 @@
-//! Summing up the cluster from what this gateway knows already, so that watching it is no load.
+//! Summing up the cluster from what this gateway knows, and a census now and then, so that watching is little load.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
@@ -12,8 +12,10 @@ use skyweave_store::{SegmentId, Usage};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::inspection::Inspection;
 use super::summary::shown_rows;
 use crate::Gateway;
+use crate::view::census::Census;
 use crate::view::roster::Sightings;
 use crate::{CatalogOverview, Density, NodeOverview, Overview};
 
@@ -33,10 +35,11 @@ type Shared = (Arc<Overview>, Instant);
 pub(crate) struct Lookout {
     last: Arc<Mutex<Option<Shared>>>,
     mapping: Arc<Mutex<()>>,
+    inspection: Arc<Inspection>,
 }
 
 impl Gateway {
-    /// How the cluster is, as far as this knows without asking. It may be a few seconds old.
+    /// How the cluster is. It may be a few seconds old.
     pub async fn overview(&self) -> Result<Arc<Overview>> {
         let mut last = self.lookout.last.clone().lock_owned().await;
         if let Some((overview, _)) = last.as_ref().filter(|(_, until)| Instant::now() < *until) {
@@ -44,9 +47,11 @@ impl Gateway {
         }
         let ((state, is_following), absent) =
             tokio::join!(self.best_state(), self.view.roster.ledger.absent_members());
+        let census = self.lookout.inspection.census(&self.view, &state).await;
         let (sightings, began) = (self.view.roster.sightings(), Instant::now());
         let sum = move || {
-            let overview = Arc::new(overview(&state, &sightings, is_following, absent.len()));
+            let overview =
+                Arc::new(overview(&state, (&sightings, &census), is_following, absent.len()));
             let rest = (RESTS_PER_SUM * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST);
             *last = Some((overview.clone(), Instant::now() + rest));
             Ok(overview)
@@ -76,7 +81,7 @@ impl Gateway {
 
 fn overview(
     state: &State,
-    sightings: &Sightings,
+    (sightings, census): (&Sightings, &Census),
     is_following: bool,
     absent_ledger_members: usize,
 ) -> Overview {
@@ -93,7 +98,9 @@ fn overview(
     for (_, segment) in state.catalogs.segments() {
         let mut having = members.having(&segment.holders);
         having.iter().for_each(|node| nodes[node.0 as usize].rows += u64::from(segment.rows()));
-        having.retain(|node| nodes[node.0 as usize].usage.is_some());
+        having.retain(|node| {
+            nodes[node.0 as usize].usage.is_some() && !census.lacks(*node, segment.id)
+        });
         segments += 1;
         endangered_segments += u64::from(!members.is_safe(&having));
         lost.extend(having.is_empty().then_some(segment.id));

@@ -1,6 +1,7 @@
 //! Administration: which nodes belong to the cluster, how it is doing, and its back-ups.
 
 pub(super) mod backup;
+mod inspection;
 pub(super) mod lookout;
 pub(crate) mod membership;
 pub(super) mod summary;
