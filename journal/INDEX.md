@@ -255,6 +255,10 @@
 - 0688 [A fourth search, and trying its fixes](0688-a-fourth-search-and-its-fixes.md)
 - 0690 [A look for a file's rows holds until its commit](0690-a-look-holds-until-the-commit.md)
 - 0691 [A result that has been saved is read from its table](0691-a-saved-result-is-read-from-its-table.md)
+- 0730 [What is made from something private is private](0730-made-from-private-is-private.md)
+- 0731 [No sign-in comes out of the browser's history](0731-no-sign-in-comes-out-of-the-history.md)
+- 0732 [Whatever is read for a receipt is read in one place](0732-reading-for-a-receipt.md)
+- 0733 [Parquet files tell pandas which integers have nulls](0733-long-ids-in-pandas.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

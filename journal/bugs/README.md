@@ -17,7 +17,6 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
-- [A receipt says nothing of a table that was unshared as its batch was stored](receipt_is_silent_on_an_unshared_table.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
 - [A retry over a used DuckDB stream can lose rows](retry_over_a_used_duckdb_stream_loses_rows.md)
@@ -710,6 +709,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](prior_misjudges_clusters_and_tiny_fields.md)
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](prior_misses_far_hats_partitions.md)
 - [A store spoiled its newest snapshot while an older one was open](reading_one_snapshot_ruins_the_next.md)
+- [A receipt says nothing of a table that was unshared as its batch was stored](receipt_is_silent_on_an_unshared_table.md)
 - [A receipt that read its pairs later could give those of a restored store](receipt_outlives_a_restore.md)
 - [A large receipt never crossed a slow line](receipt_over_a_slow_line_is_cut_off.md)
 - [A rename that raised `Conflict` took effect later](refused_rename_lands_later.md)
