@@ -4,7 +4,8 @@
 //! records of all the senders are given to [`check`], on any machine, and make one [`Report`].
 //! A [`Trial`] is the record of something that was timed alone, and is checked with them.
 //!
-//! A [`Pipeline`] is the load of a real camera, a broker or a deep field, on fields of its own.
+//! A [`Pipeline`] is the load of real cameras, a broker or a deep field, on fields of their own.
+//! A [`Trouble`] may strike in the midst of it.
 
 mod age;
 mod astronomers;
@@ -33,7 +34,9 @@ pub use costs::{Costs, Memory};
 pub use crowd::Haul;
 pub use digest::{Claim, Digest};
 pub use load::Loaded;
-pub use pipeline::{Connections, Outcome, Pipeline, Plan, Played, Sender, Share};
+pub use pipeline::{
+    Connections, Outcome, Pipeline, Plan, Played, Sender, Share, Spent, Trouble, TroubleKind,
+};
 pub use play::unix_time;
 pub use record::{Checked, QueryRecord, Reading, Record, VisitRecord};
 pub use report::Report;

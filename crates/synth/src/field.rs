@@ -54,18 +54,27 @@ pub struct Field {
 impl Field {
     /// Places one field for each item of `in_plane`, so that no two share any of their surroundings.
     pub fn scatter(sky: Sky, in_plane: impl Iterator<Item = bool>) -> Result<Vec<Self>> {
+        Self::scatter_with_radius(sky, FIELD_RADIUS_DEG, in_plane)
+    }
+
+    /// The same for cameras that see more or less than ten square degrees.
+    pub fn scatter_with_radius(
+        sky: Sky,
+        radius_deg: f64,
+        in_plane: impl Iterator<Item = bool>,
+    ) -> Result<Vec<Self>> {
         let mut fields: Vec<Self> = Vec::new();
         for (number, is_in_plane) in (0..).zip(in_plane) {
             let draws = &mut Draws::at(sky.seed, Purpose::Fields, [number, 0]);
             let is_free = |centre: &Position| {
-                let reach_deg = FIELD_RADIUS_DEG + SURROUND_DEG;
+                let reach_deg = radius_deg + SURROUND_DEG;
                 !fields.iter().any(|other| other.surroundings().touches(*centre, reach_deg))
             };
             let centre = (0..MOST_TRIES).map(|_| draw_centre(is_in_plane, draws)).find(is_free);
             let centre = centre.ok_or_else(|| {
                 invalid!("the sky has no room for more than {number} fields; play a shorter night")
             })?;
-            let cone = Cone::around(centre, FIELD_RADIUS_DEG);
+            let cone = Cone::around(centre, radius_deg);
             fields.push(Self { seed: sky.seed, cone, variables: Vec::new() });
         }
         Ok(fields)

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
-use serde::{Deserialize, Serialize};
+use parking_lot::Mutex;
 use skyweave_client::{Batch, Call, Condition, Find, Match, Radius, Receipt, Side, Sky};
 use skyweave_error::{Error, Result};
 use skyweave_synth::Measurement;
@@ -11,6 +11,7 @@ use skyweave_synth::Measurement;
 use super::objects::{objects_in, objects_of};
 use super::plan::{Part, Plan};
 use super::questions::{OPTICAL, Question, Subject};
+use super::record::Answered;
 use super::shape::{DETECTIONS, Wanted};
 use super::tables::{measurements, wrong_column};
 use crate::astronomers::Kind;
@@ -18,41 +19,25 @@ use crate::digest::{Claim, Digest};
 use crate::sender::{MOST_ROWS_DOWNLOADED, since_ms};
 use crate::threads::sleep_until;
 
-/// What became of a batch or a question.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Answered {
-    /// How long after it was due it was handed to the client. This is part of its wait.
-    pub(super) late_ms: f64,
-    /// From when it was due until its last column was held; none if it failed.
-    pub(super) wait_ms: Option<f64>,
-    /// The version of a batch that was stored, or of a question's answer.
-    pub(super) version: Option<u64>,
-    /// For a batch, one for each table that was wanted. For a question, its count or rows or both.
-    pub(super) claims: Vec<Claim>,
-    /// For a batch, the object of each row, if those were wanted and came.
-    pub(super) objects: Vec<i64>,
-    /// What was seen to be wrong without the reference.
-    pub(super) mistake: Option<String>,
-    pub(super) error: Option<Error>,
-}
-
 pub(super) struct Caller<'a> {
-    plan: &'a Plan,
+    pub(super) plan: &'a Plan,
     /// The newest version that a receipt has had.
     newest: AtomicU64,
+    /// The names of the phases that receipts have had.
+    pub(super) phases: Mutex<Vec<String>>,
 }
 
 impl Wanted {
     /// The earliest time of a right row that counts for `part`.
     pub(super) fn first_mjd(&self, part: &Part) -> Option<f64> {
         // Half a minute keeps this clear of every exposure, however its digits are rounded.
-        Some(Measurement::mjd_of_exposure(part.exposure()) - self.last_days? - 0.0003)
+        Some(Measurement::mjd_of_exposure(part.exposure) - self.last_days? - 0.0003)
     }
 }
 
 impl<'a> Caller<'a> {
     pub(super) fn new(plan: &'a Plan) -> Self {
-        Self { plan, newest: 0.into() }
+        Self { plan, newest: 0.into(), phases: Mutex::default() }
     }
 
     /// A part with all its columns, which asks for every table that is wanted.
@@ -70,14 +55,21 @@ impl<'a> Caller<'a> {
         late_ms: f64,
         mut wait_ms: f64,
     ) -> Answered {
-        let mut answered = Answered { late_ms, ..Answered::default() };
+        let mut answered = Answered { late_ms, ..Answered::due_at(part.due) };
         let read = |receipt: Receipt| {
             self.read(&receipt, &mut answered)?;
             wait_ms += self.read_objects((sky, part), &receipt, &mut answered)?;
             Ok(())
         };
         let error = outcome.and_then(read).err();
-        Answered { wait_ms: error.is_none().then_some(wait_ms), error, ..answered }
+        let is_unknown = matches!(error, Some(Error::OutcomeUnknown(_)));
+        Answered {
+            wait_ms: error.is_none().then_some(wait_ms),
+            ended_ms: wait_ms,
+            is_in_doubt: is_unknown && answered.version.is_none(),
+            error,
+            ..answered
+        }
     }
 
     /// A batch that was sent twice may have to ask for its objects. Says how long that took.
@@ -91,20 +83,24 @@ impl<'a> Caller<'a> {
         if !pipeline.has_objects {
             return Ok(0.0);
         }
-        if let Some(objects) = objects_in(receipt, &part.spots)? {
+        let spots = self.plan.spots(part);
+        if let Some(objects) = objects_in(receipt, &spots)? {
             answered.objects = objects;
             return Ok(0.0);
         }
-        let began = Instant::now();
-        let objects = sky.objects_of(&pipeline.catalog(DETECTIONS), receipt, self.call(began)?)?;
+        let (began, catalog) = (Instant::now(), self.plan.catalog(DETECTIONS, part.field));
+        let objects = sky.objects_of(&catalog, receipt, self.call(began)?)?;
         let tables = objects.collect(self.call(began)?)?;
-        answered.objects = objects_of(&tables, &part.spots)?;
+        answered.objects = objects_of(&tables, &spots)?;
         Ok(since_ms(began))
     }
 
     fn read(&self, receipt: &Receipt, answered: &mut Answered) -> Result<()> {
         answered.version = Some(receipt.version.0);
         self.newest.fetch_max(receipt.version.0, SeqCst);
+        let phases = receipt.timings.0.iter();
+        let phases = phases.map(|(name, took)| (self.number_of(name), took.as_secs_f32() * 1e3));
+        answered.phases_ms = phases.collect();
         for (number, wanted) in self.plan.wanted.iter().enumerate() {
             let table = receipt.matches.get(number).and_then(|matches| matches.batches.as_ref());
             let table = table
@@ -113,6 +109,15 @@ impl<'a> Caller<'a> {
             answered.note(wrong_column(table, "right_", wanted.table, wanted.measurements)?);
         }
         Ok(())
+    }
+
+    fn number_of(&self, phase: &str) -> u8 {
+        let mut phases = self.phases.lock();
+        let number = phases.iter().position(|known| known == phase).unwrap_or(phases.len());
+        if number == phases.len() {
+            phases.push(phase.to_owned());
+        }
+        number as u8
     }
 
     fn match_of(&self, part: &Part, (number, wanted): (usize, &Wanted)) -> Result<Match> {
@@ -124,7 +129,7 @@ impl<'a> Caller<'a> {
             columns: columns.map(|column| format!("right_{}", column.name())).collect(),
             conditions: wanted.first_mjd(part).map(recent).into_iter().collect(),
             ..Match::all_pairs(
-                self.plan.pipeline.catalog(wanted.table),
+                self.plan.catalog(wanted.table, part.field),
                 Radius::from_arcsec(wanted.radius_arcsec)?,
             )
         })
@@ -132,9 +137,10 @@ impl<'a> Caller<'a> {
 
     /// Makes the question, waits until it is due, and asks it.
     pub(super) fn ask(&self, sky: &Sky, due: Instant, question: &Question) -> Answered {
-        let mut answered = Answered::default();
+        let mut answered = Answered::due_at(question.due);
         let asked = self.answer(sky, due, question, &mut answered);
-        Answered { error: asked.err(), ..answered }
+        let ended_ms = answered.wait_ms.unwrap_or_else(|| since_ms(due));
+        Answered { error: asked.err(), ended_ms, ..answered }
     }
 
     fn answer(
@@ -149,8 +155,7 @@ impl<'a> Caller<'a> {
         answered.late_ms = since_ms(due);
         let acknowledged = self.newest.load(SeqCst);
         let answer = sky.query(query, uploads, self.call(due)?)?;
-        let may_be_large =
-            matches!(question.subject, Subject::Astronomer(Kind::Field | Kind::Tonight));
+        let may_be_large = !question.subject.is_small();
         let count = may_be_large.then(|| answer.count(self.call(due)?)).transpose()?;
         let is_wanted = count.is_none_or(|rows| rows <= MOST_ROWS_DOWNLOADED);
         let rows = is_wanted.then(|| answer.collect(self.call(due)?)).transpose()?;

@@ -1,15 +1,17 @@
 //! Checking every claim against the reference. Fields share no sky, so each is checked alone.
 
+use std::collections::HashMap;
+
 use rayon::prelude::*;
 use skyweave_error::Result;
 use skyweave_reference::{self as reference, Find, Source, TOLERANCE_ARCSEC, separation_arcsec};
 use skyweave_synth::{Measurement, Spot};
 
-use super::calls::Answered;
+use super::feeds::Stream;
 use super::objects::Replay;
 use super::plan::{Part, Plan};
-use super::playing::Played;
 use super::questions::{INFRARED, OPTICAL, Question, Subject};
+use super::record::{Answered, Played, ReadBack};
 use super::shape::{DETECTIONS, Wanted};
 use super::tables::spots_of;
 use crate::astronomers::{CONE_DEG, FIELD_RADIUS_ARCSEC, Kind};
@@ -22,7 +24,14 @@ use crate::digest::{Claim, Digest};
 struct Stored<'a> {
     part: &'a Part,
     version: u64,
-    answered: Option<&'a Answered>,
+    /// What became of it, and of its second sending if it had one.
+    answers: [Option<&'a Answered>; 2],
+}
+
+impl<'a> Stored<'a> {
+    fn answers(&self) -> impl Iterator<Item = &'a Answered> + use<'a> {
+        self.answers.into_iter().flatten()
+    }
 }
 
 /// One field, and what was stored in it.
@@ -38,48 +47,99 @@ struct FieldCheck<'a> {
     references: Vec<Vec<Spot>>,
 }
 
-impl Plan {
+/// What the check found.
+pub(super) struct Verdict {
     /// Everything that was wrong.
-    pub(super) fn check(&self, played: &Played) -> Result<Vec<String>> {
-        let earlier = self.earlier.iter().map(|part| Stored { part, version: 0, answered: None });
-        let sent = self.parts.iter().zip(&played.parts).filter_map(|(part, answered)| {
-            Some(Stored { part, version: answered.version?, answered: Some(answered) })
-        });
-        let stored: Vec<_> = earlier.chain(sent).collect();
+    pub(super) mistakes: Vec<String>,
+    /// What could not be checked, and why.
+    pub(super) gaps: Vec<String>,
+}
 
-        let mut all_rows = Truth::default();
-        for spot in stored.iter().flat_map(|batch| &batch.part.spots) {
-            all_rows.certain += digest_of(spot);
-        }
-        let fault = played.stored.clone().map_or_else(Some, |it| all_rows.fault(&Claim::Rows(it)));
-        let mut mistakes = Vec::from_iter(fault.map(|fault| format!("what is stored: {fault}")));
+/// The batches and questions of one field, with what became of each.
+#[derive(Default)]
+struct Calls<'a> {
+    /// The earlier batches come first.
+    stored: Vec<Stored<'a>>,
+    asked: Vec<(&'a Question, &'a Answered)>,
+    is_in_doubt: bool,
+}
 
-        let mut founded = Vec::new();
-        for field in 0..self.fields.len() {
-            let batches =
-                stored.iter().filter(|batch| batch.part.field == field).copied().collect();
-            let check = FieldCheck::new(self, field, batches)?;
+impl Plan {
+    pub(super) fn check(&self, played: &Played) -> Result<Verdict> {
+        let (mut mistakes, mut fields_in_doubt) = (Vec::new(), 0);
+        let mut all_rows = vec![Truth::default(); self.pipeline.users()];
+        let mut founded = vec![Vec::new(); self.pipeline.users()];
+        for (field, calls) in self.calls_by_field(played).into_iter().enumerate() {
+            // Any answer there may rightly hold a batch that is in doubt, or rightly lack it.
+            if calls.is_in_doubt {
+                fields_in_doubt += 1;
+                continue;
+            }
+            let (check, user) = (FieldCheck::new(self, field, calls.stored)?, self.user_of(field));
+            check.detections.iter().for_each(|spot| all_rows[user].certain += digest_of(spot));
             check.receipts(&mut mistakes);
             if self.pipeline.has_objects {
-                founded.extend(check.objects(&mut mistakes));
+                founded[user].extend(check.objects(&mut mistakes));
             }
-            let asked = self.questions.iter().zip(&played.questions);
-            let asked: Vec<_> = asked.filter(|(question, _)| question.field == field).collect();
-            check.answers(&asked, &mut mistakes)?;
+            check.answers(&calls.asked, &mut mistakes)?;
         }
-        founded.sort_unstable();
-        if !founded.iter().flat_map(|(_, ids)| ids).is_sorted_by(|older, newer| older < newer) {
-            mistakes.push("the ids of new objects do not rise with their versions".into());
+        for founded in &mut founded {
+            founded.sort_unstable();
+            let ids = founded.iter().flat_map(|(_, ids)| ids);
+            if !ids.is_sorted_by(|older, newer| older < newer) {
+                mistakes.push("the ids of new objects do not rise with their versions".into());
+            }
         }
-        Ok(mistakes)
+
+        let mut gaps = Vec::from_iter((fields_in_doubt > 0).then(|| {
+            format!("the answers on {fields_in_doubt} fields, which have batches in doubt")
+        }));
+        let faults: Vec<_> = match &played.stored {
+            ReadBack::Failed(cause) => {
+                gaps.push(format!("what is stored, for {cause}"));
+                Vec::new()
+            }
+            ReadBack::Wrong(fault) => vec![fault.clone()],
+            ReadBack::Read { by_user, counted } => {
+                let mut whole = Truth::default();
+                all_rows.iter().for_each(|truth| whole.merge(truth));
+                let each = all_rows.iter().zip(by_user.iter().map(|read| Claim::Rows(*read)));
+                let all = each.chain([(&whole, Claim::Count(*counted))]);
+                all.filter_map(|(truth, claim)| truth.fault(&claim)).collect()
+            }
+        };
+        mistakes.splice(..0, faults.iter().map(|fault| format!("what is stored: {fault}")));
+        Ok(Verdict { mistakes, gaps })
+    }
+
+    fn calls_by_field<'a>(&'a self, played: &'a Played) -> Vec<Calls<'a>> {
+        let mut fields = Vec::from_iter(self.fields.iter().map(|_| Calls::default()));
+        for part in &self.earlier {
+            fields[part.field].stored.push(Stored { part, version: 0, answers: [None; 2] });
+        }
+        let sent = || self.parts.iter().zip(&played.parts);
+        let again = sent().filter(|(part, _)| part.stream == Stream::Again);
+        let again = HashMap::<_, _>::from_iter(again.map(|(part, again)| (&part.key, again)));
+        for (part, first) in sent() {
+            let calls = &mut fields[part.field];
+            calls.is_in_doubt |= first.is_in_doubt;
+            let answers = [Some(first), again.get(&part.key).copied()];
+            let version = answers.iter().flatten().find_map(|answered| answered.version);
+            let version = version.filter(|_| part.stream != Stream::Again);
+            calls.stored.extend(version.map(|version| Stored { part, version, answers }));
+        }
+        for asked in self.questions.iter().zip(&played.questions) {
+            fields[asked.0.field].asked.push(asked);
+        }
+        fields
     }
 }
 
 impl<'a> FieldCheck<'a> {
     fn new(plan: &'a Plan, field: usize, batches: Vec<Stored<'a>>) -> Result<Self> {
-        let rows = batches.iter().enumerate();
-        let rows =
-            rows.flat_map(|(at, batch)| batch.part.spots.iter().map(move |spot| (*spot, at)));
+        let spots: Vec<_> = batches.par_iter().map(|batch| plan.spots(batch.part)).collect();
+        let rows = spots.iter().enumerate();
+        let rows = rows.flat_map(|(at, spots)| spots.iter().map(move |spot| (*spot, at)));
         let (detections, owners) = rows.unzip();
         let mut references = Vec::new();
         for reference in &plan.references {
@@ -98,15 +158,19 @@ impl<'a> FieldCheck<'a> {
     }
 
     fn receipts(&self, mistakes: &mut Vec<String>) {
-        let first_row = self.owners.partition_point(|&at| self.batches[at].answered.is_none());
+        let first_row = self.owners.partition_point(|&at| self.batches[at].answers[0].is_none());
         let truths = self.plan.wanted.iter().map(|wanted| self.pairs_by_batch(first_row, wanted));
         let truths: Vec<_> = truths.collect();
-        for (at, batch) in self.batches.iter().enumerate() {
-            let Some(answered) = batch.answered else { continue };
+        let batches = self.batches.iter().enumerate();
+        let answers =
+            batches.flat_map(|(at, batch)| batch.answers().map(move |it| (at, batch, it)));
+        for (at, batch, answered) in answers {
             let faults = answered.claims.iter().zip(&truths).map(|(claim, of)| of[at].fault(claim));
             let faults =
                 faults.zip(1..).filter_map(|(fault, n)| Some(format!("table {n}, {}", fault?)));
-            let faults = faults.chain(answered.mistake.clone());
+            let other = answered.version.filter(|version| *version != batch.version);
+            let other = other.map(|version| format!("versions {} and {version}", batch.version));
+            let faults = faults.chain(answered.mistake.clone()).chain(other);
             mistakes.extend(faults.map(|fault| format!("{}: {fault}", batch.part.key)));
         }
     }
@@ -119,10 +183,12 @@ impl<'a> FieldCheck<'a> {
         let (mut by_version, mut founded) = (Vec::from_iter(0..self.batches.len()), Vec::new());
         by_version.sort_by_key(|&at| self.batches[at].version);
         for at in by_version {
-            let Stored { part, version, answered } = self.batches[at];
+            let batch @ Stored { part, version, .. } = self.batches[at];
             let first = self.owners.partition_point(|&owner| owner < at);
-            let given = answered.map_or(&[][..], |answered| &answered.objects);
-            match replay.take(first..first + part.spots.len(), given) {
+            let mut lists = batch.answers().map(|it| &it.objects[..]).filter(|it| !it.is_empty());
+            let given = lists.next().unwrap_or_default();
+            let taken = replay.take(first..first + part.rows, given);
+            match taken.filter(|_| lists.all(|again| again == given)) {
                 Some(ids) => founded.push((version, ids)),
                 None => mistakes.push(format!("{}: a row has the wrong object", part.key)),
             }

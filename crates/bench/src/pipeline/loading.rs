@@ -7,7 +7,7 @@ use std::time::Instant;
 use skyweave_client::{Batch, Call, Radius, Sky, Table};
 use skyweave_error::{Error, Result, invalid};
 
-use super::plan::{Part, Plan};
+use super::plan::{Part, Plan, rows_of};
 use super::shape::{DETECTIONS, Reference};
 use super::shares::Share;
 use super::tables::{input_of, spots_of, table_of};
@@ -27,11 +27,11 @@ impl Plan {
         Share { sender, .. }: Share,
         tell: impl Fn(Loaded),
     ) -> Result<()> {
-        if self.detections_in(sky)? > Some(self.earlier_rows()) {
+        if self.detections_in(sky)? > rows_of(&self.earlier) {
             return self.check_is_unplayed(sky);
         }
         let timed = |table, load: &dyn Fn() -> Result<Vec<u64>>| {
-            let (catalog, began) = (self.pipeline.catalog(table), Instant::now());
+            let (catalog, began) = (self.pipeline.catalog(table, 0), Instant::now());
             let rows = load()?.iter().sum();
             tell(Loaded { catalog, rows, took: began.elapsed(), parts_awaited: 0 });
             Ok(())
@@ -45,8 +45,8 @@ impl Plan {
 
     /// A key that is sent again stores nothing, and so would be timed as a very quick batch.
     pub(super) fn check_is_unplayed(&self, sky: &Sky) -> Result<()> {
-        let detections = self.pipeline.catalog(DETECTIONS);
-        match self.detections_in(sky)?.cmp(&Some(self.earlier_rows())) {
+        let detections = self.pipeline.catalog(DETECTIONS, 0);
+        match self.detections_in(sky)?.cmp(&rows_of(&self.earlier)) {
             Ordering::Equal => Ok(()),
             Ordering::Less => Err(invalid!("'{detections}' has not been loaded; use --load first")),
             Ordering::Greater => Err(Error::Conflict(format!(
@@ -55,14 +55,12 @@ impl Plan {
         }
     }
 
-    /// How many detections are stored, if their catalog exists.
-    pub(super) fn detections_in(&self, sky: &Sky) -> Result<Option<u64>> {
-        let (name, all) = (self.pipeline.catalog(DETECTIONS), sky.catalogs(Call::default())?);
-        Ok(all.iter().find(|catalog| catalog.name == name).map(|catalog| catalog.rows))
-    }
-
-    fn earlier_rows(&self) -> u64 {
-        self.earlier.iter().map(|part| part.spots.len() as u64).sum()
+    /// How many detections are stored, in all the users' catalogs.
+    pub(super) fn detections_in(&self, sky: &Sky) -> Result<u64> {
+        let names = (0..self.pipeline.users()).map(|user| self.pipeline.catalog(DETECTIONS, user));
+        let (names, all) = (Vec::from_iter(names), sky.catalogs(self.call())?);
+        let own = all.iter().filter(|catalog| names.contains(&catalog.name));
+        Ok(own.map(|catalog| catalog.rows).sum())
     }
 
     fn load_reference(
@@ -83,15 +81,16 @@ impl Plan {
             let widen = |narrow| table_of(&spots_of(&narrow)?, table, measurements);
             let batches = rows.part(index, count)?.map(widen).collect::<Result<_>>()?;
             let rows = Table::from_batches(table_of(&[], table, measurements)?.schema(), batches);
-            let batch = Batch { key: Some(key), ..Batch::new(&self.pipeline.catalog(table), rows) };
+            let catalog = self.pipeline.catalog(table, 0);
+            let batch = Batch { key: Some(key), ..Batch::new(&catalog, rows) };
             Ok(sky.ingest(batch, Call::default())?.rows)
         })
     }
 
     /// A part with all its columns, which asks for no matches.
     pub(super) fn batch_of(&self, part: &Part) -> Result<Batch> {
-        let rows = input_of(table_of(&part.spots, DETECTIONS, self.pipeline.measurements())?);
-        let catalog = self.pipeline.catalog(DETECTIONS);
+        let rows = input_of(table_of(&self.spots(part), DETECTIONS, self.pipeline.measurements())?);
+        let catalog = self.catalog(DETECTIONS, part.field);
         let associate =
             self.pipeline.has_objects.then_some(Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?);
         Ok(Batch { key: Some(part.key.clone()), associate, ..Batch::new(&catalog, rows) })

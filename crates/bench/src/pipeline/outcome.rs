@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::calls::Answered;
-use super::plan::Plan;
-use super::playing::Played;
+use super::checking::Verdict;
+use super::feeds::Stream;
+use super::periods::{Visit, by_period, slowest_of_each_visit};
+use super::plan::{Plan, rows_of};
 use super::questions::Subject;
+use super::record::Played;
+use super::recovery::Recovery;
 use super::shape::Sender;
-use crate::waits::{Waits, or_forever};
-
-/// The night is cut into so many equal periods, to show whether waits or memory grow.
-pub(super) const PERIODS: u32 = 4;
+use crate::waits::Waits;
 
 const MOST_EXAMPLES: usize = 5;
 
@@ -22,57 +22,45 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    pub(super) fn new(plan: &Plan, played: &Played, mistakes: Vec<String>) -> Self {
-        let pipeline = &plan.pipeline;
-        let rows: usize = plan.parts.iter().map(|part| part.spots.len()).sum();
-        let mut lines = vec![format!(
-            "{} batches of {:.0} rows and {} columns on {} fields in {:.1} s, each answered by {} tables{}{}",
-            plan.parts.len(),
-            rows as f64 / plan.parts.len() as f64,
-            pipeline.columns,
-            plan.fields.len(),
-            pipeline.duration.as_secs_f64(),
-            plan.wanted.len(),
-            if pipeline.is_ids_only { " of ids alone" } else { "" },
-            if pipeline.has_objects { " and object ids" } else { "" },
-        )];
-
-        let visits = slowest_of_each_instant(plan, played);
-        let in_period = |period: Option<u32>| {
-            Waits::new(visits.iter().filter(|of| period.is_none_or(|it| it == of.0)).map(|of| of.1))
-        };
-        let waits = in_period(None);
-        if pipeline.sender == Sender::Camera {
+    pub(super) fn new(plan: &Plan, played: &Played, Verdict { mistakes, gaps }: Verdict) -> Self {
+        let (mut lines, visits) = (vec![heading(plan)], slowest_of_each_visit(plan, played));
+        let live = Vec::from_iter(visits.iter().filter(|visit| visit.stream.is_live()).copied());
+        let waits = Waits::new(live.iter().map(|visit| visit.wait_ms));
+        if plan.pipeline.sender == Sender::Camera {
             lines.push(format!("visits, to their slowest detector: {waits}"));
         }
         lines.push(format!("batches: {}", Waits::new(played.parts.iter().map(|it| it.wait_ms))));
-        for (period, memory) in (0..).zip(&played.memory) {
-            let [node, gateway] = memory.anonymous_bytes.map(|bytes| bytes as u64 >> 20);
-            let waits = in_period(Some(period));
-            lines.push(format!(
-                "  quarter {}: {waits}; then a node had {node} MiB, a gateway {gateway}",
-                period + 1
-            ));
+        lines.extend(by_period(&plan.pipeline, &live, &played.memory));
+        for user in (0..plan.pipeline.users()).filter(|_| plan.pipeline.users() > 1) {
+            let own = live.iter().filter(|visit| visit.user == user).map(|visit| visit.wait_ms);
+            lines.push(format!("  camera {}: {}", user + 1, Waits::new(own)));
         }
         let lateness = Waits::new(played.parts.iter().map(|it| Some(it.late_ms)));
         lines.push(format!("late in leaving: {lateness}"));
         lines.extend(questions(plan, played));
         lines.extend(costs(plan, played));
-        lines.extend(errors(played));
+        lines.extend(played.failures());
+        let recovery = plan.pipeline.trouble.map(|it| Recovery::new(it, plan, played, &visits));
+        lines.extend(recovery.iter().flat_map(Recovery::lines));
 
         let answers = played.parts.iter().chain(&played.questions).flat_map(|it| &it.claims);
         let rows_checked: u64 = answers.map(|claim| claim.rows_read()).sum();
+        lines.extend(gaps.iter().map(|gap| format!("NOT CHECKED: {gap}")));
         lines.push(match mistakes.len() {
+            0 if !gaps.is_empty() => "nothing was wrong in what could be checked".into(),
             0 => format!("correct: {rows_checked} rows of answers, and every stored column"),
             count => format!("WRONG: {count} mistakes, such as:"),
         });
         lines.extend(mistakes.iter().take(MOST_EXAMPLES).map(|mistake| format!("  {mistake}")));
+        lines.extend(recovery.iter().map(Recovery::figures));
         lines.push(format!("p99_ms={:.1}", waits.percentile(99)));
-        let is_success = mistakes.is_empty() && played.parts.iter().all(|it| it.wait_ms.is_some());
+        let is_served = |visit: &Visit| visit.wait_ms.is_some() || visit.stream == Stream::Excess;
+        let is_success = mistakes.is_empty() && gaps.is_empty() && visits.iter().all(is_served);
         Self { lines, is_success }
     }
 
-    /// Whether every batch was answered, and nothing was wrong.
+    /// Whether everything was checked and found right, and every batch was answered. Those of a
+    /// surge or a flood are meant to be too many, and need not have been.
     pub fn is_success(&self) -> bool {
         self.is_success
     }
@@ -84,16 +72,18 @@ impl fmt::Display for Outcome {
     }
 }
 
-/// For each set of batches that were due together, its period and its longest wait.
-fn slowest_of_each_instant(plan: &Plan, played: &Played) -> Vec<(u32, Option<f64>)> {
-    let both: Vec<_> = plan.parts.iter().zip(&played.parts).collect();
-    let slowest = |together: &[(&super::plan::Part, &Answered)]| {
-        let period =
-            together[0].0.due.div_duration_f64(plan.pipeline.duration) * f64::from(PERIODS);
-        let wait_ms = together.iter().map(|(_, of)| or_forever(of.wait_ms)).fold(0.0, f64::max);
-        (period as u32, wait_ms.is_finite().then_some(wait_ms))
-    };
-    both.chunk_by(|a, b| a.0.due == b.0.due).map(slowest).collect()
+fn heading(Plan { pipeline, parts, fields, wanted, .. }: &Plan) -> String {
+    format!(
+        "{} batches of {:.0} rows and {} columns on {} fields in {:.1} s, each answered by {} tables{}{}",
+        parts.len(),
+        rows_of(parts) as f64 / parts.len() as f64,
+        pipeline.columns,
+        fields.len(),
+        pipeline.duration.as_secs_f64(),
+        wanted.len(),
+        if pipeline.is_ids_only { " of ids alone" } else { "" },
+        if pipeline.has_objects { " and object ids" } else { "" },
+    )
 }
 
 fn questions(plan: &Plan, played: &Played) -> impl Iterator<Item = String> {
@@ -110,8 +100,7 @@ fn questions(plan: &Plan, played: &Played) -> impl Iterator<Item = String> {
 
 /// What each role spent, questions included, for each batch that was answered.
 fn costs(plan: &Plan, played: &Played) -> Vec<String> {
-    let both = plan.parts.iter().zip(&played.parts);
-    let ends = both.filter_map(|(part, of)| Some(part.due.as_secs_f64() + of.wait_ms? / 1e3));
+    let ends = played.answer_times();
     let answered = ends.clone().count() as f64;
     let seconds = ends.fold(plan.pipeline.duration.as_secs_f64(), f64::max);
     let each_ms = |cpu_seconds: f64| cpu_seconds * 1e3 / answered;
@@ -145,17 +134,4 @@ fn costs(plan: &Plan, played: &Played) -> Vec<String> {
     let own_ms = each_ms(played.sender_cpu_seconds);
     lines.push(format!("  this process, which also makes and checks the rows: {own_ms:.2} ms"));
     lines
-}
-
-/// How many calls failed with each kind of error, and one example of each.
-fn errors(played: &Played) -> impl Iterator<Item = String> {
-    let mut kinds: Vec<(&skyweave_error::Error, usize)> = Vec::new();
-    for error in played.parts.iter().chain(&played.questions).filter_map(|it| it.error.as_ref()) {
-        let is_alike = |other| std::mem::discriminant(other) == std::mem::discriminant(error);
-        match kinds.iter_mut().find(|(example, _)| is_alike(*example)) {
-            Some((_, count)) => *count += 1,
-            None => kinds.push((error, 1)),
-        }
-    }
-    kinds.into_iter().map(|(example, count)| format!("{count} calls failed like this: {example:?}"))
 }

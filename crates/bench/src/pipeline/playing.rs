@@ -1,54 +1,44 @@
 //! Playing a plan in an open loop, in which every wait runs from the time that was scheduled.
 
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-use skyweave_client::{Call, Metrics, Query, Sky, Source};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_client::{Metrics, Sky};
+use skyweave_error::{Result, invalid};
 
-use super::calls::{Answered, Caller};
-use super::outcome::{Outcome, PERIODS};
-use super::plan::{Part, Plan};
-use super::shape::DETECTIONS;
+use super::calls::Caller;
+use super::outcome::Outcome;
+use super::plan::Plan;
+use super::record::{Played, ReadBack};
+use super::shape::{DETECTIONS, Sender};
 use super::shares::Share;
-use super::tables::wrong_column;
-use crate::astronomers::region_of;
 use crate::costs::{Costs, Memory, own_cpu_seconds};
-use crate::digest::Digest;
 use crate::load;
-use crate::play::{LEAD, PAUSE_FOR_OTHER_SENDERS, unix_time};
-use crate::threads::{CALLS_AT_ONCE, each_on_time, join, several_at_once, sleep_until};
+use crate::play::{LEAD, unix_time};
+use crate::threads::{each_on_time, join, sleep_until};
 
-/// A batch's columns are made this long before it is due, so that this is no part of its wait.
-pub(super) const MAKING: Duration = Duration::from_millis(30);
+/// How often the servers' processor time is read in a load with trouble. Asking them for it adds
+/// to their work, and so is done less often than reading a meter.
+const METER_EVERY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_secs(5);
 
-/// The ways into the store. Calls take turns among them, so there may be just one of each kind.
+/// The ways into the store.
 pub struct Connections {
-    /// One for each of [`Plan::connections`].
-    pub senders: Vec<Sky>,
-    /// Those of the people who ask.
+    /// One for each of [`Plan::connections`], by its number.
+    pub senders: BTreeMap<usize, Sky>,
+    /// Those of the people who ask, who take turns. There may be just one.
     pub readers: Vec<Sky>,
 }
 
-/// All that one sender saw while a plan was played. It has not been checked.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Played {
-    /// The plan's name.
-    pub(super) load: String,
-    pub(super) share: Share,
-    /// One for each of its parts.
-    pub(super) parts: Vec<Answered>,
-    /// One for each of its questions.
-    pub(super) questions: Vec<Answered>,
-    /// The detections as they were read afterwards, or what was wrong with them.
-    pub(super) stored: Result<Digest, String>,
-    /// What the nodes spent, and the gateways.
-    pub(super) costs: [Costs; 2],
-    /// The servers' memory at the end of each period.
-    pub(super) memory: Vec<Memory>,
-    pub(super) sender_cpu_seconds: f64,
-    pub(super) ledger_cpu_seconds: Option<f64>,
+/// The processor time so far of a cluster on this machine.
+#[derive(Clone, Copy)]
+pub struct Spent {
+    /// That of the ledger's members.
+    pub ledger_seconds: f64,
+    /// That of all its processes, those included.
+    pub all_seconds: f64,
 }
 
 impl Plan {
@@ -58,49 +48,64 @@ impl Plan {
         Ok(Outcome::new(self, &played, self.check(&played)?))
     }
 
-    /// Plays a share of the plan on a store that has been loaded for it.
+    /// Plays a share of the plan on a store that has been loaded for it. Once it has begun it gives
+    /// a record, whatever becomes of the store. Keep that, and then give it to [`Self::read_back`].
     ///
-    /// `meanwhile` runs on a thread from the start. `ledger_cpu_seconds` reads a meter, if there is one.
+    /// `meanwhile` runs on a thread from the start. `meter` gives nothing unless the cluster is local.
     pub fn play(
         &self,
         Connections { senders, readers }: &Connections,
         share: Share,
         meanwhile: impl FnOnce() + Send,
-        ledger_cpu_seconds: impl Fn() -> Option<f64>,
+        meter: impl Fn() -> Option<Spent> + Sync,
     ) -> Result<Played> {
-        let call = || Call::default().within(Some(self.pipeline.timeout));
-        let observer = &readers[0];
+        let (observer, parts) = (&readers[0], self.parts_of(share));
         // A cluster that does not survive has no costs, but its waits are still wanted.
-        let metrics = || observer.metrics(call()).unwrap_or_default();
+        let metrics = || observer.metrics(self.call()).unwrap_or_default();
         self.check_is_unplayed(observer)?;
+        if self.pipeline.sender == Sender::Visits {
+            let catalog = self.pipeline.catalog(DETECTIONS, 0);
+            senders.values().try_for_each(|sky| sky.expect_visits(&catalog, self.call()))?;
+        }
         if let Some(start_at) = share.start_at {
             let late = || invalid!("the start has passed; give a later one");
             thread::sleep(start_at.checked_sub(unix_time()).ok_or_else(late)?.saturating_sub(LEAD));
         }
         let set_start = share.start_at.map(|at| Instant::now() + at.saturating_sub(unix_time()));
-        let before = (metrics(), own_cpu_seconds(), ledger_cpu_seconds());
+        let before = (metrics(), own_cpu_seconds(), meter());
 
-        let (caller, start) = (Caller::new(self), set_start.unwrap_or(Instant::now() + 4 * MAKING));
-        let parts = self.senders_of_parts(share.sender.count);
-        let parts = parts.filter(|(sender, _)| *sender == share.sender.index as usize);
-        let parts = Vec::from_iter(parts.map(|(_, part)| part));
+        let (caller, making) = (Caller::new(self), self.making());
+        let start = set_start.unwrap_or(Instant::now() + 4 * making);
+        let start_unix = share.start_at.unwrap_or(unix_time() + 4 * making);
         let questions = load::share(&self.questions, share.sender).zip(readers.iter().cycle());
-        let questions = questions.map(|asked| (start + asked.0.due - MAKING, asked));
-        let watch_memory = |period| {
-            sleep_until(start + self.pipeline.duration * period / PERIODS);
-            Memory::of(&metrics())
+        let questions = questions.map(|asked| (start + asked.0.due - making, asked));
+        let ends = self.pipeline.periods().into_iter().map(|period| (start + period.end, ()));
+        let ask_servers = || {
+            let now = metrics();
+            let costs = Costs::between(&before.0, &now);
+            let is_whole = costs.processes > 0 && costs.processes_counted == costs.processes;
+            is_whole.then_some(costs.cpu_seconds)
         };
-        let (mut answers, questions, memory) = thread::scope(|scope| {
-            scope.spawn(meanwhile);
-            let memory = scope.spawn(|| (1..=PERIODS).map(watch_memory).collect());
+        let (sending, sent) = channel::<()>();
+        let watch_costs = || match before.2 {
+            _ if self.pipeline.trouble.is_none() || share.sender.index > 0 => Vec::new(),
+            Some(_) => readings(start, METER_EVERY, sent, || Some(meter()?.all_seconds)),
+            None => readings(start, ASK_EVERY, sent, ask_servers),
+        };
+        let (answers, questions, memory, cpu_seconds_by_time) = thread::scope(|scope| {
+            scope.spawn(|| (sleep_until(start), meanwhile()));
+            let memory = scope.spawn(|| each_on_time(ends, |_, ()| Memory::of(&metrics())));
+            let costs = scope.spawn(watch_costs);
             let asked = scope.spawn(|| {
                 each_on_time(questions, |_, (asked, sky)| caller.ask(sky, start + asked.due, asked))
             });
-            (caller.send_all(senders, start, &parts), join(asked), join(memory))
+            let answers = caller.send_all(senders, start, &parts);
+            drop(sending);
+            (answers, join(asked), join(memory), join(costs))
         });
 
         let sender_cpu_seconds = own_cpu_seconds() - before.1;
-        let ledger_cpu_seconds = ledger_cpu_seconds().zip(before.2).map(|(now, then)| now - then);
+        let spent = meter().zip(before.2);
         let after = metrics();
         let costs = [true, false].map(|is_node| {
             let alike = |all: &[Metrics]| -> Vec<_> {
@@ -108,68 +113,38 @@ impl Plan {
             };
             Costs::between(&alike(&before.0), &alike(&after))
         });
-        self.settle_doubts(observer, &parts, &mut answers)?;
-        let stored = self.read_back(observer, share, start)?;
         Ok(Played {
             load: self.name(),
             share,
+            start: start_unix,
             parts: answers,
             questions,
-            stored,
+            phases: caller.phases.into_inner(),
+            stored: ReadBack::Failed("the sender was stopped before it had read it".into()),
             costs,
             memory,
+            cpu_seconds_by_time,
             sender_cpu_seconds,
-            ledger_cpu_seconds,
+            ledger_cpu_seconds: spent.map(|(now, then)| now.ledger_seconds - then.ledger_seconds),
         })
     }
+}
 
-    /// A batch whose outcome is unknown may have been committed, and later answers must then hold it.
-    fn settle_doubts(&self, sky: &Sky, parts: &[&Part], answers: &mut [Answered]) -> Result<()> {
-        let is_in_doubt = |answered: &Answered| {
-            answered.version.is_none() && matches!(answered.error, Some(Error::OutcomeUnknown(_)))
-        };
-        let doubts =
-            parts.iter().copied().zip(answers).filter(|(_, answered)| is_in_doubt(answered));
-        let catalog = self.pipeline.catalog(DETECTIONS);
-        let look_up = |(part, answered): (&Part, &mut Answered)| {
-            let receipt = sky.receipt(&catalog, &part.key, Call::default())?;
-            answered.version = receipt.map(|receipt| receipt.version.0);
-            Ok(())
-        };
-        several_at_once(CALLS_AT_ONCE, doubts, look_up).map(drop)
-    }
-
-    /// Reads every column of every detection. Several senders each read some of the fields.
-    fn read_back(&self, sky: &Sky, share: Share, start: Instant) -> Result<Result<Digest, String>> {
-        let all = Query::search(Source::Catalog(self.pipeline.catalog(DETECTIONS)));
-        let mut queries = vec![all.clone()];
-        if share.sender.count > 1 {
-            self.await_other_senders(sky, start)?;
-            let regions = load::share(&self.fields, share.sender);
-            let regions = regions.map(|field| region_of(field.surroundings()));
-            let within = |region: Result<_>| Ok(Query { region: Some(region?), ..all.clone() });
-            queries = regions.map(within).collect::<Result<_>>()?;
+/// Takes a reading `every` so often until `sent` is closed, and gives each with its time.
+fn readings(
+    start: Instant,
+    every: Duration,
+    sent: Receiver<()>,
+    read: impl Fn() -> Option<f64>,
+) -> Vec<(f64, f64)> {
+    let mut readings = Vec::new();
+    sleep_until(start);
+    loop {
+        readings.extend(read().map(|reading| (start.elapsed().as_secs_f64(), reading)));
+        let next = start + every * (start.elapsed().div_duration_f64(every) as u32 + 1);
+        let wait = next.saturating_duration_since(Instant::now());
+        if sent.recv_timeout(wait) != Err(RecvTimeoutError::Timeout) {
+            return readings;
         }
-        let (mut digest, count) = (Digest::default(), self.pipeline.measurements());
-        for query in queries {
-            for batch in sky.query(query, Vec::new(), Call::default())?.rows(Call::default()) {
-                let batch = [batch?];
-                if let Some(name) = wrong_column(&batch, "", DETECTIONS, count)? {
-                    return Ok(Err(format!("the column {name} is wrong or missing")));
-                }
-                digest += Digest::of_rows(&batch)?;
-            }
-        }
-        Ok(Ok(digest))
-    }
-
-    /// Waits until every batch is stored, or else the last one's time is up.
-    fn await_other_senders(&self, sky: &Sky, start: Instant) -> Result<()> {
-        let end = start + self.pipeline.duration + self.pipeline.timeout + LEAD;
-        let rows = self.earlier.iter().chain(&self.parts).map(|part| part.spots.len() as u64).sum();
-        while Instant::now() < end && self.detections_in(sky)? < Some(rows) {
-            thread::sleep(PAUSE_FOR_OTHER_SENDERS);
-        }
-        Ok(())
     }
 }

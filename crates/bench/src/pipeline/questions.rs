@@ -8,8 +8,8 @@ use skyweave_client::{Input, Query, Radius, Source};
 use skyweave_error::Result;
 use skyweave_synth::{Cone, Spot};
 
-use super::plan::{Part, Plan};
-use super::shape::{DETECTIONS, Pipeline};
+use super::plan::Plan;
+use super::shape::DETECTIONS;
 use super::tables::{input_of, table_of};
 use crate::astronomers::{
     CONE_DEG, FIELD_RADIUS_ARCSEC, Kind, UPLOAD_ROWS, region_of, shuffled_kinds,
@@ -38,12 +38,8 @@ pub(super) struct Question {
 }
 
 /// All the questions, in the order in which they are due. Three in five are about the latest visit.
-pub(super) fn questions(
-    pipeline: &Pipeline,
-    earlier: &[Part],
-    parts: &[Part],
-    draws: &mut ChaCha8Rng,
-) -> Vec<Question> {
+pub(super) fn questions(plan: &Plan, draws: &mut ChaCha8Rng) -> Vec<Question> {
+    let Plan { pipeline, earlier, parts, .. } = plan;
     let times = |per_second: f64| {
         let count = (per_second * pipeline.duration.as_secs_f64()) as usize;
         (0..count).map(move |place| Duration::from_secs_f64((place as f64 + 0.5) / per_second))
@@ -57,13 +53,21 @@ pub(super) fn questions(
         let latest = sent.partition_point(|part| part.due < sent[sent.len() - 1].due);
         let first = if draws.random_bool(0.6) { latest } else { 0 };
         let part = &sent[draws.random_range(first..sent.len())];
-        let spot = part.spots[draws.random_range(0..part.spots.len())];
-        let subject = kind.map_or(Subject::LightCurve(spot), Subject::Astronomer);
+        let row = draws.random_range(0..part.rows);
+        let light_curve = || Subject::LightCurve(plan.spots(part)[row]);
+        let subject = kind.map_or_else(light_curve, Subject::Astronomer);
         Question { due, field: part.field, subject }
     };
     let mut all: Vec<_> = queries.chain(light_curves).map(question).collect();
     all.sort_by_key(|question| question.due);
     all
+}
+
+impl Subject {
+    /// Whether the answer is small on any field.
+    pub(super) fn is_small(self) -> bool {
+        !matches!(self, Self::Astronomer(Kind::Field | Kind::Tonight))
+    }
 }
 
 impl Plan {
@@ -78,7 +82,7 @@ impl Plan {
 
     /// The query that asks a question, and its upload if it has one.
     pub(super) fn query(&self, question: &Question) -> Result<(Query, Vec<Input>)> {
-        let stored = |table| Source::Catalog(self.pipeline.catalog(table));
+        let stored = |table| Source::Catalog(self.catalog(table, question.field));
         let radius = Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?;
         let with_optical = |left| Query::all_pairs(left, stored(OPTICAL), radius);
         let whole_field = self.fields[question.field].surroundings();

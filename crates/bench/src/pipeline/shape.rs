@@ -1,10 +1,12 @@
-//! The three loads: their reference catalogs, and what each batch's receipt must have.
+//! The kinds of load: their reference catalogs, and what each batch's receipt must have.
 
 use std::num::NonZeroU16;
 use std::time::Duration;
 
 use skyweave_error::{Result, invalid};
 use skyweave_synth::{Catalog, Cone, Selection, Sky};
+
+use super::trouble::Trouble;
 
 /// A deep field has had this many visits before the night.
 pub(super) const DEEP_FIELD_VISITS: u32 = 2300;
@@ -16,6 +18,9 @@ const BROKER_CATALOGS: usize = 22;
 /// The columns of a counterpart, or of a point of a light curve.
 const USUAL_COLUMNS: usize = 8;
 
+/// The sky has room for a few more fields than this, which a camera uses up in half an hour.
+const MOST_FIELDS: usize = 1500;
+
 /// Who sends the batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
@@ -25,6 +30,10 @@ pub enum Sender {
     Broker,
     /// A telescope that stays on one field, and wants the light curve of all that it has seen before.
     DeepField,
+    /// One user's many small cameras, each of which stays on its own patch and sends narrow batches.
+    Array,
+    /// A telescope that sends each visit as one narrow batch, of 40,000 rows on average.
+    Visits,
 }
 
 /// A load. Start from [`Pipeline::new`], which has its full size, and change what differs.
@@ -40,8 +49,17 @@ pub struct Pipeline {
     pub detection_scale: f64,
     /// The batches are due evenly over this time.
     pub duration: Duration,
-    /// How many batches are due in a second.
+    /// How many cameras send at once, each on its own fields. Outside an array each is a user,
+    /// with a catalog of its own.
+    pub cameras: usize,
+    /// How many batches of each camera are usually due in a second.
     pub batches_per_second: f64,
+    /// Once the cameras have been to so many fields between them, they go round those again.
+    pub most_fields: usize,
+    /// What goes wrong in the midst of it.
+    pub trouble: Option<Trouble>,
+    /// The length of the periods that are reported apart, if not the usual one.
+    pub period: Option<Duration>,
     /// How many columns a detection has, with its id and position.
     pub columns: usize,
     /// Whether to ask only for the ids of every pair: no columns, nearest rows or filter.
@@ -103,6 +121,8 @@ impl Pipeline {
             Sender::Camera => (1200.0, 100.0, 10.0),
             Sender::Broker => (20.0, 0.0, 0.0),
             Sender::DeepField => (0.5, 0.0, 0.0),
+            Sender::Array => (1.0, 100.0, 0.0),
+            Sender::Visits => (28.0, 0.0, 10.0),
         };
         Self {
             sender,
@@ -110,10 +130,14 @@ impl Pipeline {
             scale: 1.0,
             detection_scale: 1.0,
             duration: Duration::from_secs(60),
+            cameras: if sender == Sender::Array { 1200 } else { 1 },
             batches_per_second,
-            columns: 110,
+            most_fields: MOST_FIELDS,
+            trouble: None,
+            period: None,
+            columns: if matches!(sender, Sender::Array | Sender::Visits) { 8 } else { 110 },
             is_ids_only: false,
-            has_objects: sender == Sender::Camera,
+            has_objects: matches!(sender, Sender::Camera | Sender::Array),
             light_curves_per_second,
             queries_per_second,
             timeout: Duration::from_secs(60),
@@ -122,8 +146,15 @@ impl Pipeline {
 
     pub(super) fn check(&self) -> Result<()> {
         let seconds = self.duration.as_secs_f64();
-        let rates =
-            [self.batches_per_second, self.light_curves_per_second, self.queries_per_second];
+        if !(1..=10_000).contains(&self.cameras) || self.most_fields == 0 {
+            return Err(invalid!("give 1 to 10000 cameras, and at least one field"));
+        }
+        if self.period.is_some_and(|period| period * 1000 < self.duration || period.is_zero()) {
+            return Err(invalid!("a report has at most 1000 periods; give a longer one"));
+        }
+        self.trouble.iter().try_for_each(|trouble| trouble.check(self))?;
+        let all_cameras = self.batches_per_second * self.cameras as f64;
+        let rates = [all_cameras, self.light_curves_per_second, self.queries_per_second];
         if !rates.iter().all(|rate| (0.0..=1e7).contains(&(rate * seconds))) {
             return Err(invalid!("a load has 0 to 10 million calls of each kind; give such rates"));
         }
@@ -147,15 +178,24 @@ impl Pipeline {
         self.columns - 3
     }
 
-    /// The catalog that holds a table. Loads and seeds share none, so one store can hold them all.
-    pub(super) fn catalog(&self, table: u64) -> String {
+    /// How many users send batches.
+    pub(super) fn users(&self) -> usize {
+        if self.sender == Sender::Array { 1 } else { self.cameras }
+    }
+
+    /// The catalog that holds a table. Each user has their own detections, and all have the same
+    /// references. Loads and seeds share none, so one store can hold them all.
+    pub(super) fn catalog(&self, table: u64, user: usize) -> String {
         let load = match self.sender {
             Sender::Camera => "camera",
             Sender::Broker => "broker",
             Sender::DeepField => "deep",
+            Sender::Array => "array",
+            Sender::Visits => "visits",
         };
         match table {
-            DETECTIONS => format!("{load}_{}_detections", self.seed),
+            DETECTIONS if user == 0 => format!("{load}_{}_detections", self.seed),
+            DETECTIONS => format!("{load}_{}_detections_{}", self.seed, user + 1),
             _ => format!("{load}_{}_reference_{table}", self.seed),
         }
     }
@@ -197,6 +237,9 @@ impl Pipeline {
             }
             Sender::DeepField => {
                 vec![Wanted { measurements: USUAL_COLUMNS, last_days: Some(365.0), ..earlier }]
+            }
+            Sender::Array | Sender::Visits => {
+                references.iter().map(|reference| Wanted::ids(reference.table, 1.0)).collect()
             }
         };
         if !self.is_ids_only {

@@ -11,15 +11,7 @@ impl LocalCluster {
     /// Keeps this process, and those that it starts, off the cores of the cluster's own.
     pub fn step_aside(&self) -> Result<()> {
         let cores = allowed_cores()?;
-        let spare = cores.iter().skip(self.cores_taken(cores.len()));
-        let spare = spare.map(|core| core.to_string()).collect::<Vec<_>>().join(",");
-        let mut taskset = Command::new("taskset");
-        taskset.args(["--all-tasks", "--pid", "--cpu-list", &spare]);
-        let status = taskset.arg(std::process::id().to_string()).stdout(Stdio::null()).status();
-        match status {
-            Ok(status) if status.success() => Ok(()),
-            _ => Err(invalid!("no core is left beside the cluster's; do not pin it")),
-        }
+        keep_to(&cores[self.cores_taken(cores.len())..])
     }
 
     /// A command that runs its arguments on the core of the process with this number.
@@ -34,6 +26,31 @@ impl LocalCluster {
     fn cores_taken(&self, cores: usize) -> usize {
         let processes = self.processes().len();
         if processes < cores { processes } else { (cores * 3 / 4).max(1) }
+    }
+}
+
+/// Keeps the processes that `start` starts to so many of the cores, and then this one to the rest.
+pub fn on_first_cores<T>(count: usize, start: impl FnOnce() -> Result<T>) -> Result<T> {
+    let cores = allowed_cores()?;
+    if !(1..cores.len()).contains(&count) {
+        let all = cores.len();
+        return Err(invalid!(
+            "the cluster and the load each need some of the {all} cores; give fewer"
+        ));
+    }
+    keep_to(&cores[..count])?;
+    let started = start()?;
+    keep_to(&cores[count..]).map(|()| started)
+}
+
+/// Moves this process to these cores. Those that it starts afterwards get the same.
+fn keep_to(cores: &[usize]) -> Result<()> {
+    let list = cores.iter().map(|core| core.to_string()).collect::<Vec<_>>().join(",");
+    let mut taskset = Command::new("taskset");
+    taskset.args(["--all-tasks", "--pid", "--cpu-list", &list]);
+    match taskset.arg(std::process::id().to_string()).stdout(Stdio::null()).status() {
+        Ok(status) if status.success() => Ok(()),
+        _ => Err(invalid!("no core is left beside the cluster's; do not pin it")),
     }
 }
 

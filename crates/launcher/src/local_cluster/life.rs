@@ -60,8 +60,13 @@ impl Life {
 
     /// Kills it, paused or not, with any child that it has. Nothing here needs a clean exit.
     pub(super) fn kill(&self) {
+        self.signal(Signal::KILL);
+    }
+
+    /// Sends a signal to it and to any child that it has, unless it has ended.
+    pub(super) fn signal(&self, signal: Signal) {
         if let Some(group) = Pid::from_raw(self.pid as i32).filter(|_| self.is_alive()) {
-            let _ = kill_process_group(group, Signal::KILL);
+            let _ = kill_process_group(group, signal);
         }
     }
 }

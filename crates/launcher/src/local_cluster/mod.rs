@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::{GatewaySecrets, Right, create_secrets};
 
+pub use self::cores::on_first_cores;
 use self::folder::Folder;
 use self::ports::Ports;
 use self::readiness::wait_until;

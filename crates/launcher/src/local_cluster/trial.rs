@@ -1,5 +1,9 @@
-//! What a benchmark needs of a local cluster: to kill a rack, and to know what the ledger costs.
+//! What a benchmark needs of a local cluster: to kill a rack, to stall a role, and to know what each costs.
 
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
 use skyweave_error::Result;
 use skyweave_security::LedgerSecrets;
 
@@ -28,8 +32,16 @@ impl LocalCluster {
         self.stop(std::slice::from_ref(process))
     }
 
-    /// The processor time so far of each member of the ledger, unless it is dead.
-    pub fn ledger_cpu_seconds(&self) -> Vec<Option<f64>> {
-        self.with_role(Role::Ledger).map(|member| self.folder.life(member)?.cpu_seconds()).collect()
+    /// Pauses every process of a role at once, and lets them all go on after `length`.
+    pub fn stall(&self, role: Role, length: Duration) {
+        let lives: Vec<_> = self.with_role(role).filter_map(|it| self.folder.life(it)).collect();
+        lives.iter().for_each(|life| life.signal(Signal::STOP));
+        thread::sleep(length);
+        lives.iter().for_each(|life| life.signal(Signal::CONT));
+    }
+
+    /// The processor time so far of a process, unless it is dead.
+    pub fn cpu_seconds(&self, process: &Process) -> Option<f64> {
+        self.folder.life(process)?.cpu_seconds()
     }
 }

@@ -1,12 +1,13 @@
 //! A cluster on this machine that lasts for one command.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use skyweave_bench::unix_time;
+use skyweave_bench::{Spent, unix_time};
 use skyweave_client::{Call, Sky};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_launcher::local_cluster::{LocalCluster, Role, Shape};
+use skyweave_launcher::local_cluster::{LocalCluster, Process, Role, Shape, on_first_cores};
 
 use super::users::Users;
 use crate::arguments::values;
@@ -28,6 +29,9 @@ pub(super) struct LocalOptions {
     /// Give each of its processes one core, and the load the rest. This needs taskset
     #[arg(long, requires = "local_nodes")]
     pin: bool,
+    /// Keep its processes to so many cores, and give the load the rest. This needs taskset
+    #[arg(long, value_name = "N", requires = "local_nodes", conflicts_with = "pin")]
+    server_cores: Option<usize>,
     /// This long into the night, kill the rack of the ledger's leader, which has a gateway too
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds, requires = "local_nodes")]
     kill_rack_at: Option<Duration>,
@@ -41,6 +45,10 @@ pub(super) struct Local {
 }
 
 impl LocalOptions {
+    pub(super) fn is_wanted(&self) -> bool {
+        self.local_nodes.is_some()
+    }
+
     pub(super) fn check_fault_is_within(&self, night: Duration) -> Result<()> {
         if self.kill_rack_at.is_some_and(|at| at >= night) {
             return Err(invalid!("the rack would die after the night; give an earlier time"));
@@ -57,7 +65,8 @@ impl LocalOptions {
 
     /// Starts the cluster, if one is asked for.
     pub(super) fn start(&self) -> Result<Option<Local>> {
-        let Self { local_nodes: Some(nodes), racks, pin, kill_rack_at } = *self else {
+        let Self { local_nodes: Some(nodes), racks, pin, server_cores, kill_rack_at } = *self
+        else {
             return Ok(None);
         };
         // No data outlives the night, so a small cluster's weaker promise can hurt nobody.
@@ -69,8 +78,11 @@ impl LocalOptions {
             accepts_weaker_promise: true,
             ..usual
         };
-        let (cluster, folder) =
-            TemporaryFolder::create(&env::temp_dir(), |dir| LocalCluster::up(dir, shape))?;
+        let up = |dir: &Path| match server_cores {
+            Some(cores) => on_first_cores(cores, || LocalCluster::up(dir, shape)),
+            None => LocalCluster::up(dir, shape),
+        };
+        let (cluster, folder) = TemporaryFolder::create(&env::temp_dir(), up)?;
         if pin {
             cluster.step_aside()?;
         }
@@ -126,12 +138,25 @@ impl Local {
         users.connect("operator")?.version(Call::default()).map(|_| began.elapsed())
     }
 
-    /// Starts a count of the processor seconds that the ledger's surviving members spend.
-    pub(super) fn meter_ledger(&self) -> impl Fn() -> f64 {
-        let before = self.cluster.ledger_cpu_seconds();
+    /// Pauses all the processes of a role for so long.
+    pub(super) fn stall(&self, role: Role, length: Duration) {
+        terminal::note(format_args!("stalling every {} for {length:?}", role.name()));
+        self.cluster.stall(role, length);
+    }
+
+    /// Starts a count of the processor seconds that the surviving processes spend.
+    pub(super) fn meter(&self) -> impl Fn() -> Spent {
+        let read = |process| (process, self.cluster.cpu_seconds(process));
+        let before: Vec<(&Process, _)> = self.cluster.processes().iter().map(read).collect();
         move || {
-            let both = before.iter().zip(self.cluster.ledger_cpu_seconds());
-            both.filter_map(|(before, after)| Some(after? - (*before)?)).sum()
+            let mut spent = Spent { ledger_seconds: 0.0, all_seconds: 0.0 };
+            for &(process, before) in &before {
+                let both = self.cluster.cpu_seconds(process).zip(before);
+                let seconds = both.map_or(0.0, |(now, before)| now - before);
+                spent.all_seconds += seconds;
+                spent.ledger_seconds += if process.role == Role::Ledger { seconds } else { 0.0 };
+            }
+            spent
         }
     }
 }

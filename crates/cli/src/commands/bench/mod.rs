@@ -8,6 +8,7 @@ mod night;
 mod pipeline;
 mod report;
 mod trial;
+mod trouble;
 mod users;
 
 use std::process::ExitCode;
@@ -34,6 +35,10 @@ pub(crate) enum Bench {
     Broker(pipeline::Options),
     /// Send visits of a field that has had 2,300, for their light curves, and check every answer
     DeepField(pipeline::Options),
+    /// Send a narrow batch a second from each of 1,200 small cameras, and check every answer
+    Array(pipeline::Options),
+    /// Send visits of 40,000 rows, each as one batch, and check every answer
+    Visits(pipeline::Options),
     /// Send millions of batches of one row, and see whether waits and memory grow
     Age(age::Options),
     Crowd(crowd::Crowd),
@@ -57,6 +62,8 @@ impl Bench {
             Self::Camera(options) => options.run(Sender::Camera),
             Self::Broker(options) => options.run(Sender::Broker),
             Self::DeepField(options) => options.run(Sender::DeepField),
+            Self::Array(options) => options.run(Sender::Array),
+            Self::Visits(options) => options.run(Sender::Visits),
             Self::Age(options) => options.run(),
             Self::Crowd(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Join(options) => options.join(),

@@ -228,10 +228,10 @@ impl Night {
         let mut record = stage.bench.play(script, start_at, || {
             let now = unix_time().as_secs_f64();
             terminal::note(format_args!("night {night} starts at {now:.3}"));
-            ledger_meter = local.map(Local::meter_ledger);
+            ledger_meter = local.map(Local::meter);
             fault = local.map_or(Ok(None), Local::inflict_fault);
         })?;
-        record.costs.ledger_cpu_seconds = ledger_meter.map(|read| read());
+        record.costs.ledger_cpu_seconds = ledger_meter.map(|read| read().ledger_seconds);
         let [join, flood] = crowd.map(|user| user.map(Crowder::stop).transpose());
         terminal::note(format_args!("night {night} is over"));
         Ok(Record { fault: fault?, join: join?, flood: flood?, ..record })

@@ -1,7 +1,8 @@
-//! `skyweave bench camera`, `broker` and `deep-field`: what real pipelines send.
+//! `skyweave bench camera`, `broker`, `deep-field`, `array` and `visits`: what real pipelines send.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::thread;
 use std::time::Duration;
 
 use skyweave_bench::{Connections, Pipeline, Plan, Played, Sender, Share};
@@ -9,6 +10,7 @@ use skyweave_client::Part;
 use skyweave_error::{Result, invalid};
 
 use super::local::{Local, LocalOptions};
+use super::trouble::TroubleOptions;
 use super::users::Users;
 use super::{USUAL_TIMEOUT, report};
 use crate::arguments::{StoreOptions, values};
@@ -22,6 +24,8 @@ Examples:
   skyweave bench camera --local-nodes 10 --seconds 240
   skyweave bench camera --local-nodes 10 --ids-only --columns 3 --batches-per-second 5000
   skyweave bench broker --store sky --scale 0.1
+  skyweave bench array --local-nodes 10 --scale 0.1 --cameras 5000
+  skyweave bench camera --local-nodes 10 --scale 0.1 --batches-per-second 400 --trouble catch-up
 
 From several machines, each loads its share, and then plays it. Any machine can check the records:
   skyweave bench camera --url $URL --sender 0/4 --load
@@ -31,21 +35,30 @@ From several machines, each loads its share, and then plays it. Any machine can 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Options {
-    /// How long batches are sent for
-    #[arg(long, value_parser = values::seconds, default_value = "60")]
-    seconds: Duration,
-    /// How many batches are due in a second [default: 1200 for a camera, 20 for a broker, 0.5 for a deep field]
+    /// How long batches are sent for [default: 60, or until 60 after the trouble]
+    #[arg(long, value_parser = values::seconds)]
+    seconds: Option<Duration>,
+    /// How many send at once, each on its own fields [default: 1200 for an array, 2 in a flood or a catch-up, or else 1]
+    #[arg(long, value_name = "N")]
+    cameras: Option<usize>,
+    /// How many batches of each are due in a second [default: 1200 for a camera, 20 for a broker, 0.5 for a deep field, 1 in an array, 28 visits]
     #[arg(long, value_name = "RATE")]
     batches_per_second: Option<f64>,
-    /// How often a light curve is read [default: 100 for a camera, or else 0]
+    /// How often a light curve is read [default: 100 for a camera or an array, or else 0]
     #[arg(long, value_name = "RATE")]
     light_curves_per_second: Option<f64>,
-    /// How often the astronomers ask [default: 10 for a camera, or else 0]
+    /// How often the astronomers ask [default: 10 for a camera or visits, or else 0]
     #[arg(long, value_name = "RATE")]
     queries_per_second: Option<f64>,
-    /// How many columns a detection has
-    #[arg(long, value_name = "N", default_value_t = 110)]
-    columns: usize,
+    /// How many columns a detection has [default: 8 for an array or visits, or else 110]
+    #[arg(long, value_name = "N")]
+    columns: Option<usize>,
+    /// After so many fields, go round them again, so that less sky is stored [default: 1500]
+    #[arg(long, value_name = "N")]
+    fields: Option<usize>,
+    /// Report waits and memory for periods of this length [default: quarters, of at most 600]
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
+    period: Option<Duration>,
     /// Ask only for the ids of all pairs, with no columns, nearest rows, filter or objects
     #[arg(long)]
     ids_only: bool,
@@ -81,6 +94,8 @@ pub(crate) struct Options {
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
     #[command(flatten)]
+    trouble: TroubleOptions,
+    #[command(flatten)]
     store: StoreOptions,
     #[command(flatten)]
     local: LocalOptions,
@@ -88,14 +103,18 @@ pub(crate) struct Options {
 
 impl Options {
     pub(super) fn run(self, sender: Sender) -> Result<ExitCode> {
-        self.local.check_fault_is_within(self.seconds)?;
-        let plan = self.pipeline(sender).plan()?;
+        let pipeline = self.pipeline(sender)?;
+        self.local.check_fault_is_within(pipeline.duration)?;
+        if self.check.is_empty() && !self.local.is_wanted() {
+            self.trouble.check_needs_no_local_cluster()?;
+        }
+        let plan = pipeline.plan()?;
         if !self.check.is_empty() {
             return judge(&plan, self.check.iter().map(|path| read(path)).collect::<Result<_>>()?);
         }
         let sender = self.sender.unwrap_or(Share::default().sender);
         let (share, local) = (Share { sender, start_at: self.start_at }, self.local.start()?);
-        let connections = self.connect(&plan, local.as_ref())?;
+        let connections = self.connect(&plan, share, local.as_ref())?;
         if self.start_at.is_none() {
             plan.load(&connections.readers[0], share, terminal::note)?;
         }
@@ -103,25 +122,52 @@ impl Options {
             return Ok(ExitCode::SUCCESS);
         }
         terminal::note("playing");
-        let (meter, mut fault) = (local.as_ref().map(Local::meter_ledger), Ok(None));
-        let inflict = || fault = local.as_ref().map_or(Ok(None), Local::inflict_fault);
-        let played =
+        let (meter, mut fault) = (local.as_ref().map(Local::meter), Ok(None));
+        let inflict = || {
+            let Some(local) = &local else { return };
+            thread::scope(|scope| {
+                scope.spawn(|| self.trouble.inflict(pipeline.trouble, local));
+                fault = local.inflict_fault();
+            });
+        };
+        let mut played =
             plan.play(&connections, share, inflict, || meter.as_ref().map(|read| read()))?;
+
+        // The waits are kept at once, for reading back takes long on a cluster that is behind.
+        let keep =
+            |played: &Played| self.json.iter().try_for_each(|path| report::write(path, played));
+        keep(&played)?;
+        played.failures().into_iter().for_each(terminal::note);
+        terminal::note("reading back what is stored");
+        let read_back = plan.read_back(&connections.readers[0], &mut played);
+        keep(&played)?;
         fault?;
-        self.json.iter().try_for_each(|path| report::write(path, &played))?;
-        if self.start_at.is_some() { Ok(ExitCode::SUCCESS) } else { judge(&plan, vec![played]) }
+        drop(meter);
+        drop(local);
+        match self.start_at {
+            Some(_) => read_back.map(|()| ExitCode::SUCCESS),
+            None => judge(&plan, vec![played]),
+        }
     }
 
-    fn pipeline(&self, sender: Sender) -> Pipeline {
+    fn pipeline(&self, sender: Sender) -> Result<Pipeline> {
         let usual = Pipeline::new(sender);
-        Pipeline {
+        let batches_per_second = self.batches_per_second.unwrap_or(usual.batches_per_second);
+        let trouble = self.trouble.trouble(batches_per_second)?;
+        let trouble_end = trouble.map_or(Duration::ZERO, |it| it.at.saturating_add(it.length));
+        let least_cameras = if self.trouble.needs_another_user() { 2 } else { 1 };
+        Ok(Pipeline {
             sender,
             seed: self.seed,
             scale: self.scale,
             detection_scale: self.detection_scale,
-            duration: self.seconds,
-            batches_per_second: self.batches_per_second.unwrap_or(usual.batches_per_second),
-            columns: self.columns,
+            duration: self.seconds.unwrap_or(trouble_end.saturating_add(usual.duration)),
+            cameras: self.cameras.unwrap_or(usual.cameras.max(least_cameras)),
+            batches_per_second,
+            most_fields: self.fields.unwrap_or(usual.most_fields),
+            trouble,
+            period: self.period,
+            columns: self.columns.unwrap_or(usual.columns),
             is_ids_only: self.ids_only,
             has_objects: usual.has_objects && !self.ids_only && !self.no_objects,
             light_curves_per_second: self
@@ -129,23 +175,24 @@ impl Options {
                 .unwrap_or(usual.light_curves_per_second),
             queries_per_second: self.queries_per_second.unwrap_or(usual.queries_per_second),
             timeout: self.store.watch().timeout().unwrap_or(USUAL_TIMEOUT),
-        }
+        })
     }
 
     /// On a cluster each detector has a connection of its own, as it would in a process of its own.
-    fn connect(&self, plan: &Plan, local: Option<&Local>) -> Result<Connections> {
-        let each_sender = 0..plan.connections();
+    fn connect(&self, plan: &Plan, share: Share, local: Option<&Local>) -> Result<Connections> {
         let remote = self.store.cluster().zip(self.secrets.as_ref());
         let remote = remote.map(|((url, authority), secrets)| Users::new(url, authority, secrets));
-        if let Some(users) = local.map(Local::users).or(remote).transpose()? {
-            let senders = each_sender.map(|_| users.connect("telescope")).collect::<Result<_>>()?;
-            return Ok(Connections { senders, readers: users.astronomers()? });
-        }
-        let readers = vec![self.store.open_or_create()?];
-        let senders = match self.store.cluster() {
-            Some(_) => each_sender.map(|_| self.store.open()).collect::<Result<_>>()?,
-            None => readers.clone(),
+        let users = local.map(Local::users).or(remote).transpose()?;
+        let readers = match &users {
+            Some(users) => users.astronomers()?,
+            None => vec![self.store.open_or_create()?],
         };
+        let connect = |(number, user): (usize, String)| match (&users, self.store.cluster()) {
+            (Some(users), _) => Ok((number, users.connect(&user)?)),
+            (None, Some(_)) => Ok((number, self.store.open()?)),
+            (None, None) => Ok((number, readers[0].clone())),
+        };
+        let senders = plan.connections(share).into_iter().map(connect).collect::<Result<_>>()?;
         Ok(Connections { senders, readers })
     }
 }

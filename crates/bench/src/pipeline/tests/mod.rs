@@ -1,12 +1,14 @@
 //! The loads have the sizes that they claim, and their check catches each kind of wrong answer.
 
+mod several;
+mod troubles;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{Float32Array, RecordBatch};
 use skyweave_client::Sky;
 
-use super::playing::Played;
 use super::tables::{table_of, wrong_column};
 use super::*;
 use crate::digest::{Claim, Digest};
@@ -26,16 +28,26 @@ fn small(sender: Sender) -> Pipeline {
     }
 }
 
+fn connect(plan: &Plan, sky: &Sky) -> Connections {
+    let senders = plan.connections(Share::default()).into_keys().map(|it| (it, sky.clone()));
+    Connections { senders: senders.collect(), readers: vec![sky.clone()] }
+}
+
+fn mistakes_in(plan: &Plan, played: &Played) -> String {
+    plan.check(played).unwrap().mistakes.join("\n")
+}
+
 fn play(pipeline: Pipeline) -> (Plan, Played) {
     let folder = tempfile::tempdir().unwrap();
     let (sky, plan) = (Sky::open(folder.path()).unwrap(), pipeline.plan().unwrap());
     plan.load(&sky, Share::default(), drop).unwrap();
-    let connections = Connections { senders: vec![sky.clone()], readers: vec![sky.clone()] };
-    let played = plan.play(&connections, Share::default(), || {}, || None).unwrap();
+    let mut played = plan.play(&connect(&plan, &sky), Share::default(), || {}, || None).unwrap();
+    plan.read_back(&sky, &mut played).unwrap();
     let again = plan.load(&sky, Share::default(), drop);
     assert!(again.unwrap_err().to_string().contains("another seed"));
     assert_eq!(played.parts.iter().chain(&played.questions).find_map(|it| it.error.clone()), None);
-    assert_eq!(plan.check(&played).unwrap(), Vec::<String>::new());
+    let outcome = plan.judge(vec![played.clone()]).unwrap();
+    assert!(outcome.is_success(), "{outcome}");
     (plan, played)
 }
 
@@ -43,7 +55,7 @@ fn play(pipeline: Pipeline) -> (Plan, Played) {
 fn a_camera_sends_1200_uneven_batches_a_second_and_visits_a_field_ten_times_at_most() {
     let plan = Pipeline { scale: 0.001, ..Pipeline::new(Sender::Camera) }.plan().unwrap();
     assert!((71_900..72_200).contains(&plan.parts.len()), "{}", plan.parts.len());
-    let sizes = plan.parts.iter().map(|part| part.spots.len());
+    let sizes = plan.parts.iter().map(|part| part.rows);
     let mean = sizes.clone().sum::<usize>() / plan.parts.len();
     assert!((50..60).contains(&mean) && sizes.max() > Some(200), "{mean}");
     for field in 0..plan.fields.len() {
@@ -64,7 +76,7 @@ fn a_deep_field_s_light_curves_leave_out_what_is_older_than_a_year() {
     let (mut plan, played) = play(deep);
     assert!(played.parts.iter().any(|part| part.claims[0].rows_read() > 500));
     plan.wanted[0].last_days = None;
-    assert_ne!(plan.check(&played).unwrap().len(), 0);
+    assert_ne!(mistakes_in(&plan, &played), "");
 }
 
 #[test]
@@ -73,9 +85,9 @@ fn the_check_of_a_camera_catches_a_wrong_pair_a_lost_batch_and_a_wrong_order() {
     let mut mistakes = |falsify: &dyn Fn(&mut Played)| {
         let kept = (played.parts.clone(), played.questions.clone(), played.stored.clone());
         falsify(&mut played);
-        let mistakes = plan.check(&played).unwrap();
+        let mistakes = mistakes_in(&plan, &played);
         (played.parts, played.questions, played.stored) = kept;
-        mistakes.join("\n")
+        mistakes
     };
     let stranger = Claim::Rows(Digest::of_pair(1, 2, 0.5));
     for table in 0..4 {
@@ -126,12 +138,19 @@ fn the_records_of_several_senders_are_checked_together_and_only_if_all_are_there
     let share =
         |index| Share { sender: skyweave_client::Part { index, count: 3 }, ..Share::default() };
     (0..3).for_each(|index| plan.load(&sky, share(index), drop).unwrap());
-    let connections = &Connections { senders: vec![sky.clone()], readers: vec![sky] };
+    let connections = &connect(&plan, &sky);
     // The meter is read once a sender has seen that the store is unplayed, and again at the end.
     let (plan, all_there) = (&plan, &std::sync::Barrier::new(3));
-    let meet = || Some(f64::from(all_there.wait().is_leader()));
+    let meet = || {
+        all_there.wait();
+        None
+    };
+    let play = |index| {
+        let mut played = plan.play(connections, share(index), || {}, meet)?;
+        plan.read_back(&sky, &mut played).map(|()| played)
+    };
     let shares = std::thread::scope(|scope| {
-        let play = |index| scope.spawn(move || plan.play(connections, share(index), || {}, meet));
+        let play = |index| scope.spawn(move || play(index));
         Vec::from([2, 0, 1].map(play).map(|sender| sender.join().unwrap().unwrap()))
     });
     assert!(plan.judge(shares[1..].to_vec()).is_err());
