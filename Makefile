@@ -11,15 +11,18 @@ RELEASE := $(TARGET)/release
 # Every cargo command takes the whole workspace in one profile, so that DataFusion is built once.
 CARGO_FLAGS := --workspace --release --locked
 
-# Tests have assertions and overflow checks in our own crates, on the same builds of the others.
+# All tests run on one build, which has assertions and overflow checks in our own crates. `make build` has
+# neither, for a panic in applying a ledger's entry would stop every gateway. See journal/0760-one-build-for-the-tests.md.
 CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
 COMPILE := cargo build $(CARGO_FLAGS) --lib --bin skyweave --examples
+install_from = install $(1)/lib_native.so python/skyweave/_native.abi3.so && install $(1)/skyweave .venv/bin/skyweave
 
 .PHONY: build quick wheel test simulate audit lint fuzz references demo cluster-demo clean tools
-.PHONY: test-tools test-builds test-installs test-seeds test-rust-docs
+.PHONY: test-compile test-untimed test-rust test-python test-nights test-known-issues
+.PHONY: test-tools test-builds test-installs test-command test-seeds test-rust-docs test-python-untimed
 
 # Two targets may install the same thing, so only `test` says which can run side by side.
 ifeq ($(MAKELEVEL),0)
@@ -28,8 +31,7 @@ endif
 
 build: tools .venv/installed
 	$(COMPILE)
-	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
-	install $(RELEASE)/skyweave .venv/bin/skyweave
+	$(call install_from,$(RELEASE))
 
 # For daily work. `make quick` is `make build` with less optimisation, and compiles only what an edit touched.
 # `make quick CRATE=ledger` runs that crate's tests instead, and `ONLY=objects` those with that in their names.
@@ -38,8 +40,7 @@ ifdef CRATE
 	cargo test --profile quick --package skyweave-$(CRATE) --package skyweave-python --tests -- $(ONLY)
 else
 	cargo build --profile quick --workspace --lib --bin skyweave --bin simulate --examples
-	install $(TARGET)/quick/lib_native.so python/skyweave/_native.abi3.so
-	install $(TARGET)/quick/skyweave .venv/bin/skyweave
+	$(call install_from,$(TARGET)/quick)
 endif
 
 # The wheel in dist/ has the package and the command. On Linux it is linked by zig against glibc 2.17,
@@ -52,36 +53,55 @@ wheel: tools
 	. $(WHEEL_TOOLS)/bin/activate && maturin build --release --out dist \
 		$(if $(filter Linux,$(shell uname)),--zig --compatibility manylinux2014)
 
-# Fault tests have time limits, so the machine must not be full by accident. Only the seeds run beside
-# the compiler, for their time is simulated. Each of pytest's workers has one cluster at a time.
-# The audit's nights come afterwards, and have the cores and the disk to themselves.
-# The known issues come last. They are expected to fail. Only the light ones run, a few at a time.
-WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 5 )))
-TEST_PROGRAMS := $(TARGET)/test-programs.json
+# The phases run in turn. It leaves the tests' build in .venv, so run `make build` before you time anything.
 test: tools
-	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
-	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-seeds test-rust-docs
+	@CARGO_TERM_QUIET=true MAKE="$(MAKE)" scripts/phases.sh \
+		test-compile test-untimed test-rust test-python test-nights test-known-issues
+
+CORES := $(shell getconf _NPROCESSORS_ONLN)
+TEST_PROGRAMS := $(TARGET)/test-programs.json
+
+# These two phases fill the machine, so nothing in them has a time limit. The seeds' time is simulated.
+test-compile: test-builds test-installs lint
+test-untimed: test-seeds test-rust-docs test-python-untimed
+
+# Fault tests have time limits, so from here on the machine must not be full by accident.
+test-rust:
 	$(PYTHON) scripts/rust_tests.py rest < $(TEST_PROGRAMS)
-	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder --durations=30 -m 'not night and not known_issue'
+
+# Each of pytest's workers has one cluster at a time.
+WORKERS ?= $(shell echo $$(( $(CORES) / 5 )))
+test-python:
+	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder --durations=30 -m 'not untimed and not night and not known_issue'
+
+# The audit's nights have the cores and the disk to themselves.
+test-nights:
 	$(PYTHON) -m pytest --durations=5 -m night tests
+
+# The known issues are expected to fail. Only the light ones run, a few at a time.
+test-known-issues:
 	$(PYTHON) -m pytest -m known_issue tests/known_issues
 
-# What runs side by side is quiet, so that a failure is easy to find on the screen.
 # Tests are built first, to fill the cores that DataFusion leaves idle.
 test-builds: tools
 	mkdir -p $(TARGET)
 	cargo test $(CARGO_FLAGS) $(CHECKED) --no-run --message-format json-render-diagnostics > $(TEST_PROGRAMS)
 
-# The seeds take the cores that the second build leaves idle.
+test-installs: test-tools .venv/installed
+
+# The tests' build has compiled everything that this needs, but for the Python module.
+test-command: tools .venv/installed
+	$(COMPILE) $(CHECKED)
+	$(call install_from,$(RELEASE))
+
 test-seeds:
 	nice $(PYTHON) scripts/rust_tests.py seeds < $(TEST_PROGRAMS)
 
-# `build` leaves the command without assertions in $(RELEASE), so the tests' own is put back.
-test-rust-docs: build
-	$(MAKE) --no-print-directory test-builds
+test-rust-docs: test-command
 	cargo test $(CARGO_FLAGS) $(CHECKED) --doc
 
-test-installs: test-tools .venv/installed
+test-python-untimed: test-command
+	$(PYTHON) -m pytest -n $(CORES) --durations=10 -m untimed tests
 
 # A range of seeds is summed up, and a single one is replayed with its trace.
 SEEDS ?= 0..1000

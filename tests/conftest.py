@@ -10,6 +10,7 @@ from xdist.scheduler import LoadFileScheduling
 
 import skyweave
 from tests.local_cluster import Cluster
+from tests.untimed import is_untimed
 
 pytest.register_assert_rewrite("tests.brute_force")
 
@@ -26,6 +27,17 @@ class ByGroup(LoadFileScheduling):
 
 def pytest_xdist_make_scheduler(config, log):
     return ByGroup(config, log)
+
+
+def pytest_itemcollected(item):
+    parameters = item.callspec.params if hasattr(item, "callspec") else {}
+    if is_untimed(item.path, parameters, getattr(item, "fixturenames", ())):
+        item.add_marker("untimed")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    Cluster.may_start = not item.get_closest_marker("untimed")
 
 
 @pytest.hookimpl(trylast=True)

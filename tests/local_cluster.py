@@ -71,12 +71,14 @@ class Cluster:
     """Up for the length of a `with` block."""
 
     all_up: ClassVar[list["Cluster"]] = []
+    may_start: ClassVar[bool] = True
 
     def __init__(self, folder, *options, binary=BINARY):
         self.folder, self.options, self.binary = folder, options, binary
         self._claims = []
 
     def __enter__(self):
+        assert self.may_start, "tests/untimed.py took this for a test that starts no cluster"
         self.description = json.loads(self.command("up", "--json", *self.options))
         self.all_up.append(self)
         return self

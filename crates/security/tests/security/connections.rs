@@ -1,5 +1,4 @@
 //! Who can connect to whom, over real TLS on loopback.
-#![cfg(test)]
 
 use std::fs;
 use std::sync::{Arc, mpsc};

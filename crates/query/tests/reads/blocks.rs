@@ -1,7 +1,5 @@
 //! A read of chosen blocks gives the answer that a read of whole columns does, and reads far less.
 
-#![cfg(test)]
-
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -1,5 +1,4 @@
 //! What a token does and does not let its holder do.
-#![cfg(test)]
 
 use std::fs;
 

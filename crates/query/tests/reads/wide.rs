@@ -1,7 +1,5 @@
 //! A piece opens only so many columns, however many small segments of a wide catalog its cell has.
 
-#![cfg(test)]
-
 use std::cell::RefCell;
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -1,5 +1,4 @@
 //! What the secrets folder holds, and how its making and loading fail.
-#![cfg(test)]
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

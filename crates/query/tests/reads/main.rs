@@ -1,0 +1,6 @@
+//! How much of a store a query reads.
+
+#![cfg(test)]
+
+mod blocks;
+mod wide;
