@@ -8,7 +8,7 @@ the broker and the deep field for a whole minute, and the night's own p99 beside
 ## Method
 
 These are release builds of `79c2078`, and of `3bdc5fa` for the servers of `9d90355`. Each run started its own cluster of ten nodes with TLS, and had the usual timeout of 60 s.
-They ran in the order below, on a new virtual machine with 32 cores of an AMD EPYC, 128 GiB and one disk. [Performance](../docs/concepts/performance.md#on-one-machine) has the commands.
+They ran in the order below, on a new virtual machine with 32 cores of an AMD EPYC, 128 GiB and one disk. [Performance](0761-figures-from-before-0-5.md#on-one-machine) has the commands.
 In every run that ended, no call failed and no answer was wrong.
 
 - **The machine ran nothing else, but its host was not quiet.** "Stolen" below is the time that the cores waited for the host's, as a share of 32 cores.
@@ -98,7 +98,7 @@ A visit's time is the mean from its sorting to its commit.
 
 ## Age
 
-A million batches of one row took 111 s, with random keys and 256 at once. Almost nothing was stolen. [Performance](../docs/concepts/performance.md#a-catalogs-age) has the waits and the memory.
+A million batches of one row took 111 s, with random keys and 256 at once. Almost nothing was stolen. [Performance](0761-figures-from-before-0-5.md#a-catalogs-age) has the waits and the memory.
 
 | | at 100,000 | at a million |
 |---|--:|--:|

@@ -7,7 +7,7 @@ On a local cluster with TLS, 9d90355 spent 116 ms of processor time on a visit o
 
 ## The result
 
-Both targets were missed. On a quiet machine, a large visit fell from 120 to 152 ms to 77 to 84, and a small one from 78 to 88 to 28 to 33. [Performance](../docs/concepts/performance.md#on-one-machine) has every run.
+Both targets were missed. On a quiet machine, a large visit fell from 120 to 152 ms to 77 to 84, and a small one from 78 to 88 to 28 to 33. [Performance](0761-figures-from-before-0-5.md#on-one-machine) has every run.
 Nearly all of that gain is the new ledger's. **The nodes are no cheaper than they were in 9d90355**, in spite of the changes below. Blocks, compression and flushes were added in between, and may have used up the gain.
 The builds in between were not timed on the quiet machine, so that is a guess.
 

@@ -10,7 +10,7 @@ We needed the figures of the merged code, and to know which slow stretches are n
 These are release builds of `9183c3c` ("new"), and of `3bdc5fa` for the servers of `9d90355` ("old"). Each used its own benchmark. Many changes lie between them, and none was timed alone here.
 They ran on a new virtual machine with 32 cores of an AMD EPYC, 128 GiB and one disk. Each run started its own cluster of ten nodes with TLS. **No call failed, and no answer was wrong.**
 The order was the two long cameras, the nights, the broker, the deep field, the camera at 2,000 a second, and the costs of a visit.
-[Performance](../docs/concepts/performance.md#on-one-machine) has the commands, and the script is on the branch `figures3-trial`.
+[Performance](0761-figures-from-before-0-5.md#on-one-machine) has the commands, and the script is on the branch `figures3-trial`.
 
 - "Stolen" is the share of all cores' time that `/proc/stat` counts as waiting for the host, over a whole run with its loading and checking. We also kept it for each 20 s.
 - Memory is that of the largest process of a role, in MiB, without mapped files. "Resident" includes them, and is the most that `ps` showed in samples 2 s apart.

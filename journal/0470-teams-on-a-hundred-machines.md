@@ -47,7 +47,7 @@ Does the night now meet 250 ms, and what does the asking gain alone? It is in th
 
 ## The second run
 
-It had a new sky and other machines, and took about 49 core-hours. [The manual](../docs/concepts/performance.md#on-100-machines) has its figures. **Both predictions were too hopeful.**
+It had a new sky and other machines, and took about 49 core-hours. [The manual](0761-figures-from-before-0-5.md#on-100-machines) has its figures. **Both predictions were too hopeful.**
 
 - Without the asking, the p99s were 295, 351 and 272 ms, against 363, 285 and 337 in the first run. That is the nearest we have to the strips' gain alone, and it is within the spread.
   The slowest visits' last join took 121, 202 and 119 ms, against 215, 202 and 189.

@@ -259,6 +259,8 @@
 - 0731 [No sign-in comes out of the browser's history](0731-no-sign-in-comes-out-of-the-history.md)
 - 0732 [Whatever is read for a receipt is read in one place](0732-reading-for-a-receipt.md)
 - 0733 [Parquet files tell pandas which integers have nulls](0733-long-ids-in-pandas.md)
+- 0760 [One build for all the tests, and a phase for those that time nothing](0760-one-build-for-the-tests.md)
+- 0761 [The figures from before release 0.5](0761-figures-from-before-0-5.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
