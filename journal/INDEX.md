@@ -261,6 +261,8 @@
 - 0733 [Parquet files tell pandas which integers have nulls](0733-long-ids-in-pandas.md)
 - 0760 [One build for all the tests, and a phase for those that time nothing](0760-one-build-for-the-tests.md)
 - 0761 [The figures from before release 0.5](0761-figures-from-before-0-5.md)
+- 0770 [Where the time goes at full size](0770-where-the-time-goes.md)
+- 0771 [One mechanism for every load](0771-one-mechanism-for-every-load.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
