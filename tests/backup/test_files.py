@@ -133,8 +133,8 @@ def test_a_flipped_byte_in_a_manifest_is_refused(vault, tmp_path):
 
 def test_a_newer_format_is_refused_by_name(vault, tmp_path):
     [manifest] = vault.glob("version-*")
-    manifest.write_text('{"skyweave_backup_format":4,"checksum":[1,2]}\nanything')
-    assert "has format 4, and this Skyweave reads only up to 3; upgrade" in refusal(
+    manifest.write_text('{"skyweave_backup_format":5,"checksum":[1,2]}\nanything')
+    assert "has format 5, and this Skyweave reads only up to 4; upgrade" in refusal(
         INVALID, tmp_path / "copy", "restore", vault
     )
 

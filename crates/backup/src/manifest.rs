@@ -3,36 +3,32 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Charges, Contents, Leaps, Mark, OldContents, Origin, Version};
+use skyweave_ledger::{Contents, Leaps, Mark, Origin, Version};
 use skyweave_store::ClusterId;
+use skyweave_upgrade::{NEWEST_OLD_BACKUP_FORMAT, convert_manifest};
 
 use crate::ownership::Source;
 use crate::segment_file::checksum;
 use crate::{Place, ownership};
 
-/// Back-ups outlive releases, and are the way from one ledger's format to the next. So this is apart
-/// from that one, and a release that raises it must go on reading the older ones.
-///
-/// Format 3 is written as 2 is. But a reader of that would misread what it says of columns' values.
-const FORMAT: u64 = 3;
+/// Back-ups outlive releases, so this is apart from the ledger's format. A release that raises it
+/// must go on reading the older ones.
+const FORMAT: u64 = 4;
 
 /// The one field of the first line that every format has.
 const FORMAT_FIELD: &str = "skyweave_backup_format";
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest<Of = Contents> {
-    pub(crate) contents: Of,
+pub(crate) struct Manifest {
+    pub(crate) contents: Contents,
     /// The name of each segment's file, in the order of the contents.
     pub(crate) files: Vec<String>,
-    /// Tells its store from a copy of that store's folder. Earlier releases did not write it.
+    /// Tells its store from a copy of that store's folder. Some have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) mark: Option<Mark>,
-    /// Nor these, which only a store that was itself restored has.
+    /// Only a store that was itself restored has any.
     #[serde(default, skip_serializing_if = "Leaps::is_empty")]
     pub(crate) leaps: Leaps,
-    /// Nor these, which only a store with private catalogs has.
-    #[serde(default, skip_serializing_if = "Charges::is_empty")]
-    pub(crate) charges: Charges,
 }
 
 impl Manifest {
@@ -69,12 +65,10 @@ impl Manifest {
             newer if newer > FORMAT => Err(format!(
                 "has format {newer}, and this Skyweave reads only up to {FORMAT}; upgrade it"
             )),
-            2..=FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
-            1 if is_whole => {
-                let Manifest::<OldContents> { contents, files, mark, leaps, charges } =
-                    serde_json::from_slice(body).map_err(senseless)?;
-                Ok(Self { contents: contents.into(), files, mark, leaps, charges })
-            }
+            FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
+            old @ 1..=NEWEST_OLD_BACKUP_FORMAT if is_whole => convert_manifest(old, body)
+                .and_then(|converted| serde_json::from_slice(&converted))
+                .map_err(senseless),
             _ => Err(damaged()),
         }
     }

@@ -3,7 +3,7 @@
 use futures::future::ready;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Charges, Contents, Leaps, Version};
+use skyweave_ledger::{Contents, Leaps, Version};
 use skyweave_protocol::SegmentRows;
 
 use crate::manifest::{self, Listed, Manifest};
@@ -58,11 +58,6 @@ impl Backup {
     /// The numbers that earlier restores have left out of its versions.
     pub fn leaps(&self) -> &Leaps {
         &self.manifest.leaps
-    }
-
-    /// What the batches of its private catalogs count for in their quotas.
-    pub fn charges(&self) -> &Charges {
-        &self.manifest.charges
     }
 
     /// Its segments, in the order of the contents. The first that is damaged is named in an error.

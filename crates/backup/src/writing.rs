@@ -47,7 +47,7 @@ pub async fn back_up(
     progress: impl Fn(u64, u64),
 ) -> Result<Summary> {
     let (want, wanted) = mpsc::unbounded();
-    let Shipment { contents, leaps, charges, mark, segments } =
+    let Shipment { contents, leaps, mark, segments } =
         gateway.clone().back_up(wanted.map(Ok).boxed()).await?;
     // A later version will do, but only with all the older ones that there were.
     if contents.horizon > *horizon.get_or_init(|| contents.horizon) {
@@ -94,7 +94,7 @@ pub async fn back_up(
     place.sync(FOLDER).await?;
     // A copy of this store that has gone its own way may have been backed up meanwhile.
     ownership::check_source(place, &contents, source).await?;
-    Manifest { contents, files, mark, leaps, charges }.write(place, source).await.map(|()| summary)
+    Manifest { contents, files, mark, leaps }.write(place, source).await.map(|()| summary)
 }
 
 /// Those of the files that are `present` which are named for the segment `id`.

@@ -77,14 +77,8 @@ impl Sky {
             let segments = (backup.segments())
                 .inspect_ok(move |(_, rows)| progress.copied(rows.num_rows() as u64, all_rows));
             doubt.attempt_with(segments.boxed(), move |segments| {
-                let (leaps, charges) = (backup.leaps().clone(), backup.charges().clone());
-                gateway.far.clone().restore(Shipment {
-                    contents,
-                    leaps,
-                    charges,
-                    mark: None,
-                    segments,
-                })
+                let leaps = backup.leaps().clone();
+                gateway.far.clone().restore(Shipment { contents, leaps, mark: None, segments })
             })
         };
         let sent = self.0.session.gateways.call(Patience::LONG, PERSISTENCE, attempt);

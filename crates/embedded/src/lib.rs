@@ -26,6 +26,7 @@ use skyweave_protocol::{Connect, Health, Service};
 use skyweave_runtime::Workers;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Access, Anchor, Epoch, Scratch, SegmentId, Store, create_folder, hard_links};
+use skyweave_upgrade::UpgradingLog;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -138,7 +139,7 @@ async fn open(
     let only = node.clone();
     let connect: Connect = Arc::new(move |_| Ok(only.clone()));
     let is_doubted = is_alone && !recognise(&folder, &log, &store, connect.clone()).await?;
-    let ledger = Ledger::new(log.clone());
+    let ledger = UpgradingLog::ledger(log.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
     let (its_store, its_state) = (store.clone(), state.clone());
     let found =
@@ -313,7 +314,7 @@ fn unreadable(path: &Path, cause: &std::io::Error) -> Error {
 
 async fn read_unwitnessed(folder: &Path) -> Result<State> {
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?;
-    Ledger::new(Arc::new(log)).latest().await
+    UpgradingLog::ledger(Arc::new(log)).latest().await
 }
 
 /// Whether the ledger in `folder` has come with its segments, as it does when a mirror is refreshed.

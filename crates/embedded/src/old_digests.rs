@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
 use skyweave_gateway::digests_at;
-use skyweave_ledger::{Digest, EmbeddedLog, Ledger, Mark, State, Version};
+use skyweave_ledger::{Digest, EmbeddedLog, Mark, State, Version};
 use skyweave_protocol::Connect;
 use skyweave_store::Access;
+use skyweave_upgrade::UpgradingLog;
 
 use super::{LEDGER_FILE, on_disk, unreadable};
 
@@ -38,8 +39,9 @@ pub(super) async fn proven(folder: &Path, seen: Vec<Mark>, node: Connect) -> Res
     if notes.is_empty() {
         return Ok(Vec::new());
     }
-    let ledger =
-        Ledger::new(Arc::new(on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?));
+    let ledger = UpgradingLog::ledger(Arc::new(
+        on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?,
+    ));
     let versions = Vec::from_iter(notes.iter().map(|(_, version, _)| *version));
     let digests = digests_at(ledger, node, &versions).await?;
     let mut proven = Vec::from_iter(notes.iter().map(|(mark, ..)| *mark));

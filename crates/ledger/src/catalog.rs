@@ -10,7 +10,6 @@ use skyweave_sky::Cell;
 use crate::digest::Sums;
 use crate::history::{History, Withdrawn};
 use crate::keys::Recalled;
-use crate::old_rules::Rules;
 use crate::sizes::Sizes;
 use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
@@ -27,10 +26,8 @@ pub struct Catalog {
     /// Its name, which another may take once it is dropped.
     pub name: String,
     /// The names that it had before, each with the first version that had another.
-    #[serde(default)]
     pub(crate) former_names: Vec<(String, Version)>,
     /// Whose it is. [`Catalogs::ownership`](crate::Catalogs::ownership) also knows that of its objects.
-    #[serde(default)]
     pub(crate) ownership: Arc<Ownership>,
     /// The version of its first batch.
     pub created: Version,
@@ -59,8 +56,7 @@ pub struct Catalog {
     pub(crate) history: History,
     #[serde(skip)]
     pub(crate) recalled: Recalled,
-    /// Only a private catalog has these. Checkpoints and back-ups keep them [apart](crate::Charges).
-    #[serde(skip)]
+    /// Only a private catalog has these.
     pub(crate) sizes: Option<Sizes>,
 }
 
@@ -152,12 +148,7 @@ impl Catalog {
 
     pub(crate) fn with_sums(mut self) -> Self {
         (self.sums, self.history) = (Sums::of(&self), History::of(&self));
-        // Earlier releases did not store these.
-        if self.withdrawn.len() < self.retracted.len() {
-            let found = |(batch, _)| Some((batch, self.unfiled_record(batch)?.withdrawn()));
-            let unfiled = self.retracted.iter().filter_map(found);
-            self.withdrawn = self.withdrawn.iter().chain(unfiled).collect();
-        }
+        self.sizes.iter_mut().for_each(Sizes::recount);
         self.history.set_retractions(&self.retracted, &self.withdrawn);
         self
     }
@@ -305,7 +296,7 @@ impl Catalog {
     }
 
     /// Gives up the segments that only versions before `horizon` need.
-    pub(crate) fn expire(&mut self, horizon: Version, rules: Rules) -> Vec<Segment> {
+    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
         if self.retracted.is_empty() {
             return Vec::new();
         }
@@ -315,8 +306,7 @@ impl Catalog {
                 return self.retracted.get(&versions.oldest).is_some_and(|at| at <= horizon);
             }
             // To rewrite it instead would take room on the disk, which may be full.
-            rules == Rules::Current
-                && log.is_none()
+            log.is_none()
                 && gone.around(versions.oldest).is_some_and(|all| all.contains(versions.newest))
         };
         let dead: Vec<_> = self.segments.iter().filter(is_dead).map(Segment::key).collect();

@@ -8,7 +8,6 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
-use crate::old_rules::Rules;
 use crate::{
     Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
     Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
@@ -28,15 +27,11 @@ pub struct Catalogs {
     /// The quotas of private spaces in bytes, by user, and the last version that set one.
     pub(crate) quotas: OrdMap<String, u64>,
     pub(crate) quotas_changed: Version,
-    /// The numbers that restores have left out. A checkpoint has them [at its end](crate::sizes::Checkpointed).
-    #[serde(skip)]
+    /// The numbers that restores have left out.
     pub leaps: Leaps,
     /// Set only in a copy that answers one user's query.
     #[serde(skip)]
     pub(crate) viewer: Option<Arc<Principal>>,
-    /// These are today's, except while an entry of an earlier format is being applied.
-    #[serde(skip)]
-    pub(crate) rules: Rules,
 }
 
 /// A bulk load of which only some parts are in.
@@ -364,7 +359,7 @@ impl Catalogs {
         if self.load(name, key).is_some_and(|load| load.created <= as_of) {
             let freed = self.give_up_loads(name, |other, _| other == key);
             let version = self.next_version();
-            self.last_given_up.note((name.to_owned(), key.to_owned()), version, self.rules);
+            self.last_given_up.note((name.to_owned(), key.to_owned()), version);
             return Ok((version, freed));
         }
         let catalog = self.at(name, as_of);
@@ -429,8 +424,7 @@ impl Catalogs {
         self.at(name, as_of).iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
         let loads = self.loads.len();
         // A load that has begun since is spared, unless it may rest on the grants that end here.
-        let ends_grants = self.rules == Rules::Current
-            && self.get(name).is_some_and(|catalog| catalog.created <= as_of);
+        let ends_grants = self.get(name).is_some_and(|catalog| catalog.created <= as_of);
         let freed = self.give_up_loads(name, |_, load| {
             load.created <= as_of || (ends_grants && !load.ownership.grants.is_empty())
         });
@@ -450,7 +444,7 @@ impl Catalogs {
             // An earlier attempt may have dropped what has been forgotten since.
             Err(absent) => self.last_dropped.after(name, as_of).ok_or(absent)?,
         };
-        self.last_dropped.note(name.to_owned(), version, self.rules);
+        self.last_dropped.note(name.to_owned(), version);
         Ok((version, freed))
     }
 
@@ -474,13 +468,9 @@ impl Catalogs {
         let mut freed = Vec::new();
         for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
             if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
-                match self.rules {
-                    Rules::Current => freed.extend(catalog.stored().cloned()),
-                    // Key files were garbage at once, and so did not hold up a node's release.
-                    Rules::OfFormat11 => freed.extend(catalog.segments.iter().cloned()),
-                }
+                freed.extend(catalog.stored().cloned());
             } else {
-                freed.extend(catalog.expire(horizon, self.rules));
+                freed.extend(catalog.expire(horizon));
                 self.by_creation.insert(created, catalog);
             }
         }

@@ -7,11 +7,8 @@ use serde::de::DeserializeOwned;
 use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::old_formats::{self, OLDEST_FORMAT, Upgrade};
-
-/// Followers must agree on what every entry does, so this rises with any change to that, too.
-/// Before it does, [`old_formats`] must learn to read what this one wrote.
-const FORMAT: u8 = 12;
+/// This rises only if the bytes are laid out in another way. New rules raise the [`Level`](crate::Level).
+pub(crate) const FORMAT: u8 = 13;
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
@@ -19,22 +16,28 @@ pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// The format and the body of an entry or a checkpoint of any release, unless it fails its checksum.
+pub fn unseal(bytes: &[u8]) -> Option<(u8, &[u8])> {
+    let (checked, sum) = bytes.split_last_chunk()?;
+    let (&format, body) = checked.split_first()?;
+    (xxh3_64(checked) == u64::from_le_bytes(*sum)).then_some((format, body))
+}
+
+/// The same, for something that a message calls `what`.
+pub(crate) fn check_whole(bytes: &[u8], what: impl Display) -> Result<(u8, &[u8])> {
+    unseal(bytes).ok_or_else(|| {
+        Error::unavailable(format!("{what} fails its checksum; restore it from a copy"))
+    })
+}
+
 /// The value in `bytes`, which a message calls `what`.
-pub(crate) fn decode<T: DeserializeOwned + Upgrade>(bytes: &[u8], what: impl Display) -> Result<T> {
-    let refuse = |problem: &str| Error::unavailable(format!("{what} {problem}"));
-    let checked =
-        bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
-    match checked.ok_or_else(|| refuse("fails its checksum; restore it from a copy"))?.0 {
-        [FORMAT, body @ ..] => match postcard::from_bytes(body) {
-            // The first restores of this format had no charges.
-            Err(postcard::Error::DeserializeUnexpectedEnd) => old_formats::read(body),
-            read => read.map_err(Error::internal),
-        },
-        [format @ OLDEST_FORMAT..FORMAT, body @ ..] => T::upgrade(*format, body),
-        [format, ..] if *format < FORMAT => {
-            Err(refuse("was written by an older Skyweave; back it up with that, and restore it"))
-        }
-        _ => Err(refuse("was written by a newer Skyweave; upgrade this one")),
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], what: impl Display) -> Result<T> {
+    match check_whole(bytes, &what)? {
+        (FORMAT, body) => postcard::from_bytes(body).map_err(Error::internal),
+        (..FORMAT, _) => Err(Error::internal(format!("{what} has not been upgraded"))),
+        _ => Err(Error::unavailable(format!(
+            "{what} was written by a newer Skyweave; upgrade this one"
+        ))),
     }
 }
 
@@ -52,15 +55,6 @@ mod tests {
             damaged[place] ^= 4;
             assert!(decode::<Entry>(&damaged, "it").is_err());
         }
-    }
-
-    #[test]
-    fn a_log_from_before_pods_is_refused_and_not_replayed_to_other_nodes() {
-        let mut older = vec![2, 7];
-        older.extend(xxh3_64(&older).to_le_bytes());
-        assert!(
-            decode::<Entry>(&older, "it").unwrap_err().to_string().contains("an older Skyweave")
-        );
     }
 
     #[test]

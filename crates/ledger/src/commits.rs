@@ -9,7 +9,6 @@ use skyweave_sky::Extremes;
 use crate::catalog::footprint;
 use crate::catalogs::taken;
 use crate::groups::InLog;
-use crate::old_rules::Rules;
 use crate::principal::space_of;
 use crate::quota::{bytes_without_margins, charge};
 use crate::table_weight::least_bytes_of_table;
@@ -153,39 +152,27 @@ impl Catalogs {
         }
     }
 
-    /// Adds a batch or a part whose key is unused. Unless it `heeds_loads`, it may create a catalog
-    /// that another key's unfinished load cannot join.
-    pub(crate) fn commit(
-        &mut self,
-        commit: Commit,
-        logged_in: Option<InLog>,
-        heeds_loads: bool,
-    ) -> Result<Version> {
+    /// Adds a batch or a part whose key is unused.
+    pub(crate) fn commit(&mut self, commit: Commit, logged_in: Option<InLog>) -> Result<Version> {
         let cut = self.layout_of(&commit)?.clone();
-        self.check_columns(&commit, &cut, heeds_loads)?;
+        self.check_columns(&commit, &cut)?;
         let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
         self.check_author(commit.author.as_ref(), &name)?;
         let is_new = matches!(commit.target, Target::Like(_)) && self.ownership(&name).is_none();
-        let is_further_load = self.rules == Rules::Current
-            && part.is_some_and(|part| part.count > 1)
+        let is_further_load = part.is_some_and(|part| part.count > 1)
             && self.load(&name, &key).is_none()
             && self.loads_of(&name).next().is_some();
         let least = if is_new || is_further_load { least_bytes_of_table(&cut) } else { 0 };
         if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
             space.check_room(least.max(*bytes) + object_bytes)?;
         } else if logged_in.is_none() || is_new {
-            let bytes = match self.rules {
-                Rules::Current => charge(bytes_without_margins(&segments)),
-                Rules::OfFormat11 => segments.iter().map(|segment| segment.bytes).sum(),
-            };
+            let bytes = charge(bytes_without_margins(&segments));
             self.check_room(commit.author.as_ref(), &name, bytes.max(least))?;
         }
         for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
             self.check_matchable(matched, commit.as_of)?;
             let named = self.at(matched, self.version)?.named_since();
-            if self.rules == Rules::Current
-                && commit.fit.as_ref().is_some_and(|fit| fit.judged_at < named)
-            {
+            if commit.fit.as_ref().is_some_and(|fit| fit.judged_at < named) {
                 return Err(columns_changed(&name));
             }
         }
@@ -257,7 +244,7 @@ impl Catalogs {
         self.by_creation.insert(id, catalog);
         let catalog = &mut self.by_creation[&id];
         replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
-        if self.rules == Rules::Current && space_of(&name).is_some() {
+        if space_of(&name).is_some() {
             catalog.sizes_mut().add(version, bytes, batch.fingerprint.rows);
         }
         catalog.add(&key, batch);
@@ -269,7 +256,7 @@ impl Catalogs {
         Ok(self.next_version())
     }
 
-    fn check_columns(&self, commit: &Commit, cut: &Layout, heeds_loads: bool) -> Result<()> {
+    fn check_columns(&self, commit: &Commit, cut: &Layout) -> Result<()> {
         let Commit { catalog: name, key, fit, as_of, .. } = commit;
         self.check_name(name, cut.is_saved())?;
         let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
@@ -281,9 +268,7 @@ impl Catalogs {
             Some(fit) if self.have_columns_changed(name, key, fit.judged_at) => {}
             Some(_) => return Ok(()),
             None => {
-                let to_fit = self.columns_to_fit(name, key);
-                let to_fit = to_fit.filter(|(_, load)| heeds_loads || *load == Some(key));
-                theirs.extend(to_fit.map(|(owner, _)| owner.layout));
+                theirs.extend(self.columns_to_fit(name, key).map(|(owner, _)| owner.layout));
                 theirs.extend(self.get(name).map(|catalog| &catalog.layout));
                 if theirs.iter().all(|layout| ***layout == *cut) {
                     return Ok(());

@@ -32,7 +32,6 @@ pub struct Contents {
     /// When a catalog of each name was last dropped.
     pub last_dropped: Endings<String>,
     /// The quotas of private spaces in bytes, by user.
-    #[serde(default)]
     pub quotas: OrdMap<String, u64>,
 }
 
@@ -202,7 +201,6 @@ mod tests {
         Entry::Restore(
             Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas },
             Epoch(0),
-            Default::default(),
             Default::default(),
         )
     }

@@ -9,7 +9,6 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
-use crate::old_rules::Rules;
 
 /// Beyond so many, the older half are forgotten. Verdicts depend on this, so it must never change.
 const MOST_REMEMBERED: usize = 1 << 15;
@@ -39,10 +38,10 @@ impl<Name: Ord + Clone + Default> Endings<Name> {
         self.0.get(&Name::default()).copied().unwrap_or_default()
     }
 
-    pub(crate) fn note(&mut self, name: Name, version: Version, rules: Rules) {
+    pub(crate) fn note(&mut self, name: Name, version: Version) {
         let last = self.0.entry(name).or_default();
         *last = version.max(*last);
-        if rules == Rules::Current && self.0.len() > MOST_REMEMBERED {
+        if self.0.len() > MOST_REMEMBERED {
             let mut versions = Vec::from_iter(self.0.values().copied());
             let through = *versions.select_nth_unstable(self.0.len() - MOST_REMEMBERED / 2 - 1).1;
             let later = std::mem::take(&mut self.0).into_iter().filter(|(_, at)| *at > through);

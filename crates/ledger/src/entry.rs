@@ -14,8 +14,8 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
-    Amendment, Association, Author, Beat, Charges, Contents, Doubt, Grant, Group, Holders, Ids,
-    Layout, Leaps, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey,
+    Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
+    Leaps, Level, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey,
     Term, Turn, Version,
 };
 
@@ -23,6 +23,8 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "few entries are in memory at once")]
 pub enum Entry {
+    /// Has all later entries judged by the rules of this level, unless the ledger has reached it already.
+    Raise(Level),
     /// Names the cluster, unless it has a name.
     Found(ClusterId),
     /// These nodes joined, or came back at another address or with another disk.
@@ -40,22 +42,15 @@ pub enum Entry {
     /// A decision of the steward, if the term with this number has not ended.
     Decide(u64, Decision),
     /// Makes a back-up visible, if there is no version yet. Its segments were staged in this epoch.
-    /// The last of the leaps is its own. Those of format 11 and earlier made none.
-    Restore(Contents, Epoch, Leaps, Charges),
+    /// The last of the leaps is its own.
+    Restore(Contents, Epoch, Leaps),
     /// The senders of the batches with these versions waited so long for their receipts.
     Waits(Vec<(Version, Duration)>),
     /// These nodes may have lost what they confirmed before now.
     Doubt(Vec<Doubt>),
     /// An entry that names copies, all of which were confirmed after the log had reached this
-    /// position. Those on nodes that have been doubted since do not count. Only logs of format 9
-    /// have such entries without this around them.
+    /// position. Those on nodes that have been doubted since do not count.
     Since(Position, Box<Entry>),
-    /// A [`Change::Drop`] as a log of format 9 has it, which must still do just what it did then.
-    /// It took effect even if its name had passed to a newer catalog. Nothing proposes one any more.
-    DropOfFormat9(String, Version),
-    /// An [`Entry::Place`] of format 9 or 10, which must still choose the nodes that it chose then.
-    /// It scattered crowded cells like any others. Nothing proposes one any more.
-    PlaceOfFormat10(Vec<(Cell, u64)>),
     /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
     Drain(String, usize),
     /// Makes several small batches visible, each by itself.
@@ -72,9 +67,6 @@ pub enum Entry {
     AskTurn(Turn),
     /// Takes the turn with this id out of that queue.
     EndTurn(u128),
-    /// An entry of format 11 or earlier, which is judged by [the rules of that time](crate::old_rules).
-    /// Nothing proposes one: this is put around it as it is read.
-    OfFormat11(Box<Entry>),
     /// A change, with the number of the call that asks for it, and who does.
     Asked(Option<u64>, Option<Author>, Box<Entry>),
     /// Voids all further attempts of the call with this number, which was made as of this version.
@@ -99,7 +91,6 @@ impl Entry {
             Self::Since(_, entry)
             | Self::LookedUp(_, entry)
             | Self::Looks(_, entry)
-            | Self::OfFormat11(entry)
             | Self::Asked(.., entry) => entry.bare(),
             bare => bare,
         }

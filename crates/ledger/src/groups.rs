@@ -8,7 +8,6 @@ use skyweave_error::Result;
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
-use crate::old_rules::Rules;
 use crate::quota::{charge, share};
 use crate::{
     Catalogs, Commit, Logged, Numbering, ObjectNumbers, Position, Segment, Space, State, Version,
@@ -110,8 +109,7 @@ impl Room {
     }
 
     fn for_next(&mut self, catalogs: &Catalogs, commit: &Commit, footprint: Vec<Cell>) -> InLog {
-        let is_limited = catalogs.rules == Rules::Current
-            && commit.author.as_ref().is_some_and(|author| !author.is_operator);
+        let is_limited = commit.author.as_ref().is_some_and(|author| !author.is_operator);
         if is_limited && self.space.is_none() {
             self.space = catalogs.limiting_space(commit.author.as_ref(), &commit.catalog);
             let catalog = self.space.as_ref().and_then(|_| catalogs.get(&commit.catalog));
@@ -194,7 +192,7 @@ impl State {
         let Verdicts { each, numbering } = &mut progress.verdicts;
         let in_log = room.for_next(&self.catalogs, &commit, footprint);
         let bytes = in_log.bytes;
-        let verdict = self.commit(commit, Some(in_log), Some(since), numbering.objects.is_some());
+        let verdict = self.commit(commit, Some(in_log), since, numbering.objects.is_some());
         if self.version() > before {
             room.taken_bytes += bytes;
             return progress.note_committed(self.version(), name);

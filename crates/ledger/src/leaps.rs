@@ -96,8 +96,8 @@ mod tests {
     fn a_checkpoint_keeps_them() {
         let mut state = crate::State::default();
         state.catalogs.leaps = Leaps::default().with_restore(Version(7), YEAR * 60, 0);
-        let bytes = crate::codec::encode(&state.checkpointed()).unwrap();
-        let read = crate::State::from_checkpointed(crate::codec::decode(&bytes, "it").unwrap());
+        let bytes = crate::codec::encode(&state).unwrap();
+        let read: crate::State = crate::codec::decode(&bytes, "it").unwrap();
         assert_eq!(read.catalogs.leaps, state.catalogs.leaps);
     }
 

@@ -54,7 +54,7 @@ impl Ledger {
         }
         let state = self.through(position).await?;
         let verdict = self.verdicts.lock().remove(&position);
-        let verdict = verdict.ok_or_else(|| Error::Unavailable("the log has moved on".into()))?;
+        let verdict = verdict.ok_or_else(|| Error::unavailable("the log has moved on"))?;
         Ok((verdict.map_err(WriteError::Refused)?, state))
     }
 
@@ -152,20 +152,15 @@ impl Ledger {
 
     async fn read(&self, mut state: State, through: Position) -> Result<State> {
         let stretch = self.log.read(state.position, through).await?;
-        if let Some(Checkpoint { position, state: bytes }) = stretch.checkpoint {
-            state = State::from_checkpointed(decode(&bytes, "the ledger's checkpoint")?);
-            // The log chose the entries by the position that it had filed, which has no checksum.
-            if state.position != position {
-                return Err(Error::unavailable(format!(
-                    "the ledger's checkpoint of position {} is filed under {position}; restore the ledger from a copy",
-                    state.position
-                )));
-            }
-            *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
+        if let Some(checkpoint) = stretch.checkpoint {
+            state = checkpoint.read()?;
+            *self.growth.lock() =
+                Growth { checkpoint_bytes: checkpoint.state.len(), entry_bytes: 0 };
         }
         for &(position, ref bytes) in &stretch.entries {
             let entry = Entry::decode(position, bytes)?;
             let verdict = state.apply(position, entry);
+            state.level.check_known()?;
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
             self.count_unfolded(position, bytes.len() + BYTES_PER_ENTRY);
             let mut verdicts = self.verdicts.lock();
@@ -198,6 +193,20 @@ impl Entry {
 impl Checkpoint {
     /// The checkpoint of `state`.
     pub fn of(state: &State) -> Result<Self> {
-        Ok(Self { position: state.position, state: encode(&state.checkpointed())? })
+        Ok(Self { position: state.position, state: encode(state)? })
+    }
+
+    /// The state that it holds.
+    pub fn read(&self) -> Result<State> {
+        let state: State = decode(&self.state, "the ledger's checkpoint")?;
+        state.level.check_known()?;
+        // The log chose the entries by the position that it had filed, which has no checksum.
+        if state.position != self.position {
+            return Err(Error::unavailable(format!(
+                "the ledger's checkpoint of position {} is filed under {}; restore the ledger from a copy",
+                state.position, self.position
+            )));
+        }
+        Ok(state)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A [`Log`] only orders opaque entries. What they mean, and when they are void, is decided once,
 //! in [`State::apply`], for every kind of log. A [`Ledger`] joins the two.
+//! What earlier releases stored is read by the crate `upgrade`, and never here.
 
 mod calendar;
 mod calls;
@@ -24,6 +25,7 @@ mod keys;
 mod layout;
 mod leaps;
 mod ledger;
+mod level;
 pub mod lists;
 mod log;
 mod looks;
@@ -31,8 +33,6 @@ mod matches;
 mod members;
 mod motion;
 mod objects;
-mod old_formats;
-mod old_rules;
 mod owner_id;
 mod ownership;
 mod packed;
@@ -68,6 +68,7 @@ pub use calendar::{Beat, Calendar};
 pub use calls::CallOutcome;
 pub use catalog::{Batch, Catalog, Snapshot};
 pub use catalogs::{Catalogs, Load, Owner, conflict};
+pub use codec::unseal;
 pub use commits::{columns_changed, key_taken_meanwhile};
 pub use contents::{Contents, Origin};
 pub use digest::Digest;
@@ -86,6 +87,7 @@ pub use keys::{Lookup, not_looked_up};
 pub use layout::Layout;
 pub use leaps::Leaps;
 pub use ledger::Ledger;
+pub use level::Level;
 pub use log::{Checkpoint, Log, Stretch};
 pub use looks::{Look, rows_came_meanwhile};
 pub use matches::{Condition, Find, Keep, Match, MatchList, Side};
@@ -94,7 +96,6 @@ pub use motion::{AtEpoch, GIVE_A_YEAR, Motion, Uncertainty};
 pub use objects::{
     Association, OBJECT_ID, ObjectNumbers, companion_name, group_is_divided, objects_changed,
 };
-pub use old_formats::OldContents;
 pub use owner_id::OwnerId;
 pub use ownership::{EVERYONE, Grant, Ownership, Use, check_user_name, without_suggestions};
 pub use packed::{Numbers, PackedMap};
@@ -108,7 +109,6 @@ pub use renaming::Named;
 pub use replicated::ReplicatedLog;
 pub use segments::{Segment, SegmentIndex, SegmentKey};
 pub use shapes::{Amendment, Places, Seen, Shape, Shapes};
-pub use sizes::Charges;
 pub use spots::Spots;
 pub use state::{State, Term};
 pub use stretches::Stretches;

@@ -53,16 +53,16 @@ impl Look {
 
 /// The latest batches that came with a look, oldest first, each with its catalog and its version.
 #[derive(Clone, Debug, Default, Serialize)]
+#[serde(transparent)]
 pub(crate) struct LatestLooks {
     batches: Vector<(OwnerId, Version, Arc<Look>)>,
     #[serde(skip)]
     hashes: usize,
 }
 
-/// A checkpoint that ends before these has none.
 impl<'de> Deserialize<'de> for LatestLooks {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let batches = Vector::<(_, _, Arc<Look>)>::deserialize(from).unwrap_or_default();
+        let batches = Vector::<(_, _, Arc<Look>)>::deserialize(from)?;
         Ok(Self { hashes: batches.iter().map(|(.., look)| look.hashes.len()).sum(), batches })
     }
 }

@@ -14,7 +14,6 @@ use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_sky::{Cell, Radius};
 
 use crate::groups::{InLog, Progress, Room};
-use crate::old_rules::Rules;
 use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::{
     Batch, Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, OwnerId, Position, Segment,
@@ -76,12 +75,11 @@ impl Foundings {
     /// Older foundings are kept in no more than so many larger cells, before any is forgotten.
     const ROUGH_CELLS: usize = Self::MOST_CELLS / Self::MOST;
 
-    fn note(&mut self, founding: Founding, rules: Rules) {
+    fn note(&mut self, founding: Founding) {
         self.cell_count += founding.spots.cell_count();
         self.latest.push_back(founding);
         let is_fine = |founding: &Founding| founding.spots.cell_count() > Self::ROUGH_CELLS;
         while self.cell_count > Self::MOST_CELLS
-            && rules == Rules::Current
             && let Some(oldest) = self.latest.iter().position(is_fine)
         {
             let spots = &mut self.latest[oldest].spots;
@@ -214,7 +212,7 @@ impl State {
     pub fn foregone_verdict(&self, commit: &Commit) -> Option<Result<Version>> {
         let (mut next, commit) =
             (self.clone(), Commit { epoch: self.calendar.now, ..commit.clone() });
-        let verdict = next.commit(commit, Some(InLog::default()), Some(self.position), true);
+        let verdict = next.commit(commit, Some(InLog::default()), self.position, true);
         (next.version() == self.version()).then_some(verdict)
     }
 
@@ -275,7 +273,7 @@ impl State {
         if let Some((founded, companion)) = founded.zip(companion) {
             next.finish_group(of_objects, founded);
             let founding = Founding { companion, version, spots: founded_at };
-            next.foundings.note(founding, self.catalogs.rules);
+            next.foundings.note(founding);
         }
         next.finish_group(of_batches, group.log);
         *self = next;

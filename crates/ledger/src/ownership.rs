@@ -10,7 +10,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::old_rules::Rules;
 use crate::principal::{governing_name, space_of};
 use crate::{Author, Catalog, Catalogs, Change, Principal, Right, State, Version};
 
@@ -163,12 +162,7 @@ impl Catalogs {
         let name = governing_name(name);
         let of_load = || {
             let copied = &self.loads_of(name).next()?.1.ownership;
-            Some(match self.rules {
-                Rules::Current => {
-                    Ownership { owner: copied.owner.clone(), ..Default::default() }.into()
-                }
-                Rules::OfFormat11 => copied.clone(),
-            })
+            Some(Ownership { owner: copied.owner.clone(), ..Default::default() }.into())
         };
         self.get(name).map(|catalog| catalog.ownership.clone()).or_else(of_load)
     }

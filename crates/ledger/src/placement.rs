@@ -97,7 +97,6 @@ impl Placement {
         now: Epoch,
         tiling: &mut Tiling,
         members: &Members,
-        teams_of: fn(&Members) -> Option<Teams>,
     ) -> BTreeSet<NodeId> {
         let is_load = announced.iter().map(|(_, bytes)| bytes).sum::<u64>() >= BYTES_OF_A_LOAD;
         if is_load {
@@ -128,7 +127,7 @@ impl Placement {
             }
         }
         unplaced.sort_by_key(|&(_, bytes)| Reverse(bytes));
-        let teams = is_load.then(|| teams_of(members)).flatten();
+        let teams = is_load.then(|| Teams::of(members)).flatten();
         for (cell, bytes) in unplaced {
             let of_a_team = teams.as_ref().and_then(|teams| teams.nodes_for(cell, &fill));
             let mut nodes = of_a_team.unwrap_or_default();
@@ -165,13 +164,7 @@ mod tests {
         for racks in [&[4, 4, 4][..], &[5, 4, 3, 2, 1], &[6, 6], &[9], &[17, 14, 12, 9, 7, 3, 1]] {
             let (members, mut placement) = (Members::in_racks(racks), Placement::default());
             for of_loader in cells.chunks(1024) {
-                placement.place(
-                    of_loader.to_vec(),
-                    Epoch(0),
-                    &mut Tiling::default(),
-                    &members,
-                    Teams::of,
-                );
+                placement.place(of_loader.to_vec(), Epoch(0), &mut Tiling::default(), &members);
             }
             let mut load = vec![0; members.iter().len()];
             for &(cell, rows) in &cells {
@@ -191,13 +184,7 @@ mod tests {
             let (members, mut placement) = (Members::in_racks(racks), Placement::default());
             let announced = Vec::from_iter(cells().map(|cell| (cell, 9 << 20)));
             for piece in announced.chunks(30) {
-                placement.place(
-                    piece.to_vec(),
-                    Epoch(0),
-                    &mut Tiling::default(),
-                    &members,
-                    Teams::of,
-                );
+                placement.place(piece.to_vec(), Epoch(0), &mut Tiling::default(), &members);
             }
             let sets = BTreeSet::from_iter(cells().map(|cell| placement.nodes(cell).unwrap()));
             assert!(sets.len() <= most_sets, "{racks:?} has {} sets", sets.len());
@@ -215,7 +202,7 @@ mod tests {
         let (members, mut placement) = (Members::in_racks(&[30, 30, 2]), Placement::default());
         let cells = || (0..192).map(|index| Cell::new(2, index).unwrap());
         let announced = cells().map(|cell| (cell, 1000)).collect();
-        placement.place(announced, Epoch(0), &mut Tiling::default(), &members, Teams::of);
+        placement.place(announced, Epoch(0), &mut Tiling::default(), &members);
         let nodes = || cells().map(|cell| placement.nodes(cell).unwrap());
         assert!(nodes().all(|nodes| nodes.len() == 3 && members.is_safe(nodes)));
         assert!(nodes().any(|nodes| !members.pods().hold_together(nodes)));
@@ -225,14 +212,13 @@ mod tests {
     fn the_children_of_a_placed_cell_stay_where_it_is() {
         let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
         let (cell, mut placement) = (Cell::new(2, 7).unwrap(), Placement::default());
-        placement.place(vec![(cell, 1000)], Epoch(0), &mut tiling, &members, Teams::of);
+        placement.place(vec![(cell, 1000)], Epoch(0), &mut tiling, &members);
         let nodes = placement.nodes(cell).cloned().unwrap();
         placement.place(
             cell.children().map(|child| (child, 9000)).collect(),
             Epoch(0),
             &mut tiling,
             &members,
-            Teams::of,
         );
         assert!(cell.children().all(|child| placement.nodes(child) == Some(&nodes)));
         assert_eq!(placement.nodes(Cell::new(2, 8).unwrap()), None);
@@ -242,7 +228,7 @@ mod tests {
     fn a_load_spreads_over_a_cell_of_which_another_saw_only_the_edge() {
         let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
         let (cell, mut placement) = (Cell::new(2, 7).unwrap(), Placement::default());
-        let mut place = |cells| placement.place(cells, Epoch(0), &mut tiling, &members, Teams::of);
+        let mut place = |cells| placement.place(cells, Epoch(0), &mut tiling, &members);
         place(vec![(cell, 1000)]);
         let vacated = place(cell.children().skip(1).map(|child| (child, 20 << 20)).collect());
         let grandchildren = cell.children().skip(1).flat_map(Cell::children);
@@ -256,14 +242,8 @@ mod tests {
     fn a_cell_that_another_loader_has_split_is_placed_in_its_parts() {
         let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
         let (face, mut placement) = (Cell::new(0, 0).unwrap(), Placement::default());
-        placement.place(
-            vec![(Cell::new(3, 9).unwrap(), 1000)],
-            Epoch(0),
-            &mut tiling,
-            &members,
-            Teams::of,
-        );
-        placement.place(vec![(face, 1000)], Epoch(0), &mut tiling, &members, Teams::of);
+        placement.place(vec![(Cell::new(3, 9).unwrap(), 1000)], Epoch(0), &mut tiling, &members);
+        placement.place(vec![(face, 1000)], Epoch(0), &mut tiling, &members);
         assert_eq!(placement.nodes(face), None);
         let parts = tiling.cells(|cell| face.contains(cell));
         assert_eq!(parts.filter(|&part| placement.nodes(part).is_some()).count(), 10);

@@ -14,7 +14,6 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use skyweave_store::{Epoch, SegmentId};
 
-use crate::old_rules::Rules;
 use crate::{Holders, NodeId, OwnerId, Position, Segment, SegmentKey, State};
 
 /// A node that may have lost what it confirmed earlier, and why.
@@ -87,10 +86,8 @@ impl Proofs {
 
 impl State {
     pub(crate) fn doubt(&mut self, doubt: Doubt) {
-        // Older checkpoints have no starts, so older entries must leave none either.
         if let Doubt::Started(node, incarnation) = doubt
             && !self.knows_start(node, incarnation)
-            && matches!(self.catalogs.rules, Rules::Current)
         {
             self.starts.note(self.position, incarnation);
         }

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
-use crate::old_rules::Rules;
 use crate::principal::space_of;
 use crate::sizes::Sizes;
 use crate::table_weight::least_bytes_of_table;
@@ -178,12 +177,11 @@ impl Catalogs {
         let loads = self.loads.iter().map(|((name, _), load)| (name, load.as_owner(name)));
         let theirs = catalogs.chain(loads).filter(|(name, _)| space_of(name) == Some(user));
         let covered = self.covered_loads(user);
-        let count = |table: Owner| match self.rules {
-            Rules::Current if table.catalog.is_none() && covered.contains(&table.id) => {
+        let count = |table: Owner| match table.catalog {
+            None if covered.contains(&table.id) => {
                 (bytes_without_margins(table.segments.iter()), 0)
             }
-            Rules::Current => table.counted_bytes(),
-            Rules::OfFormat11 => table.counted_evenly(),
+            _ => table.counted_bytes(),
         };
         let (used_bytes, old_bytes) = (theirs.map(|(_, table)| count(table)))
             .fold((0, 0), |(used, old), table| (used + table.0, old + table.1));

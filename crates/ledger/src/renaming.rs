@@ -95,7 +95,7 @@ impl Catalogs {
             Arc::make_mut(&mut catalog.ownership).owner = Some(user.into());
         }
         catalog.former_names.push((std::mem::replace(&mut catalog.name, new), version));
-        self.last_dropped.note(name.to_owned(), version, self.rules);
+        self.last_dropped.note(name.to_owned(), version);
         Ok(version)
     }
 }

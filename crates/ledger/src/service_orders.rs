@@ -21,10 +21,10 @@ impl State {
     pub(crate) fn order_node(
         &mut self,
         (node, serves): (&str, bool),
-        since: Option<Position>,
+        since: Position,
         order: impl FnOnce(&mut Members) -> Result<()>,
     ) -> Result<()> {
-        if since.zip(self.last_orders.get(node)).is_none_or(|(since, last)| *last <= since) {
+        if self.last_orders.get(node).is_none_or(|last| *last <= since) {
             order(std::sync::Arc::make_mut(&mut self.members))?;
             self.last_orders.insert(node.to_owned(), self.position);
             return Ok(());

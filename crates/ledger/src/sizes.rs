@@ -4,9 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::looks::LatestLooks;
 use crate::quota::share;
-use crate::{Catalogs, Leaps, Numbers, OwnerId, PackedMap, State, Version};
+use crate::{Numbers, PackedMap, Version};
 
 /// The charges of the batches that are not retracted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,6 +13,8 @@ pub(crate) struct Sizes {
     listed: PackedMap<Version, Size>,
     /// The rows that had been merged before any were listed, as before an upgrade.
     pooled: Size,
+    /// Whoever reads a catalog must [recount](Self::recount) this.
+    #[serde(skip)]
     listed_bytes: u64,
 }
 
@@ -30,6 +31,10 @@ impl Numbers for Size {
 }
 
 impl Sizes {
+    pub(crate) fn recount(&mut self) {
+        self.listed_bytes = self.listed.iter().map(|(_, size)| size.bytes).sum();
+    }
+
     /// Charges `batch` for some `bytes` and `rows`, besides any that it has been charged for.
     pub(crate) fn add(&mut self, batch: Version, bytes: u64, rows: u64) {
         let known = self.listed.get(&batch).unwrap_or_default();
@@ -57,51 +62,5 @@ impl Sizes {
     /// What they all come to.
     pub(crate) fn bytes_shown(&self) -> u64 {
         self.listed_bytes + self.pooled.bytes
-    }
-}
-
-/// What the batches of all private catalogs were charged. Checkpoints and back-ups hold this apart from
-/// the catalogs, so that those are written as in format 11.
-///
-/// Back-ups hold it by the names of its fields, so to change any is to change their format.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Charges(Vec<(OwnerId, Sizes)>);
-
-impl Charges {
-    /// Whether no catalog has any.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-}
-
-impl Catalogs {
-    /// What their batches were charged.
-    pub fn charges(&self) -> Charges {
-        Charges(self.kept().filter_map(|of| Some((of.id(), of.sizes.clone()?))).collect())
-    }
-
-    pub(crate) fn set_charges(&mut self, Charges(all): Charges) {
-        for (id, mut sizes) in all {
-            sizes.listed_bytes = sizes.listed.iter().map(|(_, size)| size.bytes).sum();
-            if let Some(catalog) = self.by_creation.get_mut(&id) {
-                catalog.sizes = Some(sizes);
-            }
-        }
-    }
-}
-
-/// A state as a checkpoint has it. The charges, the leaps and the looks come last, so that the catalogs
-/// are written as in format 11.
-pub(crate) type Checkpointed = (State, Charges, Leaps, LatestLooks);
-
-impl State {
-    pub(crate) fn checkpointed(&self) -> Checkpointed {
-        (self.clone(), self.catalogs.charges(), self.catalogs.leaps.clone(), self.looks.clone())
-    }
-
-    pub(crate) fn from_checkpointed((mut state, charges, leaps, looks): Checkpointed) -> Self {
-        (state.catalogs.leaps, state.looks) = (leaps, looks);
-        state.catalogs.set_charges(charges);
-        state
     }
 }

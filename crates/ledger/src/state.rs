@@ -12,20 +12,21 @@ use crate::calls::{ClosedCalls, LatestCalls, subject_of};
 use crate::groups::{InLog, LatestVerdicts};
 use crate::looks::LatestLooks;
 use crate::objects::{Foundings, check_not_companion};
-use crate::old_rules::Rules;
 use crate::proofs::Proofs;
 use crate::service_orders::LastOrders;
 use crate::starts::Starts;
-use crate::teams::Teams;
 use crate::{
-    Arrival, Calendar, Catalog, Catalogs, Change, Charges, Commit, Contents, Decision, Entry,
-    Holders, Leaps, Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement,
+    Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
+    Leaps, Level, Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement,
     Segment, Status, Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
+    /// By which rules its entries are judged.
+    #[serde(default)]
+    pub level: Level,
     /// No entry up to this position is missing, and none after it is here.
     pub position: Position,
     /// The name that this cluster's disks are labelled with.
@@ -66,9 +67,7 @@ pub struct State {
     pub(crate) starts: Starts,
     /// When each node was last drained or put in service.
     pub(crate) last_orders: LastOrders,
-    /// A few rows of each of the latest batches that had no key. A checkpoint has them
-    /// [at its end](crate::sizes::Checkpointed).
-    #[serde(skip)]
+    /// A few rows of each of the latest batches that had no key.
     pub(crate) looks: LatestLooks,
 }
 
@@ -174,24 +173,18 @@ impl State {
     pub fn apply(&mut self, position: Position, entry: Entry) -> Result<Version> {
         self.position = position;
         self.calls.begin_by(self.version());
-        self.take(entry, None)
+        self.take(entry, position)
     }
 
-    /// The copies that `entry` names were confirmed after position `since`, if it says when.
-    fn take(&mut self, entry: Entry, since: Option<Position>) -> Result<Version> {
+    /// The copies that `entry` names were confirmed after position `since`.
+    fn take(&mut self, entry: Entry, since: Position) -> Result<Version> {
         let position = self.position;
         match entry {
-            Entry::Since(since, entry) => return self.take(*entry, Some(since)),
+            Entry::Since(since, entry) => return self.take(*entry, since),
             Entry::Looks(looks, mut entry) => {
                 let commits = entry.commits_mut().into_iter();
                 commits.zip(looks).for_each(|(commit, look)| commit.look = look);
                 return self.take(*entry, since);
-            }
-            Entry::OfFormat11(entry) => {
-                self.catalogs.rules = Rules::OfFormat11;
-                let verdict = self.take(*entry, since);
-                self.catalogs.rules = Rules::Current;
-                return verdict;
             }
             Entry::Asked(call, author, entry) => {
                 if let Entry::Change(change, as_of) = entry.bare() {
@@ -210,23 +203,21 @@ impl State {
                 self.check_has_reached(as_of)?;
                 self.closed_calls.close(call, as_of, self.version(), self.calendar.now)?
             }
+            Entry::Raise(level) => self.level = self.level.max(level),
             Entry::Doubt(doubts) => doubts.into_iter().for_each(|of| self.doubt(of)),
             Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
             Entry::Greeted(news) => Arc::make_mut(&mut self.members).join_unless_overtaken(news),
-            Entry::Place(cells) => self.place(cells, Teams::of),
-            Entry::PlaceOfFormat10(cells) => self.place(cells, |_| None),
+            Entry::Place(cells) => self.place(cells),
             Entry::Commit(commit) => return self.commit(commit, None, since, false),
-            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position))?,
+            Entry::Group(group) => self.commit_group(group, since)?,
             Entry::Associate(association) => {
-                return self.associate(*association, since.unwrap_or(position));
+                return self.associate(*association, since);
             }
             Entry::AskTurn(turn) => self.turns.ask(turn, self.calendar.now),
             Entry::EndTurn(id) => self.turns.end(id),
-            Entry::Flush(epoch, flushed) => {
-                self.flush(epoch, flushed, since.unwrap_or(position))?
-            }
-            Entry::File(epoch, filing) => self.file(epoch, filing, since.unwrap_or(position))?,
+            Entry::Flush(epoch, flushed) => self.flush(epoch, flushed, since)?,
+            Entry::File(epoch, filing) => self.file(epoch, filing, since)?,
             Entry::LookedUp(lookup, entry) => {
                 return self.knowing(lookup, |state| state.take(*entry, since));
             }
@@ -234,17 +225,12 @@ impl State {
                 self.order_node((&node, true), since, |members| members.serve(&node))?
             }
             Entry::Change(change, as_of) => return self.change(change, as_of),
-            Entry::DropOfFormat9(catalog, as_of) => {
-                let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
-                self.retire(freed);
-                return Ok(version);
-            }
             Entry::Drain(node, racks) => {
                 let now = self.calendar.now;
                 self.order_node((&node, false), since, |members| members.drain(&node, racks, now))?
             }
-            Entry::Restore(contents, epoch, leaps, charges) => {
-                return self.restore(contents, leaps, charges, epoch, since.unwrap_or(position));
+            Entry::Restore(contents, epoch, leaps) => {
+                return self.restore(contents, leaps, epoch, since);
             }
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Waits(waits) => {
@@ -264,9 +250,9 @@ impl State {
         Ok(self.version())
     }
 
-    fn place(&mut self, cells: Vec<(Cell, u64)>, teams_of: fn(&Members) -> Option<Teams>) {
+    fn place(&mut self, cells: Vec<(Cell, u64)>) {
         let Self { placement, calendar, tiling, members, .. } = self;
-        let vacated = placement.place(cells, calendar.now, tiling, members, teams_of);
+        let vacated = placement.place(cells, calendar.now, tiling, members);
         if !vacated.is_empty() {
             Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
         }
@@ -286,17 +272,14 @@ impl State {
         &mut self,
         mut commit: Commit,
         in_log: Option<InLog>,
-        since: Option<Position>,
+        since: Position,
         has_objects: bool,
     ) -> Result<Version> {
         if let Some(lookup) = commit.fit.as_mut().and_then(|fit| fit.lookup.take()) {
             return self.knowing(lookup, |state| state.commit(commit, in_log, since, has_objects));
         }
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
-        // Entries of older formats have no fit, and must still do just what they did.
-        if commit.fit.is_some() {
-            self.check_has_reached(*as_of)?;
-        }
+        self.check_has_reached(*as_of)?;
         self.check_attempt(catalog, key, *part, *as_of)?;
         let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         // A save looks up no key, so its verdict must not depend on those of a catalog with its name.
@@ -306,8 +289,7 @@ impl State {
         match self.catalogs.earlier(catalog, key, *part)? {
             // Fingerprints can be compared only if they were taken with the same columns.
             Some((_, fingerprint))
-                if commit.fit.is_some()
-                    && fingerprint.rows == commit.fingerprint.rows
+                if fingerprint.rows == commit.fingerprint.rows
                     && self.catalogs.earlier_layout(catalog, key, *part)
                         != self.catalogs.layout_of(&commit).ok() =>
             {
@@ -326,17 +308,16 @@ impl State {
         if !has_objects && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
             self.catalogs.check_association(catalog, false)?;
         }
-        // An entry of format 9 must still do just what it did when it was written.
-        if part.is_some() && since.is_some() {
+        if part.is_some() {
             self.check_part_follows_restore(*as_of)?;
         }
-        self.check_safe(segments, since.unwrap_or(self.position))?;
+        self.check_safe(segments, since)?;
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at, call) = (commit.fingerprint.rows, self.calendar.now, commit.call);
         let subject = subject_of(catalog, key, *part);
         let look = commit.look.clone();
-        let version = self.catalogs.commit(commit, in_log, since.is_some())?;
+        let version = self.catalogs.commit(commit, in_log)?;
         self.calls.note(call, Some(subject), version, rows);
         if let Some((catalog, key)) = name {
             if let Some(look) = look
@@ -354,7 +335,6 @@ impl State {
         &mut self,
         contents: Contents,
         leaps: Leaps,
-        charges: Charges,
         epoch: Epoch,
         since: Position,
     ) -> Result<Version> {
@@ -367,7 +347,6 @@ impl State {
             self.calendar.horizon = contents.horizon;
             self.restored_from = Some(origin);
             self.catalogs = Catalogs::restored(contents, leaps);
-            self.catalogs.set_charges(charges);
         }
         Ok(origin.version)
     }
@@ -427,7 +406,7 @@ impl State {
         Ok(version)
     }
 
-    fn decide(&mut self, decision: Decision, since: Option<Position>) -> Result<()> {
+    fn decide(&mut self, decision: Decision, since: Position) -> Result<()> {
         match decision {
             Decision::Beat(beat) => {
                 self.term.last_heard = self.position;
@@ -464,12 +443,7 @@ impl State {
         Ok(())
     }
 
-    fn move_copies(
-        &mut self,
-        Move { owner, segment, added, removed }: Move,
-        since: Option<Position>,
-    ) {
-        let (is_of_format_9, since) = (since.is_none(), since.unwrap_or(self.position));
+    fn move_copies(&mut self, Move { owner, segment, added, removed }: Move, since: Position) {
         let Some(mut moved) = self.catalogs.stored_by(owner, segment).cloned() else { return };
         for holder in self.undoubted(&added, since) {
             if !moved.holders.contains(&holder) {
@@ -480,7 +454,7 @@ impl State {
             moved.holders.iter().copied().partition(|holder| removed.contains(holder));
         // A silent node stays on the list, but nobody knows whether it still has its copy.
         let mut confirmed = staying.clone();
-        confirmed.retain(|holder| is_of_format_9 || added.contains(holder));
+        confirmed.retain(|holder| added.contains(holder));
         if !going.is_empty() && self.are_safe(&confirmed, since) {
             moved.holders = staying;
             self.retired.push_back((self.calendar.now, moved.id, going));
@@ -491,18 +465,14 @@ impl State {
     pub(crate) fn replace(
         &mut self,
         Replacement { owner, old, new }: Replacement,
-        since: Option<Position>,
+        since: Position,
     ) {
-        let is_safe = self.check_safe(&new, since.unwrap_or(self.position)).is_ok();
+        let is_safe = self.check_safe(&new, since).is_ok();
         let Some(index) = self.catalogs.segments_mut(owner) else { return };
         if is_safe && old.iter().all(|&key| index.get(key).is_some()) {
             let freed = old.into_iter().filter_map(|key| index.remove(key)).collect();
             new.iter().for_each(|segment| index.insert(segment.clone()));
-            match since {
-                Some(_) => self.proofs.replace(self.calendar.now, owner, freed, &new),
-                // An entry of format 9 must still do just what it did when it was written.
-                None => self.retire(freed),
-            }
+            self.proofs.replace(self.calendar.now, owner, freed, &new);
         }
     }
 

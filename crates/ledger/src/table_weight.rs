@@ -1,7 +1,7 @@
 //! What a table counts for in a quota even if it has no rows.
 //!
 //! Verdicts depend on these numbers, so they must never change. They are what the columns took in
-//! memory with Arrow 59 on a 64-bit machine, which is what format 11 asked Arrow for.
+//! memory with Arrow 59 on a 64-bit machine.
 
 use arrow::datatypes::{DataType, Field, Fields};
 
@@ -63,7 +63,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn columns_weigh_what_they_did_in_format_11() {
+    fn columns_weigh_what_they_always_have() {
         let time =
             Field::new("at", DataType::Timestamp(TimeUnit::Second, Some("UTC".into())), true);
         let record = Field::new_struct("item", vec![time], true);

@@ -102,7 +102,7 @@ impl State {
         self.calendar.admit(epoch)?;
         self.check_safe(&new, since)?;
         new.iter().for_each(|segment| self.tiling.refine_to(segment.cell));
-        self.replace(Replacement { owner, old, new }, Some(since));
+        self.replace(Replacement { owner, old, new }, since);
         Ok(())
     }
 }

@@ -253,14 +253,7 @@ fn a_drop_of_a_load_whose_name_a_catalog_has_taken_meanwhile_is_refused_and_chan
     assert!(matches!(cluster.apply(drop(1)), Err(Error::Conflict(_))));
     assert!(cluster.0.catalogs.load("stars", "load").is_some());
 
-    // An older build gave the load up, and its log must be replayed to the same versions.
-    let mut older = drop(1).encode().unwrap();
-    older.truncate(older.len() - size_of::<u64>());
-    older[0] = 9;
-    older.extend(xxhash_rust::xxh3::xxh3_64(&older).to_le_bytes());
-    assert_eq!(cluster.apply(Entry::decode(Position(0), &older).unwrap()), Ok(Version(3)));
-
-    assert_eq!(cluster.apply(drop(3)), Ok(Version(4)));
+    assert_eq!(cluster.apply(drop(2)), Ok(Version(3)));
     assert!(cluster.0.catalogs.get("stars").is_none());
 }
 
@@ -399,7 +392,7 @@ fn a_copy_goes_only_if_the_rest_are_safe_and_then_only_after_a_lease() {
     let segment = cluster.commit("a");
     cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[], &[0]))).unwrap();
     assert!(!cluster.0.has_retired());
-    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[3], &[0]))).unwrap();
+    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[1, 2, 3], &[0]))).unwrap();
     assert_eq!(cluster.keepers(segment.id), [1, 2, 3, 0]);
     cluster.pass_a_lease();
     assert_eq!(cluster.keepers(segment.id), [1, 2, 3]);
@@ -464,7 +457,9 @@ fn a_draining_node_leaves_only_when_it_holds_nothing() {
     cluster.pass_a_lease();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
     assert_eq!(cluster.0.members.status(NodeId(0)), Status::Draining);
-    cluster.decide(Decision::Move(cluster.0.calendar.now, moving(&segment, &[3], &[0]))).unwrap();
+    cluster
+        .decide(Decision::Move(cluster.0.calendar.now, moving(&segment, &[1, 2, 3], &[0])))
+        .unwrap();
     cluster.pass_a_lease();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
     assert_eq!(cluster.0.members.status(NodeId(0)), Status::Left);
@@ -556,7 +551,6 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
             .apply(Entry::Restore(
                 postcard::from_bytes(&shipped).unwrap(),
                 Epoch(0),
-                Default::default(),
                 Default::default(),
             ))
             .unwrap();
@@ -719,29 +713,25 @@ fn a_neighbour_arcminutes_away_voids_an_association_only_once_its_places_are_for
 }
 
 #[test]
-fn large_visits_to_other_fields_void_no_slow_association_unless_they_are_of_format_11() {
-    for is_old in [false, true] {
-        let mut cluster = Cluster::new();
-        cluster.apply(association(&cluster, &["a"], 0)).unwrap();
-        let beside = Cell::new(10, 15).unwrap().keys().start;
-        let [rival, near, apart] =
-            [("b", 0), ("c", 1), ("d", beside)].map(|(key, at)| association(&cluster, &[key], at));
-        cluster.apply(rival).unwrap();
-        let field = Cell::new(5, 7 << 10).unwrap().keys();
-        let keys = Vec::from_iter(field.clone().step_by((field.end - field.start) as usize >> 14));
-        for number in 0..20 {
-            let Entry::Associate(mut visit) =
-                association(&cluster, &[&format!("v{number}")], keys[0])
-            else {
-                unreachable!()
-            };
-            visit.founded_at = Spots::of(&keys, Radius::from_arcsec(1.0).unwrap());
-            let visit = Entry::Associate(visit);
-            cluster.apply(if is_old { Entry::OfFormat11(visit.into()) } else { visit }).unwrap();
-        }
-        assert_eq!(cluster.apply(near), Err(objects_changed()));
-        assert_eq!(cluster.apply(apart).is_err(), is_old);
+fn large_visits_to_other_fields_void_no_slow_association() {
+    let mut cluster = Cluster::new();
+    cluster.apply(association(&cluster, &["a"], 0)).unwrap();
+    let beside = Cell::new(10, 15).unwrap().keys().start;
+    let [rival, near, apart] =
+        [("b", 0), ("c", 1), ("d", beside)].map(|(key, at)| association(&cluster, &[key], at));
+    cluster.apply(rival).unwrap();
+    let field = Cell::new(5, 7 << 10).unwrap().keys();
+    let keys = Vec::from_iter(field.clone().step_by((field.end - field.start) as usize >> 14));
+    for number in 0..20 {
+        let Entry::Associate(mut visit) = association(&cluster, &[&format!("v{number}")], keys[0])
+        else {
+            unreachable!()
+        };
+        visit.founded_at = Spots::of(&keys, Radius::from_arcsec(1.0).unwrap());
+        cluster.apply(Entry::Associate(visit)).unwrap();
     }
+    assert_eq!(cluster.apply(near), Err(objects_changed()));
+    cluster.apply(apart).unwrap();
 }
 
 #[test]

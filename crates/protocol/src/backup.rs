@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use skyweave_error::Result;
-use skyweave_ledger::{Charges, Contents, Leaps, Mark};
+use skyweave_ledger::{Contents, Leaps, Mark};
 use skyweave_store::SegmentId;
 
 /// Segments with their rows. None is missing if, and only if, this ends without an error.
@@ -15,8 +15,6 @@ pub struct Shipment {
     pub contents: Contents,
     /// The numbers that earlier restores have left out of its versions.
     pub leaps: Leaps,
-    /// What the batches of its private catalogs count for in their quotas.
-    pub charges: Charges,
     /// An entry that the store's log had by then, by which it is known from a copy of its folder.
     /// A cluster gives none, and a restore needs none.
     pub mark: Option<Mark>,

@@ -83,12 +83,10 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         }
         Entry::Found(_)
         | Entry::Place(_)
-        | Entry::PlaceOfFormat10(_)
+        | Entry::Raise(_)
         | Entry::Restore(..)
         | Entry::Waits(_)
-        | Entry::DropOfFormat9(..)
         | Entry::LookedUp(..)
-        | Entry::OfFormat11(_)
         | Entry::Asked(..)
         | Entry::Looks(..)
         | Entry::Since(..) => {}

@@ -222,7 +222,6 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let shipment = Shipment {
         contents,
         leaps: Default::default(),
-        charges: Default::default(),
         mark: None,
         segments: Box::pin(futures::stream::empty()),
     };

@@ -73,12 +73,9 @@ fn staged_by(entry: &Entry) -> Vec<Segment> {
 fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
     match entry {
         Entry::Commit(commit) => Entry::Commit(Commit { segments, ..commit }),
-        Entry::Restore(contents, epoch, leaps, charges) => Entry::Restore(
-            contents.map_segments(|place, _| segments[place].clone()),
-            epoch,
-            leaps,
-            charges,
-        ),
+        Entry::Restore(contents, epoch, leaps) => {
+            Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch, leaps)
+        }
         Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
         Entry::Associate(mut both) => {
             (both.group.log, both.founded) = (segments[0].clone(), segments.get(1).cloned());

@@ -32,7 +32,7 @@ struct Columns {
 impl Writer {
     pub(crate) async fn take_shipment(
         self: &Arc<Self>,
-        Shipment { contents, leaps, charges, segments, .. }: Shipment,
+        Shipment { contents, leaps, segments, .. }: Shipment,
     ) -> Result<Version> {
         let state = self.view.latest().await?;
         if !state.awaits_restore(contents.origin)? {
@@ -69,7 +69,7 @@ impl Writer {
         let contents = contents.map_segments(|number, _| staged[number].clone());
         let (_, chance) = fresh_id().as_u64_pair();
         let leaps = leaps.with_restore(contents.origin.version, unix_time(), chance);
-        let entry = Entry::Restore(contents, staging.lease.epoch, leaps, charges);
+        let entry = Entry::Restore(contents, staging.lease.epoch, leaps);
         let (version, _) = self.stager.propose(&staging, entry).await?;
         tracing::info!(version = version.0, "restored");
         Ok(version)

@@ -47,10 +47,10 @@ pub(crate) const LANDING: u64 = 1 << 48;
 fn with_fixed_leap(entry: Entry) -> Entry {
     match entry {
         Entry::Since(position, entry) => Entry::Since(position, with_fixed_leap(*entry).into()),
-        Entry::Restore(contents, epoch, _, charges) => {
+        Entry::Restore(contents, epoch, _) => {
             let unix_time = Duration::from_secs(1_577_836_800) + Duration::from_micros(LANDING);
             let leaps = Leaps::default().with_restore(contents.origin.version, unix_time, 0);
-            Entry::Restore(contents, epoch, leaps, charges)
+            Entry::Restore(contents, epoch, leaps)
         }
         other => other,
     }

@@ -142,7 +142,6 @@ async fn a_restore_that_stalls_is_ended() {
     let shipment = Shipment {
         contents,
         leaps: Default::default(),
-        charges: Default::default(),
         mark: None,
         segments: stream::pending().boxed(),
     };

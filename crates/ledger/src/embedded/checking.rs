@@ -6,10 +6,9 @@ use skyweave_error::{Error, Result};
 use tokio::task::spawn_blocking;
 
 use super::EmbeddedLog;
-use crate::codec::decode;
-use crate::sizes::Checkpointed;
+use crate::codec::{FORMAT, check_whole};
 use crate::witness::Witness;
-use crate::{Checkpoint, Entry, Log, Position, Stretch};
+use crate::{Checkpoint, Log, Position, Stretch};
 
 /// Commits wait while so many are read.
 const ENTRIES_PER_READ: u64 = 1024;
@@ -64,16 +63,15 @@ impl EmbeddedLog {
 }
 
 pub(super) fn check_checkpoint(checkpoint: &Checkpoint) -> Result<()> {
-    let (state, ..): Checkpointed = decode(&checkpoint.state, "the ledger's checkpoint")?;
-    if state.position != checkpoint.position {
-        return Err(Error::Unavailable(
-            "the ledger's checkpoint has the wrong position; restore it from a copy".into(),
-        ));
+    match check_whole(&checkpoint.state, "the ledger's checkpoint")? {
+        (FORMAT, _) => checkpoint.read().map(drop),
+        _ => Ok(()),
     }
-    Ok(())
 }
 
 fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
     checkpoint.iter().try_for_each(check_checkpoint)?;
-    entries.iter().try_for_each(|(position, bytes)| Entry::decode(*position, bytes).map(drop))
+    entries.iter().try_for_each(|(position, bytes)| {
+        check_whole(bytes, format_args!("entry {position} of the ledger")).map(drop)
+    })
 }

@@ -46,18 +46,3 @@ fn old_names_and_keys_are_forgotten_and_attempts_from_before_their_end_stay_void
         cluster.apply(Entry::Commit(recent)).unwrap();
     }
 }
-
-#[test]
-fn the_entries_of_a_release_forget_nothing() {
-    let mut cluster = Cluster::new();
-    let lingering = Entry::Commit(cluster.staged("late"));
-    let mut apply_old = |entry: Entry| cluster.apply(Entry::OfFormat11(entry.into())).unwrap();
-    let (part, mut as_of) = (Some(Part { index: 0, count: 2 }), Version(0));
-    let like = Commit { part, segments: Vec::new(), ..Cluster::new().staged("load") };
-    for catalog in (0..MANY).map(|number| format!("scratch{number}")) {
-        as_of =
-            apply_old(Entry::Commit(Commit { catalog: catalog.clone(), as_of, ..like.clone() }));
-        as_of = apply_old(Entry::Change(Change::Drop(catalog), as_of));
-    }
-    apply_old(lingering);
-}

@@ -74,25 +74,6 @@ fn each_retraction_frees_just_what_its_batch_was_charged_however_small() {
     assert_eq!(cluster.used_bytes(), 8 << 20);
 }
 
-#[test]
-fn a_batch_from_before_the_upgrade_frees_its_own_segments_and_its_share_of_merged_ones() {
-    let mut cluster = Cluster::new();
-    let store_old = |cluster: &mut Cluster, key, rows, mib: u64| {
-        let entry = Entry::Commit(cluster.sized(key, rows, mib << 20));
-        cluster.apply(Entry::OfFormat11(entry.into())).unwrap();
-    };
-    store_old(&mut cluster, "first", 1000, 10);
-    store_old(&mut cluster, "second", 3000, 30);
-    cluster.merge_all(1);
-    store_old(&mut cluster, "wide", 10, 90);
-    cluster.store("new", 10, 5 << 20);
-    let left_mib = ["wide", "first", "second"].map(|key| {
-        cluster.retract(key);
-        cluster.used_bytes() >> 20
-    });
-    assert_eq!(left_mib, [45, 35, 5]);
-}
-
 #[tokio::test]
 async fn a_retraction_frees_its_own_bytes_after_a_merge_and_a_checkpoint() {
     let (mut cluster, name) = (Cluster::new(), "vera~alerts");

@@ -14,7 +14,7 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Charges, Contents, Leaps, Mark, Position};
+use skyweave_ledger::{Change, Contents, Leaps, Mark, Position};
 use skyweave_protocol::{
     Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Run, Shipment,
 };
@@ -123,22 +123,21 @@ fn receive_series<Note: DeserializeOwned + Send + 'static>(
 
 /// The note of a shipment's first parcel.
 #[derive(Serialize, Deserialize)]
-struct Shipped(Contents, Leaps, Charges, Option<Mark>);
+struct Shipped(Contents, Leaps, Option<Mark>);
 
 /// Sends the contents, and then the series of segments.
-fn send_shipment(Shipment { contents, leaps, charges, mark, segments }: Shipment) -> Outbox {
-    single(&Shipped(contents, leaps, charges, mark), &[])
+fn send_shipment(Shipment { contents, leaps, mark, segments }: Shipment) -> Outbox {
+    single(&Shipped(contents, leaps, mark), &[])
         .chain(send_series(segments.map_ok(|(id, rows)| (id, vec![rows]))))
         .boxed()
 }
 
 async fn receive_shipment(inbox: Arc<Mutex<Inbox>>) -> Result<Shipment> {
-    let Shipped(contents, leaps, charges, mark) = inbox.lock().await.note().await?;
+    let Shipped(contents, leaps, mark) = inbox.lock().await.note().await?;
     let each = |(id, batches): (_, Vec<_>)| stream::iter(batches).map(move |rows| Ok((id, rows)));
     Ok(Shipment {
         contents,
         leaps,
-        charges,
         mark,
         segments: receive_series(inbox).map_ok(each).try_flatten().boxed(),
     })

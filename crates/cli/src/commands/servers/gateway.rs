@@ -8,11 +8,11 @@ use skyweave_client::TilingPolicy;
 use skyweave_error::Result;
 use skyweave_gateway::{DirectRoute, Settings, Upkeep};
 use skyweave_launcher::ledger_member::connect;
-use skyweave_ledger::Ledger;
 use skyweave_protocol::Seal;
 use skyweave_runtime::Workers;
 use skyweave_security::{GatewaySecrets, check_exposure};
 use skyweave_store::{Scratch, watch_own_disk};
+use skyweave_upgrade::UpgradingLog;
 use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{connect_as_gateway, listen, serve_gateway};
 
@@ -60,7 +60,7 @@ impl Gateway {
     }
 
     async fn serve(&self, secrets: GatewaySecrets) -> Result<()> {
-        let ledger = Ledger::new(Arc::new(connect(&self.ledger, &secrets.ledger())?));
+        let ledger = UpgradingLog::ledger(Arc::new(connect(&self.ledger, &secrets.ledger())?));
         let settings = self.settings(&secrets);
         let nodes = connect_as_gateway(&secrets, settings.direct.is_some());
         watch_own_disk(&self.server.dir)?;

@@ -64,7 +64,7 @@ impl Gateway {
         let lease =
             LapsingLease::new(self.view.roster.lease(&state), self.view.settings.limits.idle);
         let (contents, mark) = (state.contents()?, self.view.roster.ledger.last_mark().await?);
-        let (leaps, charges) = (state.catalogs.leaps.clone(), state.catalogs.charges());
+        let leaps = state.catalogs.leaps.clone();
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| {
                 (
@@ -94,7 +94,6 @@ impl Gateway {
             contents: contents
                 .map_segments(|_, of| Segment { holders: Holders::new(), ..of.clone() }),
             leaps,
-            charges,
             mark,
             segments: wanted.flatten().map_ok(read).try_buffer_unordered(READS_AT_ONCE).boxed(),
         })

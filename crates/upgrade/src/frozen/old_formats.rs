@@ -1,13 +1,10 @@
-//! Reading what earlier releases stored: entries and checkpoints of formats 9 to 11, and the
-//! contents of back-ups of format 1.
+//! Entries and checkpoints of formats 9 to 11, and the contents of back-ups of format 1.
 //!
-//! The types here are those of format 10, and must never change. Each is converted to today's type
-//! as it is read, so today's types are free to. Small types that are still the same, such as
-//! `Member` and `Calendar`, are shared. Copy one here before you change it.
+//! The types here are those of format 10. Each is converted to that of format 12 as it is read.
 //!
 //! Format 10 only added variants at the end of an enum, and fields at the end of the state. So
 //! format 9 is read as if zeros followed it, which makes each such field `None`, 0 or empty.
-//! Format 12 did the same to format 11, which is therefore read with today's types.
+//! Format 12 did the same to format 11, which is therefore read with its types.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,15 +17,16 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Radius, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
-use crate::catalogs::by_creation;
-use crate::proofs::Proofs;
-use crate::sizes::Checkpointed;
-use crate::{self as today, OwnerId, schema_bytes};
-use crate::{
+use super::catalogs::by_creation;
+use super::proofs::Proofs;
+use super::sizes::Checkpointed;
+use super::{
     Beat, Calendar, Change, Doubt, Endings, Holders, Ids, Member, Members, Move, NodeId, Nodes,
     Origin, PackedMap, Part, Placement, Position, SegmentKey, Shape, Term, Tonight, Version,
     Versions,
 };
+use super::{OwnerId, schema_bytes};
+use crate::frozen as twelve;
 
 pub(crate) const OLDEST_FORMAT: u8 = 9;
 
@@ -40,7 +38,7 @@ pub(crate) trait Upgrade: Sized {
     fn upgrade(format: u8, body: &[u8]) -> Result<Self>;
 }
 
-impl Upgrade for today::Entry {
+impl Upgrade for twelve::Entry {
     fn upgrade(format: u8, body: &[u8]) -> Result<Self> {
         let entry = match format {
             11 => read(body)?,
@@ -76,8 +74,8 @@ fn each<Old: Into<New>, New, All: FromIterator<New>>(old: Vec<Old>) -> All {
     old.into_iter().map(Old::into).collect()
 }
 
-fn all_pairs(old: Vec<(String, Radius)>) -> today::MatchList {
-    old.into_iter().map(|(catalog, radius)| today::Match::all_pairs(catalog, radius)).collect()
+fn all_pairs(old: Vec<(String, Radius)>) -> twelve::MatchList {
+    old.into_iter().map(|(catalog, radius)| twelve::Match::all_pairs(catalog, radius)).collect()
 }
 
 #[derive(Deserialize)]
@@ -96,7 +94,7 @@ enum Entry {
     Since(Position, Box<Entry>),
 }
 
-impl From<Entry> for today::Entry {
+impl From<Entry> for twelve::Entry {
     fn from(old: Entry) -> Self {
         match old {
             Entry::Found(cluster) => Self::Found(cluster),
@@ -136,7 +134,7 @@ enum Target {
     Existing(Version),
 }
 
-impl From<Commit> for today::Commit {
+impl From<Commit> for twelve::Commit {
     fn from(old: Commit) -> Self {
         Self {
             catalog: old.catalog,
@@ -144,8 +142,8 @@ impl From<Commit> for today::Commit {
             part: old.part,
             as_of: old.as_of,
             target: match old.target {
-                Target::Like(layout) => today::Target::Like(layout.into()),
-                Target::Existing(created) => today::Target::Existing(created, created),
+                Target::Like(layout) => twelve::Target::Like(layout.into()),
+                Target::Existing(created) => twelve::Target::Existing(created, created),
             },
             fingerprint: old.fingerprint.into(),
             epoch: old.epoch,
@@ -170,7 +168,7 @@ enum Decision {
     Seen(Epoch, Vec<SegmentId>),
 }
 
-impl From<Decision> for today::Decision {
+impl From<Decision> for twelve::Decision {
     fn from(old: Decision) -> Self {
         match old {
             Decision::Beat(beat) => Self::Beat(beat),
@@ -190,7 +188,7 @@ struct Replacement {
     new: Vec<Segment>,
 }
 
-impl From<Replacement> for today::Replacement {
+impl From<Replacement> for twelve::Replacement {
     fn from(Replacement { owner, old, new }: Replacement) -> Self {
         Self { owner, old, new: each(new) }
     }
@@ -212,10 +210,9 @@ struct State {
     proofs: Proofs,
 }
 
-impl From<State> for today::State {
+impl From<State> for twelve::State {
     fn from(old: State) -> Self {
         Self {
-            calls: Default::default(),
             closed_calls: Default::default(),
             starts: Default::default(),
             last_orders: Default::default(),
@@ -234,7 +231,6 @@ impl From<State> for today::State {
             restored_from: old.restored_from,
             retired: old.retired,
             proofs: old.proofs,
-            verdicts: Default::default(),
         }
     }
 }
@@ -249,12 +245,12 @@ struct Catalogs {
     last_given_up: Endings<(String, String)>,
 }
 
-impl From<Catalogs> for today::Catalogs {
+impl From<Catalogs> for twelve::Catalogs {
     fn from(old: Catalogs) -> Self {
         Self {
             version: old.version,
             by_creation: by_creation(old.by_creation.into_iter().map(|(_, of)| of.into())),
-            loads: old.loads.into_iter().map(|(of, load)| (of, today::Load::from(load))).collect(),
+            loads: old.loads.into_iter().map(|(of, load)| (of, twelve::Load::from(load))).collect(),
             last_dropped: old.last_dropped,
             last_given_up: old.last_given_up,
             ..Self::default()
@@ -271,29 +267,29 @@ struct Load {
     segments: Vec<Segment>,
 }
 
-impl From<Load> for today::Load {
+impl From<Load> for twelve::Load {
     fn from(old: Load) -> Self {
         let part = |(index, (version, stored)): (u32, (Version, Fingerprint))| {
-            (index, (version, today::Fingerprint::from(stored), Shape::default()))
+            (index, (version, twelve::Fingerprint::from(stored), Shape::default()))
         };
         Self {
             parts: old.parts.into_iter().map(part).collect(),
-            segments: each::<_, today::Segment, _>(old.segments),
+            segments: each::<_, twelve::Segment, _>(old.segments),
             ..Self::new(old.created, old.layout.into(), old.count)
         }
     }
 }
 
-/// [`Contents`](today::Contents) as a back-up of format 1 has them.
+/// `Contents` as a back-up of format 1 has them.
 #[derive(Deserialize)]
-pub struct OldContents {
+pub(crate) struct OldContents {
     origin: Origin,
     horizon: Version,
     catalogs: Vec<Catalog>,
     last_dropped: Endings<String>,
 }
 
-impl From<OldContents> for today::Contents {
+impl From<OldContents> for twelve::Contents {
     fn from(OldContents { origin, horizon, catalogs, last_dropped }: OldContents) -> Self {
         Self { origin, horizon, catalogs: each(catalogs), last_dropped, quotas: OrdMap::new() }
     }
@@ -310,16 +306,16 @@ struct Catalog {
     segments: Vec<Segment>,
 }
 
-impl From<Catalog> for today::Catalog {
+impl From<Catalog> for twelve::Catalog {
     fn from(old: Catalog) -> Self {
         let batch = |(key, batch): (String, Batch)| {
-            (Arc::<str>::from(key), Arc::new(today::Batch::from(batch)))
+            (Arc::<str>::from(key), Arc::new(twelve::Batch::from(batch)))
         };
         Self {
             dropped: old.dropped,
             unfiled: old.batches.into_iter().map(batch).collect(),
             retracted: old.retracted,
-            segments: each::<_, today::Segment, _>(old.segments),
+            segments: each::<_, twelve::Segment, _>(old.segments),
             ..Self::new(&old.name, old.created, old.layout.into())
         }
     }
@@ -334,7 +330,7 @@ struct Batch {
     footprint: Vec<Cell>,
 }
 
-impl From<Batch> for today::Batch {
+impl From<Batch> for twelve::Batch {
     fn from(Batch { version, fingerprint, parts, matches, footprint }: Batch) -> Self {
         let (fingerprint, parts, matches) = (fingerprint.into(), each(parts), all_pairs(matches));
         Self { version, fingerprint, parts, shapes: Vec::new(), matches, footprint }
@@ -350,7 +346,7 @@ struct Fingerprint {
     ids: Ids,
 }
 
-impl From<Fingerprint> for today::Fingerprint {
+impl From<Fingerprint> for twelve::Fingerprint {
     fn from(Fingerprint { rows, hash, ids }: Fingerprint) -> Self {
         Self { rows, hash, ids }
     }
@@ -366,9 +362,9 @@ struct Layout {
     margin: Radius,
 }
 
-impl From<Layout> for Arc<today::Layout> {
+impl From<Layout> for Arc<twelve::Layout> {
     fn from(Layout { schema, id, ra, dec, margin }: Layout) -> Self {
-        Arc::new(today::Layout { schema, id, ra, dec, margin, motion: today::Motion::default() })
+        Arc::new(twelve::Layout { schema, id, ra, dec, margin, motion: twelve::Motion::default() })
     }
 }
 
@@ -383,7 +379,7 @@ struct Segment {
     holders: Holders,
 }
 
-impl From<Segment> for today::Segment {
+impl From<Segment> for twelve::Segment {
     fn from(
         Segment { id, cell, versions, home_rows, margin_rows, bytes, holders }: Segment,
     ) -> Self {

@@ -3,8 +3,8 @@
 //! A verdict is not stored, but worked out again whenever the log is replayed. A stricter rule would
 //! void batches that were acknowledged, and a looser one would store batches that were refused.
 
-use crate::Owner;
-use crate::table_weight::least_bytes_of_table;
+use super::Owner;
+use super::table_weight::least_bytes_of_table;
 
 /// Which rules judge the entry that is being applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,7 +14,7 @@ pub(crate) enum Rules {
     /// These differ in these ways:
     ///
     /// - A batch in a log segment needed no room, unless it created its catalog.
-    /// - A table's bytes were [shared out evenly](Owner::counted_evenly) among its rows.
+    /// - A table's bytes were shared out evenly among its rows.
     /// - The drop of a shared table spared the loads that had begun since it was asked for.
     /// - A new catalog took the grants of such a load.
     /// - The places of new objects were forgotten, and not first kept roughly.
@@ -27,7 +27,7 @@ pub(crate) enum Rules {
 }
 
 impl Owner<'_> {
-    /// [`Owner::counted_bytes`], as format 11 had it.
+    /// `Owner::counted_bytes`, as format 11 had it.
     pub(crate) fn counted_evenly(&self) -> (u64, u64) {
         let (bytes, rows) = self.segments.iter().fold((0, 0), |(bytes, rows), segment| {
             (bytes + segment.bytes, rows + u64::from(segment.home_rows))

@@ -1,0 +1,386 @@
+//! All the catalogs and their versions: how they are found, and what retractions and drops do.
+
+use std::sync::Arc;
+
+use super::{Result, Void};
+use imbl::OrdMap;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::old_rules::Rules;
+use super::{
+    Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, OwnerId, Ownership, Part,
+    Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version, require,
+};
+
+/// The catalogs of every version that has not expired, and the loads that are on their way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Catalogs {
+    /// The latest version.
+    pub(crate) version: Version,
+    #[serde(deserialize_with = "read_catalogs")]
+    pub(crate) by_creation: OrdMap<OwnerId, Catalog>,
+    pub(crate) loads: OrdMap<(String, String), Load>,
+    pub(crate) last_dropped: Endings<String>,
+    /// When an unfinished load of each catalog and key was last retracted.
+    pub(crate) last_given_up: Endings<(String, String)>,
+    /// The quotas of private spaces in bytes, by user, and the last version that set one.
+    pub(crate) quotas: OrdMap<String, u64>,
+    pub(crate) quotas_changed: Version,
+    /// The numbers that restores have left out. A checkpoint has them at its end.
+    #[serde(skip_deserializing)]
+    pub(crate) leaps: Leaps,
+    /// These are today's, except while an entry of an earlier format is being applied.
+    #[serde(skip)]
+    pub(crate) rules: Rules,
+}
+
+/// A bulk load of which only some parts are in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// The version of the part that came first.
+    pub(crate) created: Version,
+    /// The columns that hold all its parts so far.
+    pub(crate) layout: Arc<Layout>,
+    /// The columns that each part was cut with. They get the catalog's numbers once it is whole.
+    pub(crate) shapes: Shapes,
+    /// The keys of the batches that it is to replace, in order.
+    pub(crate) replaces: Arc<[String]>,
+    pub(crate) ownership: Arc<Ownership>,
+    pub(crate) count: u32,
+    pub(crate) parts: OrdMap<u32, (Version, Fingerprint, Shape)>,
+    pub(crate) segments: SegmentIndex,
+}
+
+impl Load {
+    pub(crate) fn new(created: Version, layout: Arc<Layout>, count: u32) -> Self {
+        let (shapes, replaces, parts, segments, ownership) = Default::default();
+        Self { created, layout, shapes, replaces, ownership, count, parts, segments }
+    }
+
+    fn id(&self) -> OwnerId {
+        OwnerId::created_at(self.created)
+    }
+
+    pub(crate) fn as_owner<'a>(&'a self, name: &'a str) -> Owner<'a> {
+        let Self { layout, segments, .. } = self;
+        Owner { name: Some(name), id: self.id(), layout, segments, catalog: None }
+    }
+
+    /// How many parts are still to come.
+    pub(crate) fn parts_awaited(&self) -> u32 {
+        self.count - self.parts.len() as u32
+    }
+}
+
+/// A catalog or an unfinished load, as something that has segments.
+#[derive(Clone, Copy)]
+pub(crate) struct Owner<'a> {
+    /// The name that batches are sent to, unless it has been dropped.
+    pub(crate) name: Option<&'a str>,
+    /// What the steward's decisions call it.
+    pub(crate) id: OwnerId,
+    /// Its latest columns.
+    pub(crate) layout: &'a Arc<Layout>,
+    /// Its segments.
+    pub(crate) segments: &'a SegmentIndex,
+    /// The catalog, unless this is a load.
+    pub(crate) catalog: Option<&'a Catalog>,
+}
+
+impl Catalogs {
+    /// The catalogs that the latest version has, oldest first.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Catalog> {
+        self.by_creation.values().filter(|catalog| catalog.dropped.is_none())
+    }
+
+    /// Those, and the dropped ones that an older version still has.
+    pub(crate) fn kept(&self) -> impl Iterator<Item = &Catalog> {
+        self.by_creation.values()
+    }
+
+    /// The catalog called `name`, if the latest version has one.
+    pub(crate) fn get(&self, name: &str) -> Option<&Catalog> {
+        self.iter().find(|catalog| catalog.name == name)
+    }
+
+    /// The catalog that was called `name` at `version`.
+    pub(crate) fn at(&self, name: &str, version: Version) -> Result<&Catalog> {
+        self.called(name, version).ok_or(Void)
+    }
+
+    /// The unfinished bulk load of `catalog` that has `key`.
+    pub(crate) fn load(&self, catalog: &str, key: &str) -> Option<&Load> {
+        self.loads.get(&(catalog.to_owned(), key.to_owned()))
+    }
+
+    /// The catalog and the key of every unfinished bulk load.
+    pub(crate) fn loads(&self) -> impl Iterator<Item = &(String, String)> {
+        self.loads.keys()
+    }
+
+    /// Every catalog that is kept, and then every unfinished load.
+    pub(crate) fn owners(&self) -> impl Iterator<Item = Owner<'_>> {
+        let loads = self.loads.iter().map(|((name, _), load)| load.as_owner(name));
+        self.by_creation.values().map(Catalog::as_owner).chain(loads)
+    }
+
+    /// Every segment and key file that must be kept, with its catalog or its load.
+    pub(crate) fn segments(&self) -> impl Iterator<Item = (OwnerId, &Segment)> {
+        self.owners().flat_map(|owner| {
+            let files = owner.catalog.into_iter().flat_map(|catalog| catalog.filed.files());
+            let stored = owner.segments.iter().chain(files.map(|file| &file.segment));
+            stored.map(move |segment| (owner.id, segment))
+        })
+    }
+
+    /// Succeeds if every drop and every retraction of a load after `as_of` is still remembered.
+    pub(crate) fn check_remembers(&self, as_of: Version) -> Result<()> {
+        if as_of
+            >= self.last_dropped.forgotten_through().max(self.last_given_up.forgotten_through())
+        {
+            return Ok(());
+        }
+        Err(Void)
+    }
+
+    /// Succeeds unless a catalog called `name` was dropped after `as_of`.
+    ///
+    /// An attempt at a batch may linger after another has committed it. Without this, it could
+    /// bring the batch back after the drop, in a new catalog of the same name.
+    pub(crate) fn check_not_dropped(&self, name: &str, as_of: Version) -> Result<()> {
+        require(self.last_dropped.after(name, as_of).is_none())
+    }
+
+    /// Succeeds unless an unfinished load of `name` that had `key` was retracted after `as_of`.
+    ///
+    /// That frees the key. Parts that linger could otherwise make the load whole after all, or
+    /// take their places in the next one that has the key.
+    pub(crate) fn check_not_given_up(&self, name: &str, key: &str, as_of: Version) -> Result<()> {
+        require(self.last_given_up.after(&(name.to_owned(), key.to_owned()), as_of).is_none())
+    }
+
+    /// Whether an unfinished load of `name` that had `key` was retracted after `version`.
+    pub(crate) fn was_given_up(&self, name: &str, key: &str, version: Version) -> bool {
+        self.check_not_given_up(name, key, version).is_err()
+    }
+
+    /// Succeeds if a new batch, whose sender knew of version `as_of`, can be matched with `name`.
+    ///
+    /// An attempt may linger after another was told that there is no such catalog. That refusal
+    /// would be no verdict, if a catalog that was created later could let the first one commit.
+    pub(crate) fn check_matchable(&self, name: &str, as_of: Version) -> Result<()> {
+        let catalog = self.at(name, self.version)?;
+        catalog.check_has_positions()?;
+        if catalog.created > as_of {
+            return Err(Void);
+        }
+        Ok(())
+    }
+
+    /// Succeeds if `name` can be given to a result that `is_saved`, or else can take a batch.
+    pub(crate) fn check_name(&self, name: &str, is_saved: bool) -> Result<()> {
+        let catalog = self.get(name);
+        // Whatever frees the name voids every attempt from before. So this is final.
+        if is_saved && (catalog.is_some() || self.loads().any(|(loaded, _)| loaded == name)) {
+            return Err(Void);
+        }
+        if catalog.is_some_and(|catalog| catalog.layout.is_saved()) {
+            return Err(Void);
+        }
+        Ok(())
+    }
+
+    /// The batch with `key` in the catalog called `name`, if there is one.
+    pub(crate) fn batch(&self, name: &str, key: &str) -> Result<Option<&Batch>> {
+        self.get(name).map_or(Ok(None), |catalog| catalog.batch(key))
+    }
+
+    /// The version and the fingerprint of what is stored under a key, or under one part of it.
+    pub(crate) fn earlier(
+        &self,
+        catalog: &str,
+        key: &str,
+        part: Option<Part>,
+    ) -> Result<Option<(Version, Fingerprint)>> {
+        let batch = self.batch(catalog, key)?;
+        match (batch, self.load(catalog, key), part) {
+            (None, None, _) => Ok(None),
+            (Some(batch), _, None) if batch.parts.is_empty() => {
+                Ok(Some((batch.version, batch.fingerprint)))
+            }
+            (Some(batch), _, Some(part)) if batch.parts.len() == part.count as usize => {
+                Ok(batch.parts.get(part.index as usize).map(|&stored| (batch.version, stored)))
+            }
+            (_, Some(load), Some(part)) if load.count == part.count => {
+                Ok(load.parts.get(&part.index).map(|&(version, stored, _)| (version, stored)))
+            }
+            _ => Err(Void),
+        }
+    }
+
+    pub(crate) fn restored(
+        Contents { origin, catalogs, last_dropped, quotas, .. }: Contents,
+        leaps: Leaps,
+    ) -> Self {
+        let by_creation = by_creation(catalogs);
+        Self {
+            version: origin.version,
+            by_creation,
+            last_dropped,
+            quotas,
+            leaps,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn with_id(&self, id: OwnerId) -> Option<&Catalog> {
+        self.by_creation.get(&id)
+    }
+
+    /// A segment or a key file of just the catalog or the load `owner`.
+    pub(crate) fn stored_by(&self, owner: OwnerId, key: SegmentKey) -> Option<&Segment> {
+        match self.with_id(owner) {
+            Some(catalog) => catalog.find_stored(key),
+            None => self.loads.values().find(|load| load.id() == owner)?.segments.get(key),
+        }
+    }
+
+    /// Notes the new holders of one of those.
+    pub(crate) fn update_stored(&mut self, owner: OwnerId, segment: Segment) {
+        if let Some(catalog) = self.by_creation.get_mut(&owner) {
+            catalog.update_stored(segment);
+        } else if let Some(index) = self.segments_mut(owner) {
+            index.insert(segment);
+        }
+    }
+
+    pub(crate) fn segments_mut(&mut self, owner: OwnerId) -> Option<&mut SegmentIndex> {
+        if let Some(catalog) = self.by_creation.get_mut(&owner) {
+            return Some(&mut catalog.segments);
+        }
+        let name = self.loads.iter().find(|(_, load)| load.id() == owner)?.0.clone();
+        Some(&mut self.loads.get_mut(&name)?.segments)
+    }
+
+    /// Retracts what had `key` at `as_of`. Gives the first version without it, and freed segments.
+    pub(crate) fn retract(
+        &mut self,
+        name: &str,
+        key: &str,
+        as_of: Version,
+    ) -> Result<(Version, Vec<Segment>)> {
+        if self.load(name, key).is_some_and(|load| load.created <= as_of) {
+            let freed = self.give_up_loads(name, |other, _| other == key);
+            let version = self.next_version();
+            self.last_given_up.note((name.to_owned(), key.to_owned()), version, self.rules);
+            return Ok((version, freed));
+        }
+        let catalog = self.at(name, as_of);
+        catalog.iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
+        let record = catalog.as_ref().map_or(Ok(None), |catalog| catalog.record(key))?;
+        let Some(record) = record.filter(|record| record.batch.version <= as_of).cloned() else {
+            if let Some(earlier) =
+                self.last_given_up.after(&(name.to_owned(), key.to_owned()), as_of)
+            {
+                return Ok((earlier, Vec::new()));
+            }
+            return Err(Void);
+        };
+        let catalog = catalog?;
+        if let Some(earlier) = catalog.retracted.get(&record.batch.version) {
+            return Ok((earlier, Vec::new()));
+        }
+        require(catalog.dropped.is_none())?;
+        let (id, version) = (catalog.id(), self.next_version());
+        self.by_creation[&id].retract(&record, version);
+        Ok((version, Vec::new()))
+    }
+
+    /// Refuses a drop of an unfinished load whose name a catalog has taken since `as_of`. The drop
+    /// may not touch that catalog, so it could give no version that is without the name.
+    ///
+    /// A repeat of a drop that has been made passes, for it changes nothing.
+    pub(crate) fn check_drop_frees(&self, name: &str, as_of: Version) -> Result<()> {
+        let has_loads = self.loads_of(name).any(|(_, load)| load.created <= as_of);
+        let is_taken = self.get(name).is_some_and(|catalog| catalog.created > as_of);
+        require(!is_taken || (!has_loads && self.last_dropped.after(name, as_of).is_some()))
+    }
+
+    /// Drops what was called `name` at `as_of`. Gives the first version without it, and freed segments.
+    pub(crate) fn drop(&mut self, name: &str, as_of: Version) -> Result<(Version, Vec<Segment>)> {
+        self.at(name, as_of).iter().try_for_each(|catalog| catalog.check_not_renamed(as_of))?;
+        let loads = self.loads.len();
+        // A load that has begun since is spared, unless it may rest on the grants that end here.
+        let ends_grants = self.rules == Rules::Current
+            && self.get(name).is_some_and(|catalog| catalog.created <= as_of);
+        let freed = self.give_up_loads(name, |_, load| {
+            load.created <= as_of || (ends_grants && !load.ownership.grants.is_empty())
+        });
+        let version = match self.at(name, as_of) {
+            Ok(Catalog { dropped: Some(_), .. }) | Err(_) if self.loads.len() < loads => {
+                self.next_version()
+            }
+            Ok(Catalog { dropped: Some(earlier), .. }) => *earlier,
+            Ok(catalog) => {
+                let objects = self.companion(name, self.version).map(Catalog::id);
+                let (id, version) = (catalog.id(), self.next_version());
+                for id in [id].into_iter().chain(objects) {
+                    self.by_creation[&id].dropped = Some(version);
+                }
+                version
+            }
+            // An earlier attempt may have dropped what has been forgotten since.
+            Err(absent) => self.last_dropped.after(name, as_of).ok_or(absent)?,
+        };
+        self.last_dropped.note(name.to_owned(), version, self.rules);
+        Ok((version, freed))
+    }
+
+    fn give_up_loads(
+        &mut self,
+        name: &str,
+        is_meant: impl Fn(&str, &Load) -> bool,
+    ) -> Vec<Segment> {
+        let mut freed = Vec::new();
+        for (whose, load) in &self.loads.clone() {
+            if whose.0 == name && is_meant(&whose.1, load) {
+                freed.extend(load.segments.iter().cloned());
+                self.loads.remove(whose);
+            }
+        }
+        freed
+    }
+
+    /// Forgets the versions before `horizon`, and gives the segments that only they needed.
+    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+        let mut freed = Vec::new();
+        for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
+            if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
+                match self.rules {
+                    Rules::Current => freed.extend(catalog.stored().cloned()),
+                    // Key files were garbage at once, and so did not hold up a node's release.
+                    Rules::OfFormat11 => freed.extend(catalog.segments.iter().cloned()),
+                }
+            } else {
+                freed.extend(catalog.expire(horizon, self.rules));
+                self.by_creation.insert(created, catalog);
+            }
+        }
+        freed
+    }
+
+    pub(crate) fn next_version(&mut self) -> Version {
+        self.version = self.leaps.after(self.version);
+        self.version
+    }
+}
+
+fn read_catalogs<'de, D: Deserializer<'de>>(from: D) -> Result<OrdMap<OwnerId, Catalog>, D::Error> {
+    let read = OrdMap::<OwnerId, Catalog>::deserialize(from)?;
+    Ok(by_creation(read.into_iter().map(|(_, catalog)| catalog)))
+}
+
+/// Catalogs that were read from a checkpoint or a back-up, ready for use.
+pub(crate) fn by_creation(read: impl IntoIterator<Item = Catalog>) -> OrdMap<OwnerId, Catalog> {
+    read.into_iter().map(|catalog| (catalog.id(), catalog.with_history())).collect()
+}

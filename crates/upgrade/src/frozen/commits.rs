@@ -1,0 +1,262 @@
+//! What a commit does to the catalogs: it adds a batch or a part, and may change the columns and
+//! retract other batches in the same version.
+
+use std::sync::Arc;
+
+use super::{Result, Void};
+use skyweave_sky::Extremes;
+
+use super::catalog::footprint;
+use super::groups::InLog;
+use super::old_rules::Rules;
+use super::principal::space_of;
+use super::quota::{bytes_without_margins, charge};
+use super::table_weight::least_bytes_of_table;
+use super::{
+    Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Segment, Shape, Target,
+    Version, Versions, require,
+};
+
+impl Catalogs {
+    /// Whose columns a batch or a part with `key` must fit, unless it is the first for the name:
+    /// those of its own load, or else of the catalog. If it is a load's, this gives its key too.
+    ///
+    /// A load's parts cannot be cut again. So while there is no catalog, whatever may create one
+    /// takes the columns of a load that is under way, and that load can still join it.
+    pub(crate) fn columns_to_fit(
+        &self,
+        name: &str,
+        key: &str,
+    ) -> Option<(Owner<'_>, Option<&str>)> {
+        if let Some(catalog) = self.get(name).filter(|_| self.load(name, key).is_none()) {
+            return Some((catalog.as_owner(), None));
+        }
+        let chosen = self.loads_of(name).min_by_key(|((_, of), load)| (of != key, load.created));
+        chosen.map(|((name, key), load)| (load.as_owner(name), Some(key.as_str())))
+    }
+
+    /// Whether the columns of what is called `name` may differ from what they were at `version`.
+    pub(crate) fn have_columns_changed(&self, name: &str, key: &str, version: Version) -> bool {
+        let loads = self.loads_of(name).map(|(_, load)| [&load.created, &load.shapes.amended]);
+        let catalog = self.get(name).map(|catalog| [&catalog.created, &catalog.shapes.amended]);
+        loads.chain(catalog).flatten().any(|at| *at > version)
+            || self.last_dropped.after(name, version).is_some()
+            || self.was_given_up(name, key, version)
+            || self.check_remembers(version).is_err()
+    }
+
+    /// The columns that the segments of `commit` were cut with.
+    pub(crate) fn layout_of<'a>(&'a self, commit: &'a Commit) -> Result<&'a Arc<Layout>> {
+        match (&commit.target, self.get(&commit.catalog)) {
+            (Target::Like(layout), _) => Ok(layout),
+            (Target::Existing(created, at), Some(catalog)) if catalog.created == *created => {
+                Ok(catalog.layout_at(*at))
+            }
+            (Target::Existing(..), _) => Err(Void),
+        }
+    }
+
+    /// The columns that what is stored under a key was cut and fingerprinted with.
+    pub(crate) fn earlier_layout(
+        &self,
+        name: &str,
+        key: &str,
+        part: Option<Part>,
+    ) -> Option<&Arc<Layout>> {
+        let index = part.map_or(0, |part| part.index);
+        if let Some(load) = self.load(name, key) {
+            return Some(load.shapes.get(load.parts.get(&index)?.2, &load.layout));
+        }
+        let catalog = self.get(name)?;
+        let shape = catalog.batch(key).ok()??.shapes.get(index as usize);
+        Some(catalog.layout_of(shape.copied().unwrap_or_default()))
+    }
+
+    /// Succeeds if a new batch or part, whose sender knew of version `as_of`, can replace `keys`.
+    ///
+    /// A batch is replaced only once. Of two that race to replace it, both would otherwise stay.
+    pub(crate) fn check_replaceable(
+        &self,
+        (name, key): (&str, &str),
+        keys: &[String],
+        as_of: Version,
+    ) -> Result<()> {
+        let named = self.load(name, key).map_or(&[][..], |load| &load.replaces);
+        if !(keys.is_empty() || named.is_empty() || keys == named) {
+            return Err(Void);
+        }
+        for old in if keys.is_empty() { named } else { keys } {
+            let catalog = self.at(name, self.version)?;
+            let batch = catalog.batch(old)?.ok_or(Void)?;
+            // An attempt may linger after another was told that there is no such batch.
+            if batch.version > as_of && !keys.is_empty() {
+                return Err(Void);
+            }
+            require(!catalog.retracted.contains_key(&batch.version))?;
+        }
+        Ok(())
+    }
+
+    /// Succeeds if what is stored under `key` did replace `keys`, or is a load that is going to.
+    pub(crate) fn check_has_replaced(
+        &self,
+        (name, key): (&str, &str),
+        keys: &[String],
+    ) -> Result<()> {
+        let has_replaced = |old: &String| -> Result<bool> {
+            Ok(match (self.load(name, key), self.get(name)) {
+                (Some(load), _) => load.replaces.binary_search(old).is_ok(),
+                (None, Some(catalog)) => {
+                    let retracted =
+                        catalog.batch(old)?.map(|of| catalog.retracted.get(&of.version));
+                    retracted.flatten() == catalog.batch(key)?.map(|batch| batch.version)
+                }
+                (None, None) => false,
+            })
+        };
+        let spared = |old| has_replaced(old).map(|has| (!has).then_some(old)).transpose();
+        require(keys.iter().find_map(spared).transpose()?.is_none())
+    }
+
+    /// Adds a batch or a part whose key is unused. Unless it `heeds_loads`, it may create a catalog
+    /// that another key's unfinished load cannot join.
+    pub(crate) fn commit(
+        &mut self,
+        commit: Commit,
+        logged_in: Option<InLog>,
+        heeds_loads: bool,
+    ) -> Result<Version> {
+        let cut = self.layout_of(&commit)?.clone();
+        self.check_columns(&commit, &cut, heeds_loads)?;
+        let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
+        self.check_author(commit.author.as_ref(), &name)?;
+        let is_new = matches!(commit.target, Target::Like(_)) && self.ownership(&name).is_none();
+        let is_further_load = self.rules == Rules::Current
+            && part.is_some_and(|part| part.count > 1)
+            && self.load(&name, &key).is_none()
+            && self.loads_of(&name).next().is_some();
+        let least = if is_new || is_further_load { least_bytes_of_table(&cut) } else { 0 };
+        if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
+            space.check_room(least.max(*bytes) + object_bytes)?;
+        } else if logged_in.is_none() || is_new {
+            let bytes = match self.rules {
+                Rules::Current => charge(bytes_without_margins(&segments)),
+                Rules::OfFormat11 => segments.iter().map(|segment| segment.bytes).sum(),
+            };
+            self.check_room(commit.author.as_ref(), &name, bytes.max(least))?;
+        }
+        for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
+            self.check_matchable(matched, commit.as_of)?;
+            let named = self.at(matched, self.version)?.named_since();
+            if self.rules == Rules::Current
+                && commit.fit.as_ref().is_some_and(|fit| fit.judged_at < named)
+            {
+                return Err(Void);
+            }
+        }
+        self.check_replaceable((&name, &key), &commit.replaces, commit.as_of)?;
+
+        // A whole batch is treated as a load of one part. Nothing changes until nothing can fail.
+        let version = self.leaps.after(self.version);
+        let Part { index, count } = part.unwrap_or(Part { index: 0, count: 1 });
+        let Fit { load: of_load, catalog: of_catalog, extremes, .. } =
+            commit.fit.unwrap_or_default();
+        let mut load = self.load(&name, &key).cloned().unwrap_or_else(|| {
+            let first = of_load.as_ref().and_then(|amendment| amendment.layout.as_ref());
+            Load::new(version, first.unwrap_or(&cut).clone(), count)
+        });
+        if let Some(amendment) = of_load {
+            load.shapes.amend(&mut load.layout, amendment, version)?;
+        }
+        Extremes::add_to(&mut load.shapes.extremes, extremes.as_ref());
+        let shape = load.shapes.add(&cut, &load.layout)?;
+        load.parts.insert(index, (version, fingerprint, shape));
+        if !commit.replaces.is_empty() {
+            load.replaces = commit.replaces.into();
+        }
+        let segments = segments.into_iter().map(|segment| Segment { shape, ..segment });
+        if load.parts_awaited() > 0 {
+            segments.for_each(|segment| load.segments.insert(segment));
+            load.ownership = self.ownership_for(&name, commit.author.as_ref());
+            self.loads.insert((name, key), load);
+            return Ok(self.next_version());
+        }
+
+        let mut catalog = self.get(&name).cloned().unwrap_or_else(|| {
+            let mut new = Catalog::new(&name, version, load.layout.clone());
+            new.ownership = self.ownership_for(&name, commit.author.as_ref());
+            new.shapes.seen = load.shapes.seen.clone();
+            new
+        });
+        if let Some(amendment) = of_catalog {
+            catalog.amend(amendment, version)?;
+        }
+        Extremes::add_to(&mut catalog.shapes.extremes, load.shapes.extremes.as_ref());
+        let renumber = |layout| catalog.shapes.add(layout, &catalog.layout);
+        let shapes = load.shapes.layouts(&load.layout).map(renumber).collect::<Result<Vec<_>>>()?;
+        let renumbered = |shape: Shape| shapes[usize::from(shape.0)];
+
+        let segments = Vec::from_iter(load.segments.iter().cloned().chain(segments));
+        let charged = logged_in.as_ref().map(|log| log.bytes);
+        let bytes = charged.unwrap_or_else(|| charge(bytes_without_margins(&segments)));
+        let mut batch = Batch {
+            version,
+            fingerprint,
+            parts: Vec::new(),
+            shapes: load.parts.values().map(|&(.., shape)| renumbered(shape)).collect(),
+            matches,
+            footprint: logged_in.map_or_else(|| footprint(&segments), |log| log.footprint),
+        };
+        if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
+            batch.shapes = Vec::new();
+        }
+        if part.is_some() {
+            batch.parts = load.parts.values().map(|(_, part, _)| *part).collect();
+            batch.fingerprint = batch.parts.iter().copied().sum();
+        }
+        let replaced = load.replaces.iter().map(|old| Ok(catalog.record(old)?.cloned()));
+        let replaced = replaced.collect::<Result<Vec<_>>>()?;
+
+        // With the old copy gone, the batches of a group change the catalog's maps in place.
+        let id = catalog.id();
+        self.by_creation.insert(id, catalog);
+        let catalog = &mut self.by_creation[&id];
+        replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
+        if self.rules == Rules::Current && space_of(&name).is_some() {
+            catalog.sizes_mut().add(version, bytes, batch.fingerprint.rows);
+        }
+        catalog.add(&key, batch);
+        for segment in segments {
+            let (versions, shape) = (Versions::only(version), renumbered(segment.shape));
+            catalog.segments.insert(Segment { versions, shape, ..segment });
+        }
+        self.loads.remove(&(name, key));
+        Ok(self.next_version())
+    }
+
+    fn check_columns(&self, commit: &Commit, cut: &Layout, heeds_loads: bool) -> Result<()> {
+        let Commit { catalog: name, key, fit, as_of, .. } = commit;
+        self.check_name(name, cut.is_saved())?;
+        let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
+        if cut.is_saved() && given_up.any(|(_, at)| at > *as_of) {
+            return Err(Void);
+        }
+        if let Some(fit) = fit {
+            return require(!self.have_columns_changed(name, key, fit.judged_at));
+        }
+        let to_fit = self.columns_to_fit(name, key);
+        let to_fit = to_fit.filter(|(_, load)| heeds_loads || *load == Some(key));
+        let of_catalog = self.get(name).map(|catalog| &catalog.layout);
+        let mut theirs = to_fit.map(|(owner, _)| owner.layout).into_iter().chain(of_catalog);
+        require(theirs.all(|layout| **layout == *cut))
+    }
+
+    pub(crate) fn loads_of(
+        &self,
+        name: &str,
+    ) -> impl Iterator<Item = (&(String, String), &Load)> + use<'_> {
+        let name = name.to_owned();
+        let from = self.loads.range((name.clone(), String::new())..);
+        from.take_while(move |((loaded, _), _)| *loaded == name)
+    }
+}

@@ -1,0 +1,89 @@
+//! Making a sender's look for its own rows hold until its commit.
+//!
+//! Files without a key are stored only if their sender finds none of their rows in the catalog. It
+//! cannot see a batch that is still on its way. So each such commit has the hashes of a few of its
+//! rows, and is void if a batch that came after its look had one of them too. The sender then looks
+//! again. Batches that share no row never hold each other up.
+//! journal/0690-a-look-holds-until-the-commit.md has the other designs.
+
+use std::sync::Arc;
+
+use super::Result;
+use imbl::Vector;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::{Commit, Entry, OwnerId, State, Version, require};
+
+/// The ledger forgets the oldest hashes beyond these, which are those of some 40,000 small files.
+const MOST_HASHES_KEPT: usize = 1 << 17;
+
+/// A sender's word that a catalog did not have its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Look {
+    /// It saw every batch up to this version.
+    pub(crate) version: Version,
+    /// The hashes of some of the rows, in order.
+    hashes: Vec<u64>,
+}
+
+impl Look {
+    fn shares_a_row_with(&self, other: &Self) -> bool {
+        let mut both = [&self.hashes, &other.hashes];
+        both.sort_by_key(|hashes| hashes.len());
+        both[0].iter().any(|hash| both[1].binary_search(hash).is_ok())
+    }
+}
+
+/// The latest batches that came with a look, oldest first, each with its catalog and its version.
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(transparent)]
+pub(crate) struct LatestLooks {
+    batches: Vector<(OwnerId, Version, Arc<Look>)>,
+    #[serde(skip)]
+    hashes: usize,
+}
+
+/// A checkpoint that ends before these has none.
+impl<'de> Deserialize<'de> for LatestLooks {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let batches = Vector::<(_, _, Arc<Look>)>::deserialize(from).unwrap_or_default();
+        Ok(Self { hashes: batches.iter().map(|(.., look)| look.hashes.len()).sum(), batches })
+    }
+}
+
+impl LatestLooks {
+    pub(crate) fn note(&mut self, catalog: OwnerId, version: Version, look: Arc<Look>) {
+        if look.hashes.is_empty() {
+            return;
+        }
+        self.hashes += look.hashes.len();
+        self.batches.push_back((catalog, version, look));
+        while self.hashes > MOST_HASHES_KEPT
+            && let Some((.., oldest)) = self.batches.pop_front()
+        {
+            self.hashes -= oldest.hashes.len();
+        }
+    }
+}
+
+impl State {
+    /// Refuses a commit if a batch that its sender could not see may have some of its rows.
+    pub(crate) fn check_look(&self, Commit { catalog: name, look, .. }: &Commit) -> Result<()> {
+        let (Some(look), Some(catalog)) = (look, self.catalogs.get(name)) else { return Ok(()) };
+        let unseen = self.looks.batches.iter().rev().take_while(|(_, at, _)| *at > look.version);
+        let mut rivals = unseen.filter(|(owner, ..)| *owner == catalog.id());
+        require(!rivals.any(|(.., theirs)| theirs.shares_a_row_with(look)))
+    }
+}
+
+impl Entry {
+    pub(crate) fn commits_mut(&mut self) -> Vec<&mut Commit> {
+        let group = match self {
+            Self::Commit(commit) => return vec![commit],
+            Self::Group(group) => group,
+            Self::Associate(both) => &mut both.group,
+            _ => return Vec::new(),
+        };
+        group.commits.iter_mut().map(|(commit, _)| commit).collect()
+    }
+}

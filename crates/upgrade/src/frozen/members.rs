@@ -1,0 +1,269 @@
+//! The nodes of a cluster, and the rule for where enough copies stand.
+
+use std::collections::BTreeSet;
+
+use super::{Result, Void};
+use serde::{Deserialize, Serialize};
+use skyweave_store::{DiskId, Epoch};
+use smallvec::SmallVec;
+
+use super::Pods;
+
+/// A node's number, given in the order of joining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct NodeId(pub(crate) u32);
+
+/// A few nodes, usually three.
+pub(crate) type Nodes = SmallVec<[NodeId; 4]>;
+
+/// A disk that confirmed a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    /// The node that had the disk.
+    pub(crate) node: NodeId,
+    /// How many other disks that node had had before it first had this one.
+    pub(crate) generation: u32,
+}
+
+/// The disks that confirmed a segment.
+pub(crate) type Holders = SmallVec<[Holder; 3]>;
+
+/// A node, as it describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    /// Its name, which it keeps when its address or its disk changes.
+    pub(crate) name: String,
+    /// The nodes of a rack may all fail at once.
+    pub(crate) rack: String,
+    /// Where gateways and other nodes reach it.
+    pub(crate) address: String,
+    /// The disk that it has now.
+    pub(crate) disk: DiskId,
+}
+
+/// What a node is there for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Status {
+    /// It takes its share of the cells.
+    Serving,
+    /// Its copies count, but it gets no more.
+    Draining,
+    /// It holds nothing, and may be taken away.
+    Left,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Node {
+    member: Member,
+    status: Status,
+    /// Every disk that it has had. One that was only unmounted comes back with all its copies.
+    disks: Vec<DiskId>,
+    generation: u32,
+    rack: usize,
+    /// If it is draining, a batch that began after this sends it nothing.
+    last_open: Epoch,
+}
+
+/// Every node that has joined.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    nodes: Vec<Node>,
+    /// How many nodes have not left: in all, and in each rack.
+    size: usize,
+    nodes_in_rack: Vec<usize>,
+    pods: Pods,
+}
+
+impl Members {
+    /// Every node, even those that have left.
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (NodeId, &Member)> {
+        self.nodes.iter().enumerate().map(|(index, node)| (NodeId(index as u32), &node.member))
+    }
+
+    /// The node with this number.
+    pub(crate) fn get(&self, node: NodeId) -> &Member {
+        &self.nodes[node.0 as usize].member
+    }
+
+    /// Whether a node with this number has ever joined.
+    pub(crate) fn contains(&self, node: NodeId) -> bool {
+        (node.0 as usize) < self.nodes.len()
+    }
+
+    /// The disk that `node` has now.
+    pub(crate) fn holder(&self, node: NodeId) -> Holder {
+        Holder { node, generation: self.nodes[node.0 as usize].generation }
+    }
+
+    /// What `node` is there for.
+    pub(crate) fn status(&self, node: NodeId) -> Status {
+        self.nodes[node.0 as usize].status
+    }
+
+    /// The nodes that take cells.
+    pub(crate) fn serving(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().map(|(node, _)| node).filter(|&node| self.status(node) == Status::Serving)
+    }
+
+    /// The groups of nodes within which cells are shared.
+    pub(crate) fn pods(&self) -> &Pods {
+        &self.pods
+    }
+
+    /// How many racks have nodes that take cells.
+    pub(crate) fn racks(&self) -> usize {
+        self.serving().map(|node| self.rack(node)).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Succeeds if at least the `needed` number of racks have nodes that take cells.
+    pub(crate) fn check_racks(&self, needed: usize) -> Result<()> {
+        let racks = self.racks();
+        if racks < needed {
+            return Err(Void);
+        }
+        Ok(())
+    }
+
+    /// The nodes that still have the disks of `holders`.
+    pub(crate) fn having(&self, holders: &[Holder]) -> Nodes {
+        let is_there = |holder: &&Holder| {
+            self.holder(holder.node) == **holder && self.status(holder.node) != Status::Left
+        };
+        holders.iter().filter(is_there).map(|holder| holder.node).collect()
+    }
+
+    /// Whether those of `holders` that are still there are safe.
+    pub(crate) fn keep_safe(&self, holders: &[Holder]) -> bool {
+        self.is_safe(&self.having(holders))
+    }
+
+    /// Whether losing any one rack and any one more node leaves one of these distinct `copies`.
+    ///
+    /// A cluster too small for that is held to the most that it can do.
+    pub(crate) fn is_safe(&self, copies: &[NodeId]) -> bool {
+        let survives_without = |rack: usize| {
+            let elsewhere = copies.len() - self.copies_in(rack, copies);
+            elsewhere >= 2.min(self.size - self.nodes_in_rack[rack])
+        };
+        copies.len() >= self.size.clamp(1, 3)
+            && copies.iter().all(|&node| survives_without(self.rack(node)))
+    }
+
+    /// Adds nodes to `copies` until they are safe, and says whether that was possible. Of the least
+    /// used racks it takes the cheapest serving node, a `preferred` one if there is any, and never
+    /// one that has no `cost`.
+    pub(crate) fn make_safe<'a, Cost: Ord>(
+        &self,
+        copies: &mut Nodes,
+        preferred: impl IntoIterator<Item = &'a NodeId> + Clone,
+        cost: impl Fn(NodeId) -> Option<Cost>,
+    ) -> bool {
+        while !self.is_safe(copies) {
+            let offer = |node: NodeId, is_other: bool| {
+                let in_rack = self.copies_in(self.rack(node), copies);
+                // A third copy in a rack adds nothing, unless that rack is nearly the whole cluster.
+                let is_useful = (copies.len() < 3 || in_rack < 2) && !copies.contains(&node);
+                let cost = (is_useful && self.status(node) == Status::Serving).then(|| cost(node));
+                Some((in_rack, is_other, cost??, node))
+            };
+            let mut best = preferred.clone().into_iter().filter_map(|&of| offer(of, false)).min();
+            // Nothing beats a preferred node in an unused rack, so the rest are seldom looked at.
+            if !matches!(best, Some((0, ..))) {
+                best = self.serving().filter_map(|node| offer(node, true)).chain(best).min();
+            }
+            let Some((.., node)) = best else { return false };
+            copies.push(node);
+        }
+        true
+    }
+
+    fn rack(&self, node: NodeId) -> usize {
+        self.nodes[node.0 as usize].rack
+    }
+
+    fn copies_in(&self, rack: usize, copies: &[NodeId]) -> usize {
+        copies.iter().filter(|&&node| self.rack(node) == rack).count()
+    }
+
+    pub(crate) fn join(&mut self, members: Vec<Member>) {
+        for member in members {
+            let Ok(node) = self.called(&member.name) else {
+                let (status, disks, last_open) = (Status::Serving, vec![member.disk], Epoch(0));
+                self.nodes.push(Node { member, status, disks, generation: 0, rack: 0, last_open });
+                continue;
+            };
+            if !node.disks.contains(&member.disk) {
+                node.disks.push(member.disk);
+            }
+            node.generation = node.disks.iter().take_while(|&&of| of != member.disk).count() as u32;
+            node.member = member;
+        }
+        self.count();
+    }
+
+    pub(crate) fn join_unless_overtaken(&mut self, mut news: Vec<(Option<Member>, Member)>) {
+        news.retain(|(before, found)| self.named(&found.name) == before.as_ref());
+        self.join(news.into_iter().map(|(_, found)| found).collect());
+    }
+
+    pub(crate) fn drain(&mut self, name: &str, racks_needed: usize, now: Epoch) -> Result<()> {
+        let mut after = self.clone();
+        let node = after.called(name)?;
+        if node.status != Status::Serving {
+            return Ok(());
+        }
+        (node.status, node.last_open) = (Status::Draining, now);
+        let loses_a_needed_rack = after.racks() < self.racks().min(3);
+        if loses_a_needed_rack || !after.make_safe(&mut Nodes::new(), &[], |_| Some(())) {
+            return Err(Void);
+        }
+        after.check_racks(racks_needed)?;
+        *self = after;
+        self.count();
+        Ok(())
+    }
+
+    /// The node that has this name, whether or not it has left.
+    pub(crate) fn named(&self, name: &str) -> Option<&Member> {
+        self.nodes.iter().map(|node| &node.member).find(|member| member.name == name)
+    }
+
+    pub(crate) fn last_open(&self, node: NodeId) -> Epoch {
+        self.nodes[node.0 as usize].last_open
+    }
+
+    pub(crate) fn note_open<'a>(&mut self, nodes: impl Iterator<Item = &'a NodeId>, now: Epoch) {
+        nodes.for_each(|node| self.nodes[node.0 as usize].last_open = now);
+    }
+
+    pub(crate) fn serve(&mut self, name: &str) -> Result<()> {
+        self.called(name)?.status = Status::Serving;
+        self.count();
+        Ok(())
+    }
+
+    pub(crate) fn release(&mut self, node: NodeId) {
+        if self.status(node) == Status::Draining {
+            self.nodes[node.0 as usize].status = Status::Left;
+            self.count();
+        }
+    }
+
+    fn called(&mut self, name: &str) -> Result<&mut Node> {
+        let node = self.nodes.iter_mut().find(|node| node.member.name == name);
+        node.ok_or(Void)
+    }
+
+    fn count(&mut self) {
+        let racks: BTreeSet<_> = self.nodes.iter().map(|node| node.member.rack.clone()).collect();
+        self.nodes_in_rack = vec![0; racks.len()];
+        for node in &mut self.nodes {
+            node.rack = racks.iter().take_while(|rack| **rack < node.member.rack).count();
+            self.nodes_in_rack[node.rack] += usize::from(node.status != Status::Left);
+        }
+        self.size = self.nodes_in_rack.iter().sum();
+        let rack = |node: &Node| (node.status == Status::Serving).then_some(node.rack);
+        self.pods.arrange(&Vec::from_iter(self.nodes.iter().map(rack)));
+    }
+}

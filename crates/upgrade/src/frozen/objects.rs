@@ -1,0 +1,248 @@
+//! Lasting objects, and the entry that commits them with the batches that found them.
+//!
+//! A catalog's objects are the rows of a *companion* catalog, which only this entry adds to. A
+//! gateway matches a group of batches with the companion and works out their objects before the
+//! commit. Objects never move or go, so that work stands unless another has been founded nearby.
+
+use std::sync::Arc;
+
+use super::{Result, Void};
+use arrow::datatypes::{DataType, Field, Schema};
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use skyweave_sky::{Cell, Radius};
+
+use super::groups::{Progress, Room};
+use super::old_rules::Rules;
+use super::table_weight::LEAST_TABLE_BYTES;
+use super::{
+    Batch, Catalog, Catalogs, Fingerprint, Group, Ids, Layout, OwnerId, Position, Segment, Spots,
+    State, Version, require,
+};
+
+/// The column that has each row's object.
+pub(crate) const OBJECT_ID: &str = "object_id";
+
+/// No name that a user gives a catalog can end with this.
+pub(crate) const COMPANION_SUFFIX: &str = "@objects";
+
+/// The name of the catalog that has the objects of `catalog`.
+pub(crate) fn companion_name(catalog: &str) -> String {
+    format!("{catalog}{COMPANION_SUFFIX}")
+}
+
+/// Batches whose rows have objects, and the objects that they found. All are committed, or none.
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Association {
+    /// The batches.
+    pub(crate) group: Group,
+    /// Which column of their log segment has the objects.
+    pub(crate) column: usize,
+    /// A log segment of the new objects, if there are any. Those of one batch are a batch in it.
+    pub(crate) founded: Option<Segment>,
+    /// How many of them each batch of the group founds.
+    pub(crate) founded_counts: Vec<u32>,
+    /// Where they are.
+    pub(crate) founded_at: Spots,
+    /// The version whose objects the batches were matched with.
+    pub(crate) matched_at: Version,
+    /// Where their rows are, for the radius of that match.
+    pub(crate) spots: Spots,
+    /// The id of the group's turn, which ends if it is committed.
+    pub(crate) turn: u128,
+}
+
+/// Where the latest objects of all catalogs were founded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Foundings {
+    /// Oldest first, and with none left out.
+    latest: Vector<Founding>,
+    cell_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Founding {
+    companion: OwnerId,
+    version: Version,
+    spots: Spots,
+}
+
+impl Foundings {
+    /// A camera that only founds objects fills either in a few seconds, and a match takes far less.
+    const MOST: usize = 1024;
+    const MOST_CELLS: usize = 1 << 17;
+
+    /// Older foundings are kept in no more than so many larger cells, before any is forgotten.
+    const ROUGH_CELLS: usize = Self::MOST_CELLS / Self::MOST;
+
+    fn note(&mut self, founding: Founding, rules: Rules) {
+        self.cell_count += founding.spots.cell_count();
+        self.latest.push_back(founding);
+        let is_fine = |founding: &Founding| founding.spots.cell_count() > Self::ROUGH_CELLS;
+        while self.cell_count > Self::MOST_CELLS
+            && rules == Rules::Current
+            && let Some(oldest) = self.latest.iter().position(is_fine)
+        {
+            let spots = &mut self.latest[oldest].spots;
+            self.cell_count -= spots.cell_count();
+            *spots = spots.in_at_most(Self::ROUGH_CELLS);
+            self.cell_count += spots.cell_count();
+        }
+        while (self.latest.len() > Self::MOST || self.cell_count > Self::MOST_CELLS)
+            && let Some(oldest) = self.latest.pop_front()
+        {
+            self.cell_count -= oldest.spots.cell_count();
+        }
+    }
+
+    /// False only if `objects` has gained none near `spots` after the version `since`.
+    fn may_be_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
+        if self.latest.front().is_some_and(|oldest| oldest.version <= since) {
+            let mut later = self.latest.iter().rev().take_while(|new| new.version > since);
+            return later.any(|new| new.companion == objects.id() && spots.are_near(&new.spots));
+        }
+        // Some may have been forgotten. The segments still tell roughly where they are.
+        let around = spots.rough_surroundings();
+        let mut near = around.into_iter().flat_map(|cell| objects.segments.overlapping(cell));
+        near.any(|segment| segment.versions.newest > since)
+    }
+}
+
+/// The ids of the objects that a group founded. Its log segments were stored before those were
+/// known, so they have -1 for the first of them, -2 for the second, and so on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ObjectNumbers {
+    /// Which column of the log segment has the objects.
+    pub(crate) column: usize,
+    /// How many objects there were before. Ids count from 1.
+    pub(crate) earlier: i64,
+}
+
+impl Layout {
+    /// The columns of a companion catalog.
+    pub(crate) fn of_objects(margin: Radius) -> Self {
+        let degrees = |name| {
+            Field::new(name, DataType::Float64, true)
+                .with_metadata([("unit".to_owned(), "deg".to_owned())].into())
+        };
+        let id = Field::new(OBJECT_ID, DataType::Int64, true);
+        let schema = Arc::new(Schema::new(vec![id, degrees("ra"), degrees("dec")]));
+        Self { schema, id: 0, ra: 1, dec: 2, margin, motion: Default::default() }
+    }
+}
+
+impl Catalogs {
+    /// The objects of the catalog that was called `name` at `version`, if it had any.
+    pub(crate) fn companion(&self, name: &str, version: Version) -> Option<&Catalog> {
+        let is_named = |other: &Catalog| other.name.strip_suffix(COMPANION_SUFFIX) == Some(name);
+        self.kept().find(|other| is_named(other) && other.is_in(version))
+    }
+
+    /// Succeeds if `name` can take new rows that do or do not have objects. It never has both kinds.
+    pub(crate) fn check_association(&self, name: &str, have_objects: bool) -> Result<()> {
+        let has_rows = || self.get(name).is_some_and(|catalog| catalog.totals().rows > 0);
+        match (self.companion(name, self.version), have_objects) {
+            (Some(_), false) => Err(Void),
+            (None, true) if has_rows() => Err(Void),
+            _ => Ok(()),
+        }
+    }
+
+    /// Adds to the latest version the `count` objects which its batch has founded. That batch is of
+    /// the catalog `name`, and has this `hash` and `footprint`. Gives the key that the objects get.
+    fn add_objects(
+        &mut self,
+        name: &str,
+        count: u32,
+        hash: u64,
+        footprint: Vec<Cell>,
+    ) -> Result<String> {
+        let version = self.version;
+        let id = match self.companion(name, version) {
+            Some(objects) => objects.id(),
+            None => {
+                let layout = Layout::of_objects(self.at(name, version)?.layout.margin);
+                let objects = Catalog::new(&companion_name(name), version, layout.into());
+                self.by_creation.entry(objects.id()).or_insert(objects).id()
+            }
+        };
+        let objects = &mut self.by_creation[&id];
+        let earlier = objects.totals().rows as i64;
+        let ids = Ids::only(earlier + 1).spanning(Ids::only(earlier + i64::from(count)));
+        let fingerprint = Fingerprint { rows: count.into(), hash, ids };
+        let (key, (parts, shapes, matches)) = (format!("from-{}", earlier + 1), Default::default());
+        objects.add(&key, Batch { version, fingerprint, parts, shapes, matches, footprint });
+        Ok(key)
+    }
+}
+
+/// Refuses to retract from or drop a companion, which would give its ids to other objects.
+pub(crate) fn check_not_companion(name: &str) -> Result<()> {
+    require(!name.ends_with(COMPANION_SUFFIX))
+}
+
+impl State {
+    /// Gives the version of the last batch. Each batch makes one, which has its new objects too.
+    pub(crate) fn associate(
+        &mut self,
+        association: Association,
+        since: Position,
+    ) -> Result<Version> {
+        let Association {
+            group,
+            column,
+            founded,
+            founded_counts,
+            founded_at,
+            matched_at,
+            spots,
+            turn,
+        } = association;
+        let first = group.commits.first().ok_or(Void)?;
+        let (name, is_alone) = (&first.0.catalog.clone(), group.commits.len() == 1);
+        for (commit, _) in &group.commits {
+            self.check_has_reached(commit.as_of)?;
+        }
+        self.catalogs.check_association(name, true)?;
+
+        let companion = self.catalogs.companion(name, self.version());
+        let is_disturbed = companion
+            .is_some_and(|objects| self.foundings.may_be_near(objects, &spots, matched_at));
+        let is_same = self.catalogs.check_not_dropped(name, matched_at);
+        if is_disturbed || is_same.and(self.catalogs.check_remembers(matched_at)).is_err() {
+            return Err(Void);
+        }
+
+        let earlier = companion.map_or(0, |objects| objects.totals().rows as i64);
+        self.check_safe(founded.iter().chain([&group.log]), since)?;
+        let [mut of_objects, mut of_batches] =
+            [0, column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
+        let least = if companion.is_none() { LEAST_TABLE_BYTES } else { 0 };
+        let object_bytes = founded.as_ref().map_or(0, |log| log.bytes.max(least));
+        let mut room = Room::new(&group.log, object_bytes);
+        let (mut next, mut counts) = (self.clone(), founded_counts.into_iter());
+        for (commit, footprint) in group.commits {
+            let hash = commit.fingerprint.hash;
+            next.commit_next(&mut of_batches, &mut room, (commit, footprint.clone()), since);
+            if let Some(verdict) = of_batches.first_void() {
+                return if is_alone { verdict } else { Err(Void) };
+            }
+            if let Some(count @ 1..) = counts.next() {
+                // An object lies where the row that founded it does.
+                let key = next.catalogs.add_objects(name, count, hash, footprint)?;
+                of_objects.note_committed(next.version(), Some((companion_name(name), key)));
+            }
+        }
+        let version = next.version();
+        let companion = next.catalogs.companion(name, version).map(Catalog::id);
+        if let Some((founded, companion)) = founded.zip(companion) {
+            next.finish_group(of_objects, founded);
+            let founding = Founding { companion, version, spots: founded_at };
+            next.foundings.note(founding, self.catalogs.rules);
+        }
+        next.finish_group(of_batches, group.log);
+        *self = next;
+        self.turns.end(turn);
+        Ok(version)
+    }
+}

@@ -1,0 +1,91 @@
+//! What each batch of a private catalog was charged, which is just what its retraction frees.
+//!
+//! Segments cannot say so, for flushes and merges mix batches and add margins.
+
+use serde::{Deserialize, Serialize};
+
+use super::looks::LatestLooks;
+use super::quota::share;
+use super::{Catalogs, Leaps, Numbers, OwnerId, PackedMap, State, Version};
+
+/// The charges of the batches that are not retracted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sizes {
+    listed: PackedMap<Version, Size>,
+    /// The rows that had been merged before any were listed, as before an upgrade.
+    pooled: Size,
+    listed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Size {
+    bytes: u64,
+    rows: u64,
+}
+
+impl Numbers for Size {
+    fn numbers(&mut self) -> impl Iterator<Item = &mut u64> {
+        [&mut self.bytes, &mut self.rows].into_iter()
+    }
+}
+
+impl Sizes {
+    /// Charges `batch` for some `bytes` and `rows`, besides any that it has been charged for.
+    pub(crate) fn add(&mut self, batch: Version, bytes: u64, rows: u64) {
+        let known = self.listed.get(&batch).unwrap_or_default();
+        self.listed.insert(batch, Size { bytes: known.bytes + bytes, rows: known.rows + rows });
+        self.listed_bytes += bytes;
+    }
+
+    /// Pools whatever is not listed, of a catalog that shows so many `bytes` and `rows` in all.
+    pub(crate) fn pool_the_rest(&mut self, bytes: u64, rows: u64) {
+        let listed_rows = self.listed.iter().map(|(_, size)| size.rows).sum();
+        let (bytes, rows) =
+            (bytes.saturating_sub(self.listed_bytes), rows.saturating_sub(listed_rows));
+        self.pooled = Size { bytes, rows };
+    }
+
+    /// Any of its `rows` that are pooled are taken to be as wide as the others there.
+    pub(crate) fn retract(&mut self, batch: Version, rows: u64) {
+        let own = self.listed.remove(&batch).unwrap_or_default();
+        self.listed_bytes -= own.bytes;
+        let pooled_rows = rows.saturating_sub(own.rows).min(self.pooled.rows);
+        self.pooled.bytes -= share(self.pooled.bytes, pooled_rows, self.pooled.rows);
+        self.pooled.rows -= pooled_rows;
+    }
+
+    /// What they all come to.
+    pub(crate) fn bytes_shown(&self) -> u64 {
+        self.listed_bytes + self.pooled.bytes
+    }
+}
+
+/// What the batches of all private catalogs were charged. Checkpoints and back-ups hold this apart from
+/// the catalogs, so that those are written as in format 11.
+///
+/// Back-ups hold it by the names of its fields, so to change any is to change their format.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Charges(Vec<(OwnerId, Sizes)>);
+
+impl Catalogs {
+    pub(crate) fn set_charges(&mut self, Charges(all): Charges) {
+        for (id, mut sizes) in all {
+            sizes.listed_bytes = sizes.listed.iter().map(|(_, size)| size.bytes).sum();
+            if let Some(catalog) = self.by_creation.get_mut(&id) {
+                catalog.sizes = Some(sizes);
+            }
+        }
+    }
+}
+
+/// A state as a checkpoint has it. The charges, the leaps and the looks come last, so that the catalogs
+/// are written as in format 11.
+pub(crate) type Checkpointed = (State, Charges, Leaps, LatestLooks);
+
+impl State {
+    pub(crate) fn from_checkpointed((mut state, charges, leaps, looks): Checkpointed) -> Self {
+        (state.catalogs.leaps, state.looks) = (leaps, looks);
+        state.catalogs.set_charges(charges);
+        state
+    }
+}

@@ -1,0 +1,1 @@
+"""What a release stored gives the same answers and receipts after an upgrade."""
