@@ -10,10 +10,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::util::display::array_value_to_string;
 use skyweave_error::Result;
-use skyweave_ledger::Layout;
-use skyweave_query::{
-    Binding, Condition, Find, Join, Keep, Query, Segments, Slice, Source, Task, Unit,
-};
+use skyweave_query::{Condition, Find, Join, Keep, Query, Segments, Slice, Source, Task, Unit};
 use skyweave_sky::{Angle, EVERY_KEY, Position, Radius, Region};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
@@ -171,26 +168,7 @@ fn task_of(query: Query) -> Task {
     ];
     let schema =
         Arc::new(Schema::new(fields.map(|(name, kind)| Field::new(name, kind, true)).to_vec()));
-    let layout = Arc::new(Layout {
-        schema,
-        id: 0,
-        ra: 1,
-        dec: 2,
-        margin: Radius::USUAL_MARGIN,
-        motion: Default::default(),
-    });
-    let layouts = query.sources().map(|_| layout.clone()).collect();
-    let (is_of_batches, is_count, pushdown) = Default::default();
-    Task::new(Binding {
-        query,
-        layouts,
-        is_of_batches,
-        is_count,
-        is_for_group: false,
-        is_spread: false,
-        pushdown,
-    })
-    .unwrap()
+    crate::task_on(schema, query)
 }
 
 fn matching(arcsec: f64, find: Find, keep: Keep, columns: &[&str]) -> Query {

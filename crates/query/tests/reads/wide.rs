@@ -7,8 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, UInt64Array};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema};
 use skyweave_error::Result;
-use skyweave_ledger::Layout;
-use skyweave_query::{Binding, Find, Join, Keep, Query, Segments, Slice, Source, Task, Unit};
+use skyweave_query::{Find, Join, Keep, Query, Segments, Slice, Source, Task, Unit};
 use skyweave_sky::{EVERY_KEY, Position, Radius};
 use skyweave_store::{SegmentId, StagingId};
 
@@ -64,26 +63,7 @@ fn task_of(query: Query) -> Task {
     let fields =
         Vec::from_iter((0..COLUMNS).map(|at| Field::new(format!("c{at}"), kind(at), true)));
     let schema = Arc::new(Schema::new(fields));
-    let layout = Arc::new(Layout {
-        schema,
-        id: 0,
-        ra: 1,
-        dec: 2,
-        margin: Radius::USUAL_MARGIN,
-        motion: Default::default(),
-    });
-    let layouts = query.sources().map(|_| layout.clone()).collect();
-    let (is_of_batches, is_count, pushdown) = Default::default();
-    Task::new(Binding {
-        is_for_group: false,
-        is_spread: false,
-        query,
-        layouts,
-        is_of_batches,
-        is_count,
-        pushdown,
-    })
-    .unwrap()
+    crate::task_on(schema, query)
 }
 
 /// How many rows the first piece has, how many segments it opened, and what it left.
