@@ -31,6 +31,7 @@ PYTHON_OPENING = """# Python
 COMMANDS_OPENING = """# The commands
 
 `make references` writes this page from `skyweave --help` and that of each command.
+Options that several commands share are listed under the first of them.
 Data goes to standard output, and progress to standard error."""
 
 
@@ -92,8 +93,21 @@ def _markdown(thing):
 def commands_page():
     helps = dict(_helps("skyweave"))
     index = ", ".join(_link(name) for name in helps if name.count(" ") == 1)
-    sections = [f"## {name}\n\n```text\n{text}```" for name, text in helps.items()]
+    sections = [f"## {name}\n\n```text\n{text}\n```" for name, text in _without_repeats(helps)]
     return _page([COMMANDS_OPENING, index.replace("[skyweave ", "["), *sections])
+
+
+def _without_repeats(helps):
+    """Each help. A group of options that an earlier command has too only names that command."""
+    first_with = {}
+    for name, text in helps.items():
+        groups = re.split(r"\n\n(?=\S)", text.rstrip())
+        for place, group in enumerate(groups):
+            heading, *lines = group.split("\n")
+            first = first_with.setdefault(" ".join(group.split()), name)
+            if first != name and len(lines) > 2:
+                groups[place] = f"{heading} as for {first}"
+        yield name, "\n\n".join(groups)
 
 
 def _helps(command):
