@@ -55,6 +55,11 @@ def run(tmp_path):
         signer = re.search(r"Credential=(\w+)/\d+/([^/]+)", request.get("HTTP_AUTHORIZATION", ""))
         is_metadata = request["PATH_INFO"].startswith("/latest")
         signers.add(signer.groups() if signer else "metadata" if is_metadata else "nobody")
+        if request["PATH_INFO"].startswith("/wrong"):
+            signers.add("another endpoint")
+        if (tmp_path / "truncates").exists() and "list-type" in request["QUERY_STRING"]:
+            respond("200 OK", [])
+            return [b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"]
         return moto(request, respond)
 
     server = make_server("127.0.0.1", 0, recorded, threaded=True)
@@ -71,6 +76,9 @@ def run(tmp_path):
         given = {"ENDPOINT_URL": url, "METADATA_ENDPOINT": url, "ALLOW_HTTP": "true"} | settings
         env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path)}
         env |= {f"AWS_{name}": value.format(url=url) for name, value in given.items()}
+        env |= {"HTTPS_PROXY": url}  # A request that is meant for Amazon ends here too.
+        config = tmp_path / ".aws/config"
+        config.write_text(config.read_text().replace("{url}", url))
         signers.clear()
         line = [BINARY, *words]
         return subprocess.run(line, env=env, cwd=tmp_path, capture_output=True, text=True), signers
@@ -139,3 +147,47 @@ def test_a_back_up_is_signed_in_the_same_way(run):
     for words in ingest, ["backup", "s3://private/saved", "--store", "sky"]:
         done, signers = run(words, PROFILE="survey")
         assert (done.returncode, signers) == (0, {("SURVEY", "eu-west-3")}), done.stderr
+
+
+SERVICES = "services = site\n[services site]\nsts =\n  endpoint_url = {url}/wrong\n"
+KEYS = {"ACCESS_KEY_ID": "EXPORTED", "SECRET_ACCESS_KEY": "s"}
+
+
+@pytest.mark.parametrize("identity", [{}, KEYS, {"SKIP_SIGNATURE": "true"}])
+@pytest.mark.parametrize(
+    ("lines", "variables"),
+    [
+        ("endpoint_url = {url}\n", {}),
+        ("endpoint_url = {url}\n" + SERVICES, {}),
+        ("endpoint_url = {url}/wrong\n" + SERVICES + "s3 =\n  endpoint_url = {url}\n", {}),
+        ("s3 =\n  endpoint_url = {url}\n", {}),
+        (SERVICES + "s3 =\n  endpoint_url = {url}/wrong\n", {"ENDPOINT_URL": "{url}"}),
+        ("", {"ENDPOINT_URL": "{url}/wrong", "ENDPOINT_URL_S3": "{url}"}),
+    ],
+)
+def test_a_profile_says_where_s3_is_whoever_signs(run, tmp_path, lines, variables, identity):
+    (tmp_path / ".aws/config").write_text(f"[profile survey]\n{lines}")
+    done, signers = run(COUNT, PROFILE="survey", **{"ENDPOINT_URL": ""} | variables | identity)
+    assert done.stdout.split()[-1:] == ["1"] and "another endpoint" not in signers, done.stderr
+
+
+@pytest.mark.parametrize(
+    ("config", "words"),
+    [
+        ("[profile sit]\nendpoint_url = {url}\n", "no AWS profile `site`"),
+        ("[profile site]\nservices = own\n", "[services own]"),
+        ("[profile site]\nendpoint_url = {url}\nignore_configured_endpoint_urls = true", "remove"),
+    ],
+)
+def test_an_endpoint_that_cannot_be_found_is_not_replaced(run, tmp_path, config, words):
+    (tmp_path / ".aws/config").write_text(config)
+    done, signers = run(COUNT, PROFILE="site", ENDPOINT_URL="", **KEYS)
+    assert words in done.stderr and not signers, done.stderr
+
+
+def test_a_listing_that_is_cut_short_is_refused_for_tables_and_back_ups(run, tmp_path):
+    assert not run(["ingest", "stars", "s3://private/a.csv", "--store", "sky"])[0].returncode
+    (tmp_path / "truncates").touch()
+    for words in ["ingest", "more", "s3://private/"], ["backup", "s3://private/saved"]:
+        done, _ = run([*words, "--store", "sky"])
+        assert done.returncode and "ListObjectsV2" in done.stderr, done.stderr

@@ -1,10 +1,11 @@
-//! Decides as whom a bucket is reached, for tables and for back-ups alike.
+//! Decides where and as whom a bucket is reached, for tables and for back-ups alike.
 //!
 //! `object_store` reads the `AWS_` variables but not the profiles of AWS's own tools, and it falls
 //! back on the machine's role whenever it finds no credentials. So the choice is made here, in the
 //! order that those tools use, and what was named but cannot be used is refused.
 
 mod profile;
+mod requests;
 
 use std::sync::Arc;
 
@@ -13,19 +14,30 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use skyweave_error::{Result, invalid};
 
 use crate::profile::Profile;
+use crate::requests::Connector;
+
+/// The variables that say where the object store is. The first that is set wins.
+const ENDPOINTS: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+
+/// With this setting, AWS's tools go to Amazon whatever endpoint is named.
+const IGNORING: &str = "ignore_configured_endpoint_urls";
 
 /// The settings for the bucket called `name`, from the `AWS_` variables and the user's profile.
 pub fn settings(name: &str) -> Result<AmazonS3Builder> {
-    let mut settings = AmazonS3Builder::from_env().with_bucket_name(name);
+    let connector = Connector { has_own_timeout: variable("AWS_TIMEOUT").is_some() };
+    let mut settings =
+        AmazonS3Builder::from_env().with_bucket_name(name).with_http_connector(connector);
     let is_unsigned =
         settings.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_some_and(|value| {
             ["1", "true", "on", "yes", "y"].contains(&value.to_lowercase().as_str())
         });
-    // The variables then say all, whatever state the files of profiles are in.
-    if is_unsigned || variable("AWS_ACCESS_KEY_ID").is_some() {
-        return Ok(settings);
-    }
-    let profile = Profile::chosen()?;
+    let needs_keys = !is_unsigned && variable("AWS_ACCESS_KEY_ID").is_none();
+    let given = ENDPOINTS.into_iter().find_map(variable);
+    // Keys in the variables say who asks and not where, so the profile counts beside them too.
+    let profile = match Profile::chosen(needs_keys) {
+        Err(_) if !needs_keys && given.is_some() => Profile::default(),
+        profile => profile?,
+    };
     if let Some(region) = profile.get("region")
         && settings
             .get_config_value(&AmazonS3ConfigKey::Region)
@@ -33,10 +45,18 @@ pub fn settings(name: &str) -> Result<AmazonS3Builder> {
     {
         settings = settings.with_region(region);
     }
-    if let Some(endpoint) = profile.get("endpoint_url")
-        && settings.get_config_value(&AmazonS3ConfigKey::Endpoint).is_none()
-    {
-        settings = settings.with_endpoint(endpoint);
+    if let Some(endpoint) = given.map_or_else(|| profile.endpoint(), |given| Ok(Some(given)))? {
+        let is_ignored = variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS");
+        if is_ignored.as_deref().or(profile.get(IGNORING)).is_some_and(is_true) {
+            return Err(invalid!(
+                "the endpoint of S3 is set to {endpoint}, but {IGNORING} says not to use it; remove \
+                 one of the two"
+            ));
+        }
+        settings = settings.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+    }
+    if !needs_keys {
+        return Ok(settings);
     }
     Ok(match credential(&profile)? {
         Some(keys) => settings.with_credentials(Arc::new(StaticCredentialProvider::new(keys))),
@@ -73,13 +93,17 @@ fn credential(profile: &Profile) -> Result<Option<AwsCredential>> {
         .iter()
         .any(|kind| variable(&format!("AWS_CONTAINER_CREDENTIALS_{kind}_URI")).is_some());
     let is_forbidden = variable("AWS_EC2_METADATA_DISABLED");
-    if is_forbidden.is_some_and(|value| value.eq_ignore_ascii_case("true")) && !is_in_container {
+    if is_forbidden.as_deref().is_some_and(is_true) && !is_in_container {
         return Err(invalid!(
             "there are no credentials for S3; set AWS_PROFILE, or AWS_ACCESS_KEY_ID and \
              AWS_SECRET_ACCESS_KEY, or AWS_SKIP_SIGNATURE=true for a public bucket"
         ));
     }
     Ok(None)
+}
+
+fn is_true(value: &str) -> bool {
+    value.eq_ignore_ascii_case("true")
 }
 
 /// A variable of the environment, unless it is empty.
