@@ -85,6 +85,18 @@ impl Bucket {
         Ok(Listing { objects, odd_keys })
     }
 
+    /// The objects that lie directly in `folder`. To those who may not list it, it has none.
+    pub(crate) fn directly_in(self: &Arc<Self>, folder: &str) -> Result<Vec<(String, Object)>> {
+        let listed = wait(self.store.list_with_delimiter(Some(&parse(folder)?)))?;
+        let object = |found: ObjectMeta| {
+            (found.location.to_string(), Object::InBucket { bucket: self.clone(), found })
+        };
+        match listed.map_err(|cause| self.refusal(&cause)) {
+            Err(Error::Denied(_)) => Ok(Vec::new()),
+            listed => Ok(listed?.objects.into_iter().map(object).collect()),
+        }
+    }
+
     /// The library fails a whole page for one odd key. So the pages are made shorter until that key
     /// comes alone, and the listing goes on after it.
     async fn list_in_pages(

@@ -14,6 +14,7 @@ use crate::format::{EXTENSIONS, Format, extension, is_gzipped};
 use crate::hats::{CATALOG_PROPERTIES, describes_copies};
 use crate::input::{InputFile, is_on_web, look_at, unreadable};
 use crate::kind::is_named_as_table;
+use crate::lakes::without_dead_files;
 use crate::partitions::{Partition, partition_of};
 use crate::pattern::{Progress, Steps, WILDCARDS};
 
@@ -132,7 +133,8 @@ impl<'a> Walk<'a> {
                 link.display()
             ));
         }
-        Ok(walk.files)
+        let whole_root = root.join(".").canonicalize().map_err(|cause| unreadable(root, &cause))?;
+        without_dead_files(walk.files, (root, &whole_root), &on_disk_in)
     }
 
     fn folder(&mut self, folder: &Path, progress: Progress) -> Result<()> {
@@ -191,6 +193,17 @@ impl<'a> Walk<'a> {
         }
         Ok(())
     }
+}
+
+/// The files that lie directly in `folder`, if there is one.
+fn on_disk_in(folder: &Path) -> Result<Vec<InputFile>> {
+    let (mut files, failed) = (Vec::new(), |cause| unreadable(folder, &cause));
+    if look_at(folder)?.is_some_and(|found| found.is_dir()) {
+        for entry in fs::read_dir(folder).map_err(failed)? {
+            files.extend(InputFile::at(&entry.map_err(failed)?.path())?);
+        }
+    }
+    Ok(files)
 }
 
 /// Whether `folder` is a HATS table that only repeats rows of a catalog.
@@ -278,5 +291,18 @@ fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
         file.in_partition(partition)
     };
     let files = objects.iter().map(listed).filter(|file| is_wanted(&file.path, file.size_bytes()));
-    Ok(files.map(partitioned).collect())
+    let mut by_folder = HashMap::<_, Vec<_>>::new();
+    for file in objects.iter().map(listed) {
+        by_folder.entry(file.path.parent().map(Path::to_owned)).or_default().push(file);
+    }
+    let files_in = |folder: &Path| match folder.strip_prefix(format!("s3://{name}")) {
+        _ if folder.starts_with(&root) => {
+            Ok(by_folder.get(&Some(folder.to_owned())).cloned().unwrap_or_default())
+        }
+        Ok(key) => {
+            Ok(Vec::from_iter(bucket.directly_in(&key.to_string_lossy())?.iter().map(listed)))
+        }
+        Err(_) => Ok(Vec::new()),
+    };
+    without_dead_files(files.map(partitioned).collect(), (&root, &root), &files_in)
 }

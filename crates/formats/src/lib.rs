@@ -26,6 +26,7 @@ mod frames;
 mod hats;
 mod input;
 mod kind;
+mod lakes;
 mod lent;
 mod notes;
 mod one_order;

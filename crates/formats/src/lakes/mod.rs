@@ -1,0 +1,135 @@
+//! Folders in which a log says which files are the table, as in Delta Lake, Iceberg and Hudi.
+//!
+//! Such a folder keeps files whose rows were deleted, rewritten or never committed. So a file that was
+//! found under one counts only if its log has been read and lists it. That holds for a part of the
+//! folder and for a pattern too. Only a file that is named by itself is taken as it is.
+
+mod delta;
+
+use std::collections::HashSet;
+use std::collections::hash_map::{Entry, HashMap};
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use skyweave_error::{Error, Result, invalid};
+
+use crate::format::extension;
+use crate::input::InputFile;
+
+const DELTA: &str = "Delta Lake";
+
+/// Whether a file of this name shows whose log its folder is.
+type IsSign = fn(&str) -> bool;
+
+/// Each format, the folder of its log, and a file that is in there.
+const FORMATS: [(&str, &str, IsSign); 5] = [
+    (DELTA, "_delta_log", |_| true),
+    ("Hudi", ".hoodie", |_| true),
+    ("Spark Structured Streaming", "_spark_metadata", |_| true),
+    ("Iceberg", "metadata", |name| {
+        name.contains(".metadata.json")
+            && name.trim_start_matches('v').starts_with(char::is_numeric)
+    }),
+    ("Paimon", "schema", |name| name == "schema-0"),
+];
+
+/// DuckLake keeps its log in a database, so only the names of its files give it away.
+const DUCKLAKE_START: &str = "ducklake-";
+
+/// Gives the files that lie directly in a folder, and none if there is no such folder.
+pub(crate) type FilesIn<'a> = &'a dyn Fn(&Path) -> Result<Vec<InputFile>>;
+
+/// Those of the `files` that belong to their table. They were found under `root`, whose full path is `whole_root`.
+pub(crate) fn without_dead_files(
+    files: Vec<InputFile>,
+    (root, whole_root): (&Path, &Path),
+    files_in: FilesIn<'_>,
+) -> Result<Vec<InputFile>> {
+    let (mut kept, mut logs, mut last_dead) = (Vec::new(), HashMap::new(), None);
+    let mut is_dead = |path: &Path| {
+        for folder in path.ancestors().skip(1) {
+            let live = match logs.entry(folder.to_owned()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(live_files(folder, whole_root, files_in)?),
+            };
+            if let Some(live) = live {
+                return Ok(!live.contains(path));
+            }
+        }
+        Ok::<_, Error>(false)
+    };
+    for file in files {
+        if matches!(extension(&file.path).as_str(), "parquet" | "avro" | "orc") {
+            if name_of(&file).starts_with(DUCKLAKE_START) {
+                return Err(unread(&file, "DuckLake", "keeps its log in a database"));
+            }
+            let path = whole_root.join(file.path.strip_prefix(root).map_err(Error::internal)?);
+            // A link to a folder may lead into a table, as well as out of one.
+            let folder =
+                path.parent().filter(|it| it.is_absolute()).and_then(|it| it.canonicalize().ok());
+            if is_dead(&path)?
+                || folder.map_or(Ok(false), |it| is_dead(&it.join(name_of(&file))))?
+            {
+                last_dead = Some(file);
+                continue;
+            }
+        }
+        kept.push(file);
+    }
+    match last_dead.filter(|_| kept.is_empty()) {
+        Some(dead) => Err(invalid!(
+            "{dead} lies in a {DELTA} table, whose log lists none of the files that were named; \
+             name the table's folder, or move those files out of it"
+        )),
+        None => Ok(kept),
+    }
+}
+
+/// The files of the table whose log is in `folder`, if there is one. All that lie under `root` exist.
+fn live_files(
+    folder: &Path,
+    root: &Path,
+    files_in: FilesIn<'_>,
+) -> Result<Option<HashSet<PathBuf>>> {
+    for (format, log, is_sign) in FORMATS {
+        let log = match files_in(&folder.join(log)) {
+            // Anyone may have a closed folder with such a plain name, far above the files.
+            Err(Error::InvalidInput(_)) if log.starts_with(char::is_alphabetic) => continue,
+            log => log?,
+        };
+        if !log.iter().any(|file| is_sign(&name_of(file))) {
+            continue;
+        } else if format != DELTA {
+            return Err(unread(&folder.display(), format, "has a log that Skyweave cannot read"));
+        }
+        let live = delta::live_files(folder, &log)?;
+        let mut present = HashMap::<_, HashSet<OsString>>::new();
+        for path in live.iter().filter(|path| path.starts_with(root)) {
+            let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { continue };
+            if !present.contains_key(parent) {
+                let names = files_in(parent)?.into_iter().map(|file| name_of(&file).into());
+                present.insert(parent, names.collect());
+            }
+            if !present[parent].contains(name) {
+                return Err(invalid!(
+                    "{} is missing, though its {DELTA} table lists it; copy the whole table again",
+                    path.display()
+                ));
+            }
+        }
+        return Ok(Some(live));
+    }
+    Ok(None)
+}
+
+fn name_of(file: &InputFile) -> String {
+    file.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+fn unread(place: &dyn std::fmt::Display, format: &str, reason: &str) -> Error {
+    invalid!(
+        "{place} belongs to a table of {format} that {reason}, so its files may hold rows that were \
+         deleted or never committed; read it with that format's own library, and pass the Arrow \
+         table or stream in Python, or write it out as plain Parquet"
+    )
+}

@@ -1,0 +1,122 @@
+"""In a folder that has a table format's log, only the files that the log lists are rows."""
+
+import json
+import shutil
+from urllib.parse import quote
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from skyweave import InvalidInput
+
+PROTOCOL = {"protocol": {"minReaderVersion": 1}}
+
+
+def write(path, number):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table({"id": [number]}), path)
+
+
+def commit(table, version, *actions):
+    (log := table / "_delta_log").mkdir(exist_ok=True)
+    (log / f"{version:020}.json").write_text("".join(f"{json.dumps(each)}\n" for each in actions))
+
+
+def add(path, **more):
+    return {"add": {"path": quote(path), "partitionValues": {"band": "g"}} | more}
+
+
+@pytest.fixture
+def table(tmp_path):
+    """A Delta table that has the ids 2 and 3. It has lost 1, and 4 was never committed."""
+    table = tmp_path / "lake/stars"
+    for number in 1, 2, 3, 4:
+        write(table / f"band=g/part {number}.parquet", number)
+    commit(table, 0, PROTOCOL, add("band=g/part 1.parquet"), add("band=g/part 2.parquet"))
+    commit(table, 1, add("band=g/part 3.parquet"), {"remove": {"path": "band=g/part%201.parquet"}})
+    return table
+
+
+@pytest.fixture(params=["disk", "bucket"])
+def ids_in(request, select, tmp_path):
+    bucket = request.getfixturevalue("bucket") if request.param == "bucket" else None
+
+    def ids_in(path):
+        for file in filter(lambda each: bucket and each.is_file(), tmp_path.rglob("*")):
+            bucket.put_object(Key=str(file.relative_to(tmp_path)), Body=file.read_bytes())
+        rows = select(f"s3://vault/{path}" if bucket else tmp_path / path).to_arrow()
+        return sorted(rows["id"].to_pylist())
+
+    return ids_in
+
+
+def test_a_delta_table_has_the_files_of_its_newest_version_however_it_is_named(table, ids_in):
+    for path in "lake", "lake/stars", "lake/stars/band=g", "lake/*/*/*.parquet", "**/*.parquet":
+        assert ids_in(path) == [2, 3]
+    assert ids_in("lake/stars/band=g/part 1.parquet") == [1]
+    with pytest.raises(InvalidInput, match="lists none"):
+        ids_in("lake/stars/*/*1.parquet")
+
+
+def test_a_link_into_it_or_a_relative_path_is_no_different(table, select, tmp_path, monkeypatch):
+    (tmp_path / "link").symlink_to(table / "band=g")
+    (tmp_path / "links").mkdir()
+    (tmp_path / "links/g").symlink_to(table / "band=g")
+    monkeypatch.chdir(table / "band=g")
+    for path in tmp_path / "link", tmp_path / "links", ".", "*.parquet", "../band=g":
+        assert select(path).count() == 2
+
+
+def test_a_file_that_its_log_lists_must_be_there(table, ids_in):
+    (table / "band=g/part 2.parquet").unlink()
+    with pytest.raises(InvalidInput, match=r"part 2\.parquet is missing"):
+        ids_in("lake/stars")
+
+
+@pytest.mark.parametrize(
+    ("version", "action", "reason"),
+    [
+        (3, PROTOCOL, "no longer has commit 2"),
+        (2, add("band=g/part 2.parquet", deletionVector={"cardinality": 1}), "deletion vectors"),
+        (2, add("band=g/part 2.parquet", partitionValues={"night": "1"}), "only in its log"),
+        (2, {"add": {"path": "s3://other/a.parquet"}}, "outside its folder"),
+        (2, {"metaData": {"configuration": {"delta.columnMapping.mode": "name"}}}, "other names"),
+        (2, {"protocol": {"minReaderVersion": 3, "readerFeatures": ["new"]}}, "feature"),
+        (2, {"protocol": {"minReaderVersion": 4}}, "unknown version"),
+    ],
+)
+def test_a_delta_table_that_is_more_than_its_files_is_refused(
+    table, select, version, action, reason
+):
+    commit(table, version, action)
+    with pytest.raises(InvalidInput, match=reason):
+        select(table)
+
+
+@pytest.mark.parametrize(
+    ("sign", "kind"),
+    [
+        ("metadata/00001-9a0c.metadata.json", "Iceberg"),
+        ("metadata/v2.gz.metadata.json", "Iceberg"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("_spark_metadata/0", "Spark"),
+        ("schema/schema-0", "Paimon"),
+        ("data/ducklake-0197.parquet", "DuckLake"),
+        ("_delta_log/00000000000000000010.checkpoint.parquet", "Delta"),
+    ],
+)
+def test_any_other_tables_folder_is_refused(ids_in, tmp_path, sign, kind):
+    write(tmp_path / "stars/data/a.parquet", 1)
+    write(tmp_path / "stars" / sign, 2)
+    for path in "stars", "stars/data", "stars/**/*.parquet":
+        with pytest.raises(InvalidInput, match=f"table of {kind}"):
+            ids_in(path)
+
+
+def test_folders_that_are_only_named_so_are_no_log(table, ids_in):
+    shutil.rmtree(table / "_delta_log")
+    for name in "metadata/survey.metadata.json", "schema/stars.sql":
+        (table / name).parent.mkdir()
+        (table / name).write_text("{}")
+    assert ids_in("lake/stars/band=g") == [1, 2, 3, 4]
