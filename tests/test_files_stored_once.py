@@ -3,7 +3,12 @@
 import random
 from contextlib import contextmanager, suppress
 
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from astropy.table import Table
 
 import skyweave
 from skyweave._batch import SpareKey
@@ -183,3 +188,23 @@ def test_random_runs_store_each_row_once_and_refuse_no_new_ones(sky, name, tmp_p
         model.step()
     stored = sky.search(name, columns=["id"]).to_arrow()["id"].to_pylist()
     assert sorted(stored) == sorted(id for rows in model.batches.values() for id in rows)
+
+
+@pytest.mark.parametrize("other", ["csv", "fits", "vot"])
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_two_runs_store_one_copy_though_their_formats_differ(sky, name, tmp_path, other, is_slow):
+    ids = np.arange(50)
+    mag = np.where(ids % 2, 17.3 + ids, np.nan).astype("f4")
+    stars = {"id": ids, "ra": 300.1 + ids, "dec": np.full(50, 5.1, "f4"), "mag": mag}
+    paths = [tmp_path / "a.parquet", tmp_path / f"a.{other}"]
+    pq.write_table(pa.table(stars), paths[0])
+    if other == "csv":
+        pd.DataFrame(stars)[::-1].to_csv(paths[1], index=False)
+    else:
+        Table(stars)[::-1].write(paths[1], format="votable" if other == "vot" else other)
+    with (
+        after_the_look(lambda: sky.ingest(name, paths[is_slow])),
+        suppress(skyweave.Conflict),
+    ):
+        sky.ingest(name, paths[not is_slow], evolve=True)
+    assert sky.search(name).count() == 50

@@ -120,3 +120,44 @@ def test_a_votable_that_has_grown_tenfold_at_its_top_is_refused(sky, name, tmp_p
 
     key = sky.ingest(name, write_newest_first(10)).key
     assert check_is_refused(sky, name, write_newest_first(100)) == key
+
+
+@pytest.mark.parametrize("is_at_top", [False, True])
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("10", "12.5"), ("", "12.5"), ("NA", "3"), ("10", "12A"), ("1.50", "x"), ("True", "maybe")],
+)
+def test_a_file_whose_new_rows_change_a_type_is_refused(sky, name, tmp_path, old, new, is_at_top):
+    path = write(tmp_path / "a.csv", [1, 2], old)
+    heading, *olds = path.read_text().replace(",z", ",flag").splitlines(keepends=True)
+    path.write_text("".join([heading, *olds]))
+    key = sky.ingest(name, path).key
+    _, *news = write(path, range(3, 60), new).read_text().splitlines(keepends=True)
+    path.write_text("".join([heading, *(news + olds if is_at_top else olds + news)]))
+    assert check_is_refused(sky, name, path, evolve=True) == key
+
+
+def test_so_is_one_with_wider_types_and_another_column(sky, name, tmp_path):
+    pq.write_table(
+        table_of([1, 2], z=pa.array([17.3] * 2, pa.float32())), path := tmp_path / "a.parquet"
+    )
+    key = sky.ingest(name, path).key
+    tables = [pq.read_table(path), table_of([3], z=[1.0], note=["new"])]
+    pq.write_table(pa.concat_tables(tables, promote_options="permissive"), path)
+    assert check_is_refused(sky, name, path, evolve=True) == key
+
+
+@pytest.mark.parametrize("redshift", ["10", "12.5"])
+def test_so_is_one_whose_key_release_0_5_made(sky, name, tmp_path, redshift):
+    key = sky.ingest(
+        name, path := write(tmp_path / "a.csv", [1, 2], "10"), key="2-rows-9a1841f0a242ecf3"
+    ).key
+    path.write_text(path.read_text() + f"3,1.0,1.0,{redshift}\n")
+    assert check_is_refused(sky, name, path) == key
+
+
+def test_the_same_values_in_other_rows_are_new(sky, name, tmp_path):
+    for first, second in [(1, 2), (2, 1)]:
+        pq.write_table(table_of([1, 2], z=[first, second]), tmp_path / "a.parquet")
+        sky.ingest(name, tmp_path / "a.parquet")
+    assert sky.search(name).count() == 4

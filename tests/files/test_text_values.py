@@ -3,6 +3,8 @@
 import pyarrow as pa
 import pytest
 
+import skyweave
+
 MISSING = [
     "nan",
     "NaN",
@@ -87,3 +89,15 @@ def test_a_number_of_ecsv_may_be_missing_in_the_same_ways(select, tmp_path):
     head = "# %ECSV 1.0\n# ---\n# datatype:\n# - {name: x, datatype: float64}\nx\n"
     (tmp_path / "a.ecsv").write_text(head + "1.5\n-nan\n--\nINDEF\n")
     assert select(tmp_path / "a.ecsv").to_arrow()["x"].to_pylist() == [1.5, None, None, None]
+
+
+def test_words_that_are_declared_text_are_no_nulls(sky, name, tmp_path):
+    rows = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [1.0, 2.0]}
+    sky.ingest(name, rows | {"flag": pa.nulls(2, pa.float64())}, key="nulls")
+    (path := tmp_path / "a.csv").write_text("id,ra,dec,flag\n1,1.0,1.0,NA\n2,2.0,2.0,-\n")
+    with pytest.raises(skyweave.Conflict):
+        sky.ingest(name, path, key="nulls", as_text="flag")
+    sky.ingest(name, rows | {"flag": [1.5, 2.5]}, key="floats")
+    with pytest.raises(skyweave.InvalidInput, match="column 'flag'"):
+        sky.ingest(name, path, key="words", as_text="flag")
+    assert sky.ingest(name, path, key="words").rows == 2

@@ -431,7 +431,8 @@ impl Intake {
         }
         let (seen, name, known) = (seen_in(&whole), field.name(), field.data_type());
         // A file's column is read as text if it has nothing but the likes of `---`.
-        if self.is_guessed && own_type.is_string() && !seen.has(Seen::WORD) {
+        let is_settled = self.given.field(source).metadata().contains_key(SETTLED_TYPE);
+        if self.is_guessed && !is_settled && own_type.is_string() && !seen.has(Seen::WORD) {
             return Ok(new_null_array(known, rows));
         }
         let refusal = match self.refusals.get(column) {

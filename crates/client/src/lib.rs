@@ -44,6 +44,7 @@ mod patch;
 mod pulse;
 mod receipt;
 mod rereading;
+mod row_hashes;
 mod running;
 mod runtime;
 mod save;

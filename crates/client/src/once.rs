@@ -3,7 +3,7 @@
 //! The sender looks for the rows by the [keys](crate::sums) of earlier batches and, if it may read, by
 //! [a sample](crate::overlap). The ledger sees to it that this [`Look`] still holds at the commit.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::StringArray;
@@ -13,9 +13,9 @@ use skyweave_ledger::{Look, rows_came_meanwhile};
 use skyweave_protocol::{KeyOfRows, Receipt};
 
 use crate::export::Shared;
-use crate::rereading::{as_typed_without, without_signs};
-use crate::sums::Sums;
-use crate::{Batch, Call, Input, Sky, on_own_thread};
+use crate::rereading::without_signs;
+use crate::sums::{Earlier, Sums};
+use crate::{Batch, Call, Input, Sky};
 
 /// A table is compared with the keys of so many of its catalog's latest batches.
 const MOST_KEYS: u16 = 1000;
@@ -43,13 +43,15 @@ impl Sky {
         // A batch that replaces others is meant to have their rows.
         known.iter_mut().for_each(|it| it.latest_keys.retain(|key| !batch.replaces.contains(key)));
         let keys = known.iter().flat_map(|known| &known.latest_keys);
-        let earlier = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
-        let mut sums = self.sums_of(&batch.input, &earlier, &mut call);
-        // A word among numbers can be read only as text. Any other table keeps the key that it always had.
+        let keys = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
+        let layout = known.as_ref().map(|known| known.layout.clone());
+        let earlier = Earlier { keys: &keys, layout: layout.as_deref() };
+        let mut sums = self.sums_of(&batch.input, earlier, &mut call);
+        // A word among numbers can be read only as text.
         if let (Err(Error::InvalidInput(_)), Some(known)) = (&sums, &known)
             && let Some(as_text) = batch.input.with_text_of(&known.layout)?
         {
-            sums = self.sums_of(&as_text, &earlier, &mut call);
+            sums = self.sums_of(&as_text, earlier, &mut call);
             batch.input = as_text;
         }
         let sums = sums?;
@@ -68,18 +70,14 @@ impl Sky {
         batch.key_of_rows = Some((key, Arc::new(Look::new(version, sums.samples.clone()))));
         let Some(known) = known else { return Ok((batch, call)) };
         let call = Shared::new(call);
-        let mut included = earlier.iter().copied().find(|&key| sums.include(key));
+        let mut included = keys.iter().copied().find(|&key| sums.include(key));
         let stored = match self.stored_rows_of(&batch, &known, &call) {
             // A token may have the right to ingest and not to read.
-            Err(Error::Denied(_) | Error::NotFound(_)) if included.is_none() => {
-                included = self.key_in_earlier_types(&batch.input, &sums, &earlier, &call)?;
-                None
-            }
             Err(Error::Denied(_) | Error::NotFound(_)) => None,
             stored => stored?,
         };
         match (&stored, included) {
-            (None, None) => included = self.key_as_misread(&batch.input, &sums, &earlier, &call)?,
+            (None, None) => included = self.key_as_misread(&batch.input, &sums, earlier, &call)?,
             (Some(_), None) => self.check_is_no_rerun(&batch, call.part()?)?,
             _ => {}
         }
@@ -96,51 +94,23 @@ impl Sky {
         }
     }
 
-    /// One of the `earlier` keys that a text table had before its new rows changed its types.
-    fn key_in_earlier_types(
-        &self,
-        input: &Input,
-        sums: &Sums,
-        earlier: &[KeyOfRows],
-        call: &Shared,
-    ) -> Result<Option<KeyOfRows>> {
-        let mut seen = HashSet::new();
-        let counts = earlier.iter().map(|key| key.rows).filter(|&rows| seen.insert(rows));
-        let new = Vec::from_iter(counts.flat_map(|rows| sums.runs_beyond(rows)));
-        if !input.table.has_guessed_types() || new.is_empty() {
-            return Ok(None);
-        }
-        let table = input.table.clone();
-        let retyped = on_own_thread("types", call.part()?, move || as_typed_without(&table, &new));
-        for table in unless_unreadable(retyped)?.into_iter().flatten() {
-            let sums = self.sums_of(&Input { table, ..input.clone() }, earlier, &mut call.part()?);
-            let sums = unless_unreadable(sums)?;
-            if let Some(&key) = sums.and_then(|sums| earlier.iter().find(|&&key| sums.include(key)))
-            {
-                return Ok(Some(key));
-            }
-        }
-        Ok(None)
-    }
-
     /// One of the `earlier` keys that the whole table got when it was read in another way, as by an
     /// earlier release, or without its unit.
     fn key_as_misread(
         &self,
         input: &Input,
         sums: &Sums,
-        earlier: &[KeyOfRows],
+        earlier: Earlier<'_>,
         call: &Shared,
     ) -> Result<Option<KeyOfRows>> {
-        if earlier.iter().all(|key| key.rows != sums.rows) {
+        if earlier.keys.iter().all(|key| key.rows != sums.rows) {
             return Ok(None);
         }
         let misread = [input.table.unconverted(), without_signs(input)];
         for table in misread.into_iter().flatten() {
-            let sums = self.sums_of(&Input { table, ..input.clone() }, &[], &mut call.part()?);
+            let sums = self.sums_of(&Input { table, ..input.clone() }, earlier, &mut call.part()?);
             let Some(sums) = unless_unreadable(sums)? else { continue };
-            let keys = [sums.key_of_all(), sums.key_of_values()];
-            if let Some(key) = keys.into_iter().find(|key| earlier.contains(key)) {
+            if let Some(&key) = earlier.keys.iter().find(|&&key| sums.are_all_of(key)) {
                 return Ok(Some(key));
             }
         }

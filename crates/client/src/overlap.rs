@@ -12,7 +12,7 @@ use arrow::compute::{cast, take_record_batch};
 use arrow::datatypes::{Field, Float64Type};
 use futures::future::ready;
 use futures::{TryStreamExt, stream};
-use skyweave_batch::{Intake, Purpose, as_type, convertible, hash_each_row, hash_in_any_order};
+use skyweave_batch::{Intake, Purpose, as_type, convertible};
 use skyweave_error::{Error, Result};
 use skyweave_formats::fk5_in_icrs;
 use skyweave_ledger::Layout;
@@ -22,6 +22,7 @@ use skyweave_sky::{Angle, Cell, Key, Position, Region};
 
 use crate::call::time_left;
 use crate::export::Shared;
+use crate::row_hashes::as_printed;
 use crate::{Batch, Call, Input, Sky, on_own_thread};
 
 /// Rows that begin with so many of the catalog's are taken to have been stored.
@@ -35,8 +36,9 @@ const SAMPLES_PER_SEARCH: usize = 500;
 /// The batch that has the rows is named if it is among so many of the latest.
 const MOST_BATCHES_SEARCHED: usize = 32;
 
-/// No position in FK5 J2000 is further than this from the same numbers in ICRS.
-const TURN_OF_FK5: Angle = Angle::from_arcsec(0.04);
+/// A stored row may be so far from the same row in a file. FK5 J2000 is turned from ICRS by up to 0.04
+/// arcseconds, and 32 bits round a position by up to 0.06.
+const MOST_SHIFT: Angle = Angle::from_arcsec(0.1);
 
 const PAUSE: Duration = Duration::from_millis(200);
 
@@ -140,7 +142,7 @@ impl Sky {
         for samples in samples.chunks(SAMPLES_PER_SEARCH) {
             let keys = samples.iter().flat_map(|sample| &sample.keys);
             let keys =
-                keys.flat_map(|&key| Cell::point(key).surroundings(TURN_OF_FK5)).map(Cell::keys);
+                keys.flat_map(|&key| Cell::point(key).surroundings(MOST_SHIFT)).map(Cell::keys);
             let region = Some(Region::moc(keys)?);
             let hashes = samples.iter().flat_map(|sample| sample.hashes.iter().flatten());
             let mut copies = HashMap::from_iter(hashes.map(|&hash| (hash, 0)));
@@ -171,7 +173,7 @@ impl Sky {
                 let stored = in_todays_columns(stored, layout, columns)?;
                 for columns in [stored.columns(), &turned_from_fk5(&stored, layout)?] {
                     let found =
-                        hash_each_row(columns).into_iter().filter(|it| wanted.contains_key(it));
+                        as_printed(columns)?.into_iter().filter(|it| wanted.contains_key(it));
                     found.for_each(|hash| *copies.entry(hash).or_default() += 1);
                 }
             }
@@ -232,7 +234,7 @@ fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<S
             _ => as_stored(column),
         };
         let columns = shared.iter().map(values).collect::<Option<Vec<_>>>()?;
-        Some((position.key(), hash_in_any_order(&columns)))
+        Some((position.key(), *as_printed(&columns).ok()?.first()?))
     };
     // A CSV's column is sent as text if the catalog has text, and an earlier one may not have been.
     let mut texts = input.table.padded_columns();

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Keeper, Table};
 
-use crate::sums::hash_values;
+use crate::row_hashes::hash_values;
 
 /// A larger answer is computed for each reading, so that streaming it does not fill a disk.
 const MOST_HELD_BYTES: usize = 1 << 30;
