@@ -21,7 +21,7 @@ COMPILE := cargo build $(CARGO_FLAGS) --lib --bin skyweave --examples
 install_from = install $(1)/lib_native.so python/skyweave/_native.abi3.so && install $(1)/skyweave .venv/bin/skyweave
 
 .PHONY: build quick wheel test simulate audit lint fuzz references demo cluster-demo clean tools
-.PHONY: test-compile test-untimed test-rust test-python test-nights test-known-issues
+.PHONY: test-compile test-untimed test-rust test-python test-oldest test-nights test-known-issues
 .PHONY: test-tools test-builds test-installs test-command test-seeds test-rust-docs test-python-untimed
 
 # Two targets may install the same thing, so only `test` says which can run side by side.
@@ -56,7 +56,7 @@ wheel: tools
 # The phases run in turn. It leaves the tests' build in .venv, so run `make build` before you time anything.
 test: tools
 	@CARGO_TERM_QUIET=true MAKE="$(MAKE)" scripts/phases.sh \
-		test-compile test-untimed test-rust test-python test-nights test-known-issues
+		test-compile test-untimed test-rust test-python test-oldest test-nights test-known-issues
 
 CORES := $(shell getconf _NPROCESSORS_ONLN)
 TEST_PROGRAMS := $(TARGET)/test-programs.json
@@ -73,6 +73,14 @@ test-rust:
 WORKERS ?= $(shell echo $$(( $(CORES) / 5 )))
 test-python:
 	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder --durations=30 -m 'not untimed and not night and not known_issue'
+
+# Tables from other libraries, with the oldest versions of those that the package supports.
+OLDEST := $(TARGET)/oldest
+test-oldest:
+	python3 -m venv $(OLDEST)
+	$(OLDEST)/bin/pip install --quiet --disable-pip-version-check -r requirements-oldest.txt \
+		$$(grep ^pytest requirements-dev.txt)
+	PYTHONPATH=python $(OLDEST)/bin/python -m pytest tests/test_libraries.py tests/files/test_datasets.py
 
 # The audit's nights have the cores and the disk to themselves.
 test-nights:

@@ -16,7 +16,7 @@ import pyarrow.dataset as ds
 import pytest
 
 import skyweave
-from skyweave import _exiting, _rereading
+from skyweave import _exiting
 from tests.local_cluster import eventually
 from tests.skies import crowds, exists, rows_of
 
@@ -83,13 +83,6 @@ def test_an_outage_in_the_middle_of_a_result_is_reported_as_one(sky, name, monke
     assert sky.ingest(name, result, key="k").rows == STARS.num_rows
 
 
-def test_one_call_takes_two_relations_of_one_duckdb_connection(sky):
-    with duckdb.connect() as connection:
-        tables = {name: connection.sql("FROM range(300000)") for name in "ab"}
-        both = sky.sql("SELECT * FROM a UNION ALL SELECT * FROM b", tables=tables)
-        assert both.count() == 600_000
-
-
 def test_a_stream_that_changes_its_columns_applies_nothing(sky, name, send):
     swapped = SECOND.select(["id", "dec", "ra", "mag"])
     with pytest.raises(skyweave.InvalidInput):
@@ -106,12 +99,10 @@ def test_what_a_failed_call_left_of_a_stream_does_not_pass_for_the_whole(sky, na
     assert not exists(sky, name)
 
 
-@pytest.mark.parametrize("kind", ["Polars", "lazy Polars", "DuckDB", "iterators"])
+@pytest.mark.parametrize("kind", ["Polars", "iterators"])
 def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, send, kind):
     stars = {
         "Polars": lambda: polars_stream(STARS),
-        "lazy Polars": lambda: pl.scan_arrow_c_stream(STARS.to_reader()),
-        "DuckDB": lambda: duckdb.connect().from_arrow(polars_stream(STARS)),
         "iterators": lambda: {key: iter(values) for key, values in STARS.to_pydict().items()},
     }[kind]()
     with pytest.raises(skyweave.InvalidInput, match="no column"):
@@ -119,37 +110,6 @@ def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, s
     with pytest.raises(skyweave.InvalidInput, match=r"make a new one|an earlier call"):
         send(stars)
     assert not exists(sky, name)
-
-
-@pytest.mark.parametrize("is_joined", [False, True])
-@pytest.mark.parametrize("library", ["DuckDB", "Polars"])
-def test_a_query_that_hides_a_stream_is_not_stored_without_its_rows(sky, name, library, is_joined):
-    """What is joined to the stream has as many rows the second time, but with nulls in them."""
-    places = STARS.drop_columns("mag")
-    hidden = STARS.select(["id", "mag"]) if is_joined else STARS
-    if library == "DuckDB":
-        connection = duckdb.connect()
-        connection.register("hidden", polars_stream(hidden))
-        connection.register("places", places)
-        query = connection.sql(
-            "FROM places LEFT JOIN hidden USING (id)" if is_joined else "FROM hidden"
-        )
-    else:
-        query = pl.scan_arrow_c_stream(hidden.to_reader())
-        if is_joined:
-            query = pl.from_arrow(places).lazy().join(query, on="id", how="left")
-    sky.ingest(name, query)
-    with pytest.raises(skyweave.InvalidInput, match="it gave an earlier call other rows"):
-        sky.ingest(name, query)
-    assert rows_of(sky, name) == STARS.sort_by("id")
-
-
-@pytest.mark.parametrize("source", [pa.table, ds.dataset], ids=["table", "dataset"])
-def test_a_query_that_hides_no_stream_may_be_sent_again(sky, name, source):
-    relation = duckdb.connect().from_arrow(source(STARS))
-    frame = pl.scan_pyarrow_dataset(ds.dataset(STARS))
-    receipts = [sky.ingest(name, query, key="k") for query in [relation, frame] * 2]
-    assert [receipt.version for receipt in receipts] == [receipts[0].version] * 4
 
 
 def test_a_query_of_a_file_may_rightly_have_no_rows_the_second_time(sky, name, tmp_path):
@@ -228,7 +188,7 @@ def test_an_endless_stream_is_let_go_when_its_call_ends(send):
 def test_a_refused_relation_leaves_its_connection_free(sky, name, tmp_path, query):
     ds.write_dataset(STARS, tmp_path, format="parquet")
     connection = duckdb.connect()
-    connection.register("stars", ds.dataset(tmp_path))
+    connection.read_parquet(f"{tmp_path}/*").create_view("stars")
     for _ in range(10):
         with pytest.raises(skyweave.InvalidInput) as refusal:
             sky.ingest(name, connection.sql(f"FROM {query}"), ra="misspelt", unit="rad")
@@ -305,118 +265,3 @@ def test_a_slow_call_draws_a_bar_on_a_terminal_or_if_asked(
     )
     assert (f"ingest {name} [" in screen.text) == is_drawn
     assert screen.text.endswith(" \r") == is_drawn
-
-
-@pytest.mark.parametrize("plans", ["all", "optimized_only"])
-def test_a_relation_is_read_whichever_plans_duckdb_is_set_to_explain(sky, name, plans):
-    with duckdb.connect() as connection:
-        connection.execute(f"SET explain_output = '{plans}'")
-        assert sky.ingest(name, connection.from_arrow(STARS)).rows == STARS.num_rows
-        hiding = connection.from_arrow(polars_stream(STARS))
-        sky.ingest(f"{name}_first", hiding)
-        with pytest.raises(skyweave.InvalidInput, match="make a new one"):
-            sky.ingest(f"{name}_second", hiding)
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "FROM source USING SAMPLE 10",
-        "FROM source USING SAMPLE 50 PERCENT (bernoulli)",
-        "FROM stars POSITIONAL JOIN (SELECT ra AS x FROM source)",
-        "PRAGMA disable_optimizer; FROM source",
-    ],
-)
-def test_a_plan_without_estimates_hides_no_stream_and_refuses_no_table(sky, name, statement):
-    def send_twice(catalog, source):
-        with duckdb.connect() as connection:
-            connection.register("stars", STARS).register("source", source)
-            relation = connection.sql(statement)
-            assert sky.ingest(f"{catalog}_first", relation).rows
-            sky.ingest(catalog, relation)
-
-    with pytest.raises(skyweave.InvalidInput, match="make a new one"):
-        send_twice(name, polars_stream(STARS))
-    assert not exists(sky, name)
-    send_twice(f"{name}_table", STARS)
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "SELECT count(*) AS n FROM source",
-        "SELECT count(*) AS n FROM source USING SAMPLE 10",
-        "SELECT count(*) AS n FROM source USING SAMPLE 50 PERCENT (bernoulli)",
-        "SELECT coalesce(max(ra), 0) AS n FROM source USING SAMPLE 10",
-        "SELECT ra AS n FROM (FROM source USING SAMPLE 10) UNION ALL SELECT 1",
-    ],
-)
-def test_what_is_computed_from_a_used_stream_is_refused_even_if_it_has_a_value(sky, statement):
-    with duckdb.connect() as connection:
-        relation = connection.register("source", polars_stream(STARS)).sql(statement)
-        total = sky.sql("SELECT sum(n) AS total FROM t", tables={"t": relation})
-        assert total.to_arrow()["total"][0].as_py() > 1
-        with pytest.raises(skyweave.InvalidInput, match="make a new one"):
-            sky.sql("SELECT * FROM t", tables={"t": relation}).to_arrow()
-
-
-def test_a_new_relation_cannot_pass_what_a_failed_call_has_left_for_its_batch(sky, name):
-    def relation(rows):
-        return duckdb.connect().from_arrow(rows)
-
-    bad = STARS.set_column(STARS.column_names.index("dec"), "dec", [[99.0] * len(STARS)])
-    used = pl.from_arrow(bad).lazy().collect_batches()
-    with pytest.raises(skyweave.InvalidInput, match="99"):
-        sky.ingest(name, relation(used), key=name)
-    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
-        sky.ingest(name, relation(used), key=name)
-    assert sky.ingest(name, relation(STARS.to_reader()), key=name).rows == len(STARS)
-
-
-def test_the_streams_of_other_parts_and_catalogs_neither_hide_a_failure_nor_share_it(sky, name):
-    def send(stream, catalog, index):
-        return sky.ingest(catalog, duckdb.connect().from_arrow(stream), key="dr1", part=(index, 2))
-
-    with pytest.raises(skyweave.InvalidInput, match="99"):
-        send(STARS.set_column(2, "dec", [[99.0] * len(STARS)]).to_reader(), name, 0)
-    for catalog, index in (name, 1), (f"{name}_other", 0):
-        assert send(STARS.to_reader(), catalog, index).rows == len(STARS)
-    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
-        send(STARS[:0].to_reader(), name, 0)
-
-
-def test_a_part_is_not_refused_because_another_is_being_read(sky, name):
-    def send(batches, index):
-        stream = pa.RecordBatchReader.from_batches(STARS.schema, batches)
-        return sky.ingest(name, duckdb.connect().from_arrow(stream), key=name, part=(index, 2))
-
-    def read_meanwhile(*given):
-        for batch in from_its_start(*given):
-            patch.undo()
-            send([SECOND], 1)
-            yield batch
-
-    from_its_start = _rereading._from_its_start
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_rereading, "_from_its_start", read_meanwhile)
-        send([FIRST], 0)
-    assert sky.search(name).count() == len(STARS)
-
-
-def test_a_relation_whose_submitted_batch_fails_later_is_not_stored_empty(sky, name):
-    bad = STARS.set_column(2, "dec", [[99.0] * len(STARS)])
-    assert sky.submit(name, duckdb.connect().from_arrow(bad.to_reader()), key="a").exception()
-    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
-        sky.ingest(name, duckdb.connect().from_arrow(bad[:0].to_reader()), key="a")
-
-
-def test_nor_can_one_over_a_stream_that_was_left_half_way(sky, name):
-    def relation(*batches):
-        return duckdb.connect().from_arrow(pa.RecordBatchReader.from_batches(STARS.schema, batches))
-
-    batch = _rereading.BatchName(name, name, None)
-    with _rereading.stream_of_relation("table", relation(FIRST, SECOND), batch) as broken_off:
-        broken_off.read_next_batch()
-    with pytest.raises(skyweave.InvalidInput, match="has taken from its stream"):
-        sky.ingest(name, relation(SECOND), key=name)
-    assert sky.ingest(name, relation(SECOND, FIRST), key=name).rows == len(STARS)

@@ -1,9 +1,11 @@
 """pyarrow's datasets and scanners, which are refused if they would lose what their files declare.
 
 A dataset has one schema: that of its first file, or one that it was given. It reads every file as
-if that file had the same units, frames and masks.
+if that file had the same units, frames and masks. Their epochs may differ, so each row takes that
+of its own file along, in a column that the extension module hides as it does for a folder.
 """
 
+import json
 import re
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
@@ -17,16 +19,27 @@ from skyweave.errors import InvalidInput
 if TYPE_CHECKING:
     from skyweave._tables import Names
 
+_Tagged = tuple[pa.RecordBatch, Any]
+"""A batch, and the file that it is from."""
+
 _Meaning = set[tuple[str, ...]]
 """Entries such as ("ra", "unit", "rad") and ("mag", "mask"), which start with a column's name."""
+
+EPOCHS = "skyweave.epoch_of_file"
+"""That column's name. Its metadata lists the columns whose epoch it is."""
 
 
 def stream_of_dataset(dataset: Any, names: "Names") -> pa.RecordBatchReader:
     """Its rows, once all its files have been compared."""
     agreement = _Agreement(dataset.schema, dataset.schema.names, names)
+    declared = [_epochs_in(dataset.schema)]
     for file in _files(dataset):
-        agreement.check(file.path, file.physical_schema)
-    return dataset.scanner().to_reader()
+        if agreement.check(file.path, file.physical_schema):
+            declared.append(_epochs_in(file.physical_schema))
+    if all(each == declared[0] for each in declared):
+        return dataset.scanner().to_reader()
+    batches = dataset.scanner().scan_batches()
+    return _with_epochs(dataset.schema, batches, next(filter(None, declared)), names)
 
 
 def stream_of_scanner(scanner: Any, names: "Names") -> pa.RecordBatchReader:
@@ -38,7 +51,38 @@ def stream_of_scanner(scanner: Any, names: "Names") -> pa.RecordBatchReader:
             "may have a filter"
         )
     batches = _checked_batches(scanner, names)
-    return pa.RecordBatchReader.from_batches(scanner.projected_schema, batches)
+    declared = _epochs_in(scanner.dataset_schema)
+    return _with_epochs(scanner.projected_schema, batches, declared, names)
+
+
+def dated_columns(schema: pa.Schema) -> list[str]:
+    """The columns whose epochs are in `EPOCHS`, if there is such a column."""
+    notes = schema.field(EPOCHS).metadata if EPOCHS in schema.names else None
+    return json.loads((notes or {}).get(b"of", b"[]"))
+
+
+def _epochs_in(schema: pa.Schema) -> dict[str, float]:
+    return _native.Table.of_memory(schema, [], None).epochs()
+
+
+def _with_epochs(
+    schema: pa.Schema, batches: Iterable[_Tagged], declared: dict[str, float], names: "Names"
+) -> pa.RecordBatchReader:
+    """The `batches` with the epochs of their files, one of which has `declared` these."""
+    if not declared:
+        return pa.RecordBatchReader.from_batches(schema, (batch for batch, _ in batches))
+    ra = next(filter(declared.get, [*_native.position_columns(schema, names), *sorted(declared)]))
+    dated = [name for name, epoch in declared.items() if epoch == declared[ra]]
+    field = pa.field(EPOCHS, pa.float64(), metadata={"of": json.dumps(dated)})
+
+    def with_column() -> Iterator[pa.RecordBatch]:
+        last, epoch = None, None
+        for batch, file in batches:
+            if last is None or not last.equals(file.physical_schema, check_metadata=True):
+                epoch = _epochs_in(last := file.physical_schema).get(ra)
+            yield batch.append_column(field, pa.repeat(pa.scalar(epoch, field.type), len(batch)))
+
+    return pa.RecordBatchReader.from_batches(schema.append(field), with_column())
 
 
 def _notes_that_change_values(schema: pa.Schema) -> Iterator[str]:
@@ -77,7 +121,7 @@ def _files(dataset: Any) -> Iterator[Any]:
         yield from dataset._get_fragments(None)
 
 
-def _checked_batches(scanner: Any, names: "Names") -> Iterator[pa.RecordBatch]:
+def _checked_batches(scanner: Any, names: "Names") -> Iterator[_Tagged]:
     whole, read = scanner.dataset_schema, scanner.projected_schema.names
     # A column that is renamed or computed may come from any other.
     agreement = _Agreement(whole, read if {*read} <= {*whole.names} else whole.names, names)
@@ -92,7 +136,7 @@ def _checked_batches(scanner: Any, names: "Names") -> Iterator[pa.RecordBatch]:
                 is_labelled = False
             agreement.check(file.path, file.physical_schema)
             unproven -= {name for name in unproven if _is_as_stored(name, batch[name], file)}
-        yield batch
+        yield batch, file
 
 
 def _is_as_stored(name: str, values: pa.Array, file: Any) -> bool:
@@ -131,14 +175,13 @@ class _Agreement:
         self._own = self._meaning(schema)
         self._first: tuple[str, _Meaning] | None = None
         self._last = pa.schema([])
-        self._names = names
-        own = _native.Table.of_memory(schema, [], None)
-        self._doubted, self._epoch = own.doubted_columns(), own.needed_epoch(names)
+        self._doubted = _native.Table.of_memory(schema, [], None).doubted_columns()
         self._position = {*_native.position_columns(schema, names)}
 
-    def check(self, path: str, stored: pa.Schema) -> None:
+    def check(self, path: str, stored: pa.Schema) -> bool:
+        """Refuses a file that disagrees, and says whether it differs from the last at all."""
         if stored.equals(self._last, check_metadata=True):
-            return
+            return False
         self._last, meaning = stored, self._meaning(stored)
         self._check_position(path, stored)
         self._first = self._first or (path, meaning)
@@ -153,6 +196,7 @@ class _Agreement:
                 f"the schema of the dataset lacks the {label} that {path} gives to '{name}'; "
                 "leave out its `schema`, or pass the path of its files instead"
             )
+        return True
 
     def _check_position(self, path: str, stored: pa.Schema) -> None:
         """Refuses a file that says more of its position than the dataset's schema does."""
@@ -166,11 +210,6 @@ class _Agreement:
             raise InvalidInput(
                 f"{path} labels '{min(lost)}' as being in another frame or unit, which its dataset "
                 "would lose; pass the path of the files instead"
-            )
-        if self._epoch is not None and file.needed_epoch(self._names) != self._epoch:
-            raise InvalidInput(
-                f"{path} does not declare the epoch {self._epoch}, which its dataset would give "
-                "it; pass the path of the files instead"
             )
 
     def _meaning(self, schema: pa.Schema) -> _Meaning:

@@ -19,7 +19,7 @@ from skyweave import (
     _native,
     _nested,
     _reading,
-    _rereading,
+    _streams,
     _unused,
 )
 from skyweave._arguments import is_instance
@@ -75,13 +75,13 @@ def sending(
     *,
     purpose: Literal["ingest", "match", "sql"] = "ingest",
     skip_invalid: object = False,
-    batch_name: _rereading.BatchName | None = None,
+    key: str | None = None,
     later: Iterable[object] = (),
 ) -> Iterator[tuple[_native.Table, int]]:
     """`table` for one call, and how many of its rows were skipped.
 
     `known_names` gives those of the catalog that it will join.
-    `batch_name` is set if the caller gave its batch a key. `later` are the tables that the same
+    `key` is the one that the caller gave its batch. `later` are the tables that the same
     call sends after this one.
     """
     skips = _arguments.flag("skip_invalid", skip_invalid)
@@ -110,15 +110,16 @@ def sending(
     if isinstance(table, Result) and any(other is table for other in later):
         table._decide(call.seconds_left())
     try:
-        convert = partial(
-            _to_arrow, argument, names=names, known_names=known_names, batch=batch_name
-        )
+        convert = partial(_to_arrow, argument, names=names, known_names=known_names)
         rows = _unused.converted(table, convert) if purpose == "match" else convert(table)
         _check_positions_are_not_renamed(argument, rows.schema, names, known_names)
         if purpose == "ingest":
             _check_names_are_whole(rows.schema)
         rows = _without_categories_of_extensions(rows)
-        if _is_from_duckdb(table) and any(map(_is_from_duckdb, later)):
+        _streams.begin(argument, table)
+        # Any reader may be DuckDB's, and so must be over before a relation runs.
+        may_be_duckdbs = _streams.is_relation(table) or isinstance(table, pa.RecordBatchReader)
+        if may_be_duckdbs and any(map(_streams.is_relation, later)):
             rows = _read_all(argument, rows)
         if isinstance(rows, pa.Table):
             batches = rows.to_batches()
@@ -127,7 +128,6 @@ def sending(
                 addresses.check(batch)
             native, feeder = _native.Table.of_memory(rows.schema, batches, names), None
         else:
-            _rereading.begin(argument, table)
             native, feed = _native.Table.of_feed(rows.schema, names)
             feeder = Feeder(rows, feed)
             feeder.start()
@@ -137,6 +137,8 @@ def sending(
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
     try:
+        if dated := _datasets.dated_columns(schema):
+            native = native.with_epochs_from(_datasets.EPOCHS, dated, call)
         if isinstance(table, Result) and purpose == "ingest":
             # Its rows come in another order each time, and a key needs the same batch again.
             native = native.in_one_order(call)
@@ -157,11 +159,11 @@ def sending(
             raise
         if (failure := feeder.failure) is None or not isinstance(error, InvalidInput):
             # Until then, the relation's connection would refuse the caller's next query.
-            if _is_from_duckdb(table):
+            if _streams.is_relation(table):
                 feeder.let_go(call.seconds_left())
             raise
         if isinstance(failure, Error) or not isinstance(failure, Exception):
-            with _batch.before_sending(batch_name.key if batch_name else None):
+            with _batch.before_sending(key):
                 raise failure from None
         raise _stream_failed(argument, failure) from failure
     finally:
@@ -176,15 +178,12 @@ def _stream_failed(argument: str, failure: BaseException) -> InvalidInput:
     )
 
 
-def _is_from_duckdb(table: object) -> bool:
-    """A connection serves one relation at a time, so each must be read before the next begins."""
-    return is_instance(table, "duckdb", "DuckDBPyRelation")
-
-
-def _read_all(argument: str, stream: pa.RecordBatchReader) -> pa.Table:
+def _read_all(argument: str, rows: pa.Table | pa.RecordBatchReader) -> pa.Table:
     try:
-        return stream.read_all()
-    except OSError as failure:
+        return rows if isinstance(rows, pa.Table) else rows.read_all()
+    except Error:
+        raise
+    except Exception as failure:
         raise _stream_failed(argument, failure) from failure
 
 
@@ -193,10 +192,11 @@ def _to_arrow(
     table: Any,
     names: Names,
     known_names: Callable[[], Names],
-    batch: _rereading.BatchName | None,
 ) -> pa.Table | pa.RecordBatchReader:
-    if isinstance(table, pa.Table | pa.RecordBatchReader):
+    if isinstance(table, pa.Table):
         return table
+    if isinstance(table, pa.RecordBatchReader):
+        return _streams.of_reader(argument, table)
     if isinstance(table, pa.RecordBatch):
         return pa.Table.from_batches([table])
     if isinstance(table, Result):
@@ -213,9 +213,9 @@ def _to_arrow(
     if is_instance(table, "polars", "DataFrame"):
         return _from_polars(table)
     if is_instance(table, "polars", "LazyFrame"):
-        return _from_polars(_rereading.collected(argument, table))
-    if _is_from_duckdb(table):
-        return _rereading.stream_of_relation(argument, table, batch)
+        return _from_polars(_streams.of_lazy_frame(argument, table))
+    if _streams.is_relation(table):
+        return _streams.of_relation(argument, table)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
         return _datasets.stream_of_dataset(table, names)
     if is_instance(table, "pyarrow.dataset", "Scanner"):

@@ -16,7 +16,6 @@ from skyweave._call import Call
 from skyweave._follower import Follower
 from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
-from skyweave._rereading import BatchName
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
@@ -268,7 +267,6 @@ class Sky:
         ):
             with _batch.before_sending(key):
                 known_names = partial(self._names_in, catalog, call)
-                name = None if key is None else BatchName(catalog, key, part)
                 rows, skipped = stack.enter_context(
                     sending(
                         "table",
@@ -276,7 +274,7 @@ class Sky:
                         names,
                         call,
                         known_names,
-                        batch_name=name,
+                        key=key,
                         skip_invalid=skip_invalid,
                     )
                 )

@@ -196,21 +196,16 @@ impl Doubts {
 }
 
 /// Refuses files of several epochs that have no motions, and so have not been given a column for
-/// those epochs, if their catalog would store the epoch of each alone.
+/// those epochs, if their catalog would store the epoch of each alone. A client then sends that column.
 fn check_epochs_are_kept(given: &Schema, ra: &Field, layout: &Layout) -> Result<()> {
     if ra.metadata().get(EPOCH_OF_FILE).is_some_and(|note| note.parse::<f64>().is_err())
         && let name = column_of_epochs().name()
         && layout.schema.index_of(name).is_ok()
         && given.index_of(name).is_err()
     {
-        return Err(epochs_differ());
+        return Err(invalid!("the files declare different epochs; send each epoch's as a batch"));
     }
     Ok(())
-}
-
-/// That refusal. A client answers it by sending the rows again with such a column.
-pub fn epochs_differ() -> Error {
-    invalid!("the files declare different epochs; send each epoch's as a batch")
 }
 
 /// Whether a table's position was sexagesimal, with nothing to say its unit. Only a catalog's latest

@@ -51,7 +51,7 @@ pub use declared::{
 };
 pub use doubts::{
     FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
-    epochs_differ, needs_latest_columns, unit_by_range,
+    needs_latest_columns, unit_by_range,
 };
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_each_row, hash_in_any_order, stored_fingerprint};

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::FieldRef;
-use skyweave_batch::epochs_differ;
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_formats::Table;
 use skyweave_ledger::conflict;
@@ -179,9 +178,9 @@ impl<'a> Ingesting<'a> {
         {
             sent = send().await;
         }
-        if let Err(refusal @ Error::InvalidInput(_)) = &sent
+        if let Err(Error::InvalidInput(_)) = &sent
             && doubt.is_clear()
-            && let Some(table) = self.as_its_catalog_needs(&input, refusal).await
+            && let Some(table) = self.as_its_catalog_needs(&input).await
         {
             sent = self.send(ingest, doubt, &Input { table, ..input.clone() }).await;
         }
@@ -204,20 +203,16 @@ impl<'a> Ingesting<'a> {
         sent
     }
 
-    /// The same rows in other columns, if the catalog has shown by its `refusal` that it needs those.
-    async fn as_its_catalog_needs(&self, input: &Input, refusal: &Error) -> Option<Table> {
-        if *refusal == epochs_differ() {
-            return input.table.with_epochs_of_files(&input.names);
-        }
-        let table = input.table.with_stored_columns().filter(Table::is_repeatable)?;
-        let known = self
-            .session
-            .recipient(&self.ingest.catalog, 0, time_left(self.deadline))
-            .await
-            .ok()??;
-        let is_known = |field: &FieldRef| known.layout.schema.index_of(field.name()).is_ok();
-        let fits = table.schema().fields().iter().all(is_known);
-        fits.then_some(table)
+    /// The same rows in other columns, if their catalog needs those.
+    async fn as_its_catalog_needs(&self, Input { table, names }: &Input) -> Option<Table> {
+        let dated = table.with_epochs_of_files(names);
+        let as_stored = table.with_stored_columns().filter(Table::is_repeatable);
+        dated.as_ref().or(as_stored.as_ref())?;
+        let asked = self.session.recipient(&self.ingest.catalog, 0, time_left(self.deadline));
+        let layout = asked.await.ok()??.layout;
+        let is_known = |field: &FieldRef| layout.schema.index_of(field.name()).is_ok();
+        (dated.filter(|_| names.motion.lacks_epoch(&table.schema(), Some(&layout))))
+            .or(as_stored.filter(|table| table.schema().fields().iter().all(is_known)))
     }
 
     /// `input` with text where CSV has padded numbers, such as `009`, and the catalog has text.

@@ -82,13 +82,21 @@ impl Table {
         let (place, as_text) = (path.as_ref().canonicalize().ok(), opening.as_text.clone());
         let has_guessed_types = source.with_text_in(&[]).is_some();
         let origin = Arc::new(Origin { place, files, has_guessed_types, as_text });
-        let all = source.schema();
-        let shown = (0..all.fields().len()).filter(|&at| !epochs::is_hidden(all.field(at)));
-        let selection = Selection::of(&all, shown.collect())?;
-        let table = Self { hats: hats.map(Arc::new), origin, selection, ..Self::whole(source) };
+        let table = Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) };
+        let table = table.without_hidden_columns()?;
         let as_text = Vec::from_iter(opening.as_text.iter().map(String::as_str));
         table.select(&as_text)?;
         table.with_text_in(&as_text)?.with_nulls(&opening.nulls)
+    }
+
+    pub(crate) fn without_hidden_columns(self) -> Result<Self> {
+        let (all, mut shown) = (self.source.schema(), self.selection.columns.clone());
+        shown.retain(|&at| !epochs::is_hidden(all.field(at)));
+        Ok(Self { selection: Selection::of(&all, shown)?, ..self })
+    }
+
+    pub(crate) fn place_in_source(&self, column: usize) -> usize {
+        self.selection.columns[column]
     }
 
     /// Batches in memory. One that doesn't fit `schema` is an error when it is read.
@@ -276,11 +284,10 @@ impl Table {
     /// they would mean if it came alone. Each row gets its own file's epoch, if it needs one.
     pub fn with_motions_of_each_file(self, names: &ColumnNames) -> Result<Self> {
         let schema = self.schema();
-        if self.source.files().len() < 2 {
-            return Ok(self);
-        }
-        for column in names.motion.converted_columns(&schema) {
-            check_unit_is_shared(self.source.files(), self.selection.columns[column])?;
+        if self.source.files().len() > 1 {
+            for column in names.motion.converted_columns(&schema) {
+                check_unit_is_shared(self.source.files(), self.selection.columns[column])?;
+            }
         }
         let is_needed = names.motion.lacks_epoch(&schema, None);
         Ok(self.with_epochs_of_files(names).filter(|_| is_needed).unwrap_or(self))

@@ -14,7 +14,7 @@ use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use skyweave_batch::{
-    EPOCH_OF_FILE, Intake, OTHER_FRAME, Purpose, degrees_per_unit, implied_frame,
+    Intake, OTHER_FRAME, Purpose, degrees_per_unit, epoch_of_file, implied_frame,
     unit_in_description,
 };
 use skyweave_client::{
@@ -225,12 +225,26 @@ impl Table {
         schema.fields().iter().filter(is_doubted).map(|field| field.name().clone()).collect()
     }
 
-    /// The epoch that its notes declare, if it has motions and `names` gives them no other.
-    fn needed_epoch(&self, names: Names) -> Option<String> {
-        let (schema, names) = (self.0.table.schema(), ColumnNames::try_from(names).ok()?);
-        let ra = schema.field(*names.positions(&schema).first()?);
-        let epoch = ra.metadata().get(EPOCH_OF_FILE).cloned();
-        epoch.filter(|_| names.motion.lacks_epoch(&schema, None))
+    /// The epoch that its notes declare for each column that has one.
+    fn epochs(&self) -> HashMap<String, f64> {
+        let of_field = |field: &FieldRef| Some((field.name().clone(), epoch_of_file(field)?));
+        self.0.table.schema().fields().iter().filter_map(of_field).collect()
+    }
+
+    /// The same table, in which `column` has the epoch that each row's file gives to the `dated` ones.
+    fn with_epochs_from(
+        &self,
+        python: Python<'_>,
+        column: String,
+        dated: Vec<String>,
+        waiter: Waiter,
+    ) -> PyResult<Self> {
+        let Input { table, names } = self.0.clone();
+        let work = move || {
+            let table = table.with_epochs_from(&column, &dated)?;
+            Ok(Input { table: table.with_motions_of_each_file(&names)?, names })
+        };
+        waiter.wait(python, || on_own_thread("copy", waiter.call(), work)).map(Self)
     }
 
     /// The same table, with the positions that `names` leads to in degrees.
