@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
+use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen, Target};
 
 use crate::Noted;
 use crate::intake::MOST_COLUMNS;
@@ -336,9 +336,15 @@ fn join(
 }
 
 /// How `commit`, whose values are as `noted`, fits `catalogs` as they are now.
-pub fn fit(catalogs: &Catalogs, commit: &Commit, noted: &Noted, is_asked: bool) -> Result<Fit> {
-    let (name, key, seen) = (&commit.catalog, &commit.key, &noted.columns[..]);
-    let batch = Columns { layout: catalogs.layout_of(commit)?, seen };
+pub fn fit(
+    catalogs: &Catalogs,
+    (name, target): (&str, &Target),
+    commit: &Commit,
+    noted: &Noted,
+    is_asked: bool,
+) -> Result<Fit> {
+    let (key, seen) = (&commit.key, &noted.columns[..]);
+    let batch = Columns { layout: catalogs.layout_of(name, target)?, seen };
     let (layout, seen) = match catalogs.columns_to_fit(name, key) {
         Some((owner, _)) => join(owner.into(), batch, is_asked)?,
         None => (batch.layout.clone(), seen.to_vec()),
@@ -351,7 +357,7 @@ pub fn fit(catalogs: &Catalogs, commit: &Commit, noted: &Noted, is_asked: bool) 
     };
     let catalog =
         catalogs.get(name).map(|of| Columns { layout: &of.layout, seen: &of.shapes.seen });
-    let extremes = noted.news(catalogs, commit)?;
+    let extremes = noted.news(catalogs, (name, batch.layout), commit)?;
     let mut fit = Fit { judged_at: catalogs.version, extremes, ..Fit::default() };
     match catalogs.load(name, key) {
         Some(load) => {

@@ -66,16 +66,16 @@ impl Noted {
     pub(crate) fn news(
         &self,
         catalogs: &Catalogs,
+        (name, cut): (&str, &Layout),
         commit: &Commit,
     ) -> Result<Option<Arc<Extremes>>> {
         let Some(extremes) = &self.extremes else { return Ok(None) };
-        let catalog =
-            catalogs.get(&commit.catalog).map(|catalog| (&catalog.layout, &catalog.shapes));
-        let load = catalogs.columns_to_fit(&commit.catalog, &commit.key);
+        let catalog = catalogs.get(name).map(|catalog| (&catalog.layout, &catalog.shapes));
+        let load = catalogs.columns_to_fit(name, &commit.key);
         for (known, shapes) in
             catalog.into_iter().chain(load.map(|(load, _)| (load.layout, load.shapes)))
         {
-            self.check_units_stay(catalogs.layout_of(commit)?, known, &shapes.seen)?;
+            self.check_units_stay(cut, known, &shapes.seen)?;
         }
         // A load may outlive the catalog that it began beside, and so needs a whole summary of its own.
         let known =

@@ -7,12 +7,12 @@ use futures::future::{FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Chunk, Cuts, Intake, Noted, Run, Sharing};
 use skyweave_error::{Error, Result, contain};
-use skyweave_ledger::{Fingerprint, State};
+use skyweave_ledger::{Fingerprint, Layout, State};
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Priority};
 use skyweave_runtime::lane::Lane;
 use skyweave_runtime::turns::Asker;
 use skyweave_runtime::workers::start;
-use skyweave_sky::{Radius, Tiling};
+use skyweave_sky::Tiling;
 use skyweave_store::{Footprints, Scratch};
 
 use crate::view::View;
@@ -50,7 +50,7 @@ pub(crate) struct Sorted {
     pub(crate) seen: Noted,
     pub(crate) is_visit: bool,
     pub(crate) lane: Lane,
-    margin: Radius,
+    pub(crate) layout: Arc<Layout>,
     scratch: Arc<Scratch>,
 }
 
@@ -73,7 +73,7 @@ impl Sorter {
 
     /// Checks and sorts every row.
     pub(crate) async fn sort(&self, incoming: Incoming, scratch: &Scratch) -> Result<Sorted> {
-        let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(scratch.share()));
+        let (layout, scratch) = (incoming.intake.layout.clone(), Arc::new(scratch.share()));
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
         let whole = incoming.intake.clone();
         let (asker, width) = (incoming.asker.clone(), incoming.intake.layout.key());
@@ -91,7 +91,7 @@ impl Sorter {
         let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
         let lane = self.view.workers.lane(is_visit).on_behalf_of(&asker);
         let seen = Noted::of_all(width, runs.iter().map(|run| &*run.seen));
-        Ok(Sorted { runs, fingerprint, seen, is_visit, lane, margin, scratch })
+        Ok(Sorted { runs, fingerprint, seen, is_visit, lane, layout, scratch })
     }
 
     /// Checks every row, and keeps only the fingerprint.
@@ -115,7 +115,8 @@ impl Sorter {
         };
         let tiling = lane.compute(refine).await?;
         let share = |run: Run| {
-            let (tiling, margin, scratch) = (tiling.clone(), sorted.margin, sorted.scratch.clone());
+            let (tiling, margin, scratch) =
+                (tiling.clone(), sorted.layout.margin, sorted.scratch.clone());
             async move {
                 let memory = lane.reserve(COPIES_WHILE_SORTING * run.spilled_bytes()).await?;
                 let share = move || Sharing::new(&run, &tiling, margin, &scratch);

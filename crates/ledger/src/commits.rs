@@ -8,13 +8,13 @@ use skyweave_sky::Extremes;
 
 use crate::catalog::footprint;
 use crate::catalogs::taken;
-use crate::groups::InLog;
+use crate::log_room::InLog;
 use crate::principal::space_of;
 use crate::quota::{bytes_without_margins, charge};
 use crate::table_weight::least_bytes_of_table;
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Record, Segment, Shape,
-    Target, Version, Versions,
+    Batch, Catalog, Catalogs, Commit, Fit, Layout, Load, Owner, Part, Publish, Record, Segment,
+    Shape, Target, Version, Versions,
 };
 
 impl Catalogs {
@@ -54,16 +54,15 @@ impl Catalogs {
             || self.check_remembers(version).is_err()
     }
 
-    /// The columns that the segments of `commit` were cut with.
-    pub fn layout_of<'a>(&'a self, commit: &'a Commit) -> Result<&'a Arc<Layout>> {
-        match (&commit.target, self.get(&commit.catalog)) {
+    /// The columns of rows that were cut for this `target`, and for the catalog called `name`.
+    pub fn layout_of<'a>(&'a self, name: &str, target: &'a Target) -> Result<&'a Arc<Layout>> {
+        match (target, self.get(name)) {
             (Target::Like(layout), _) => Ok(layout),
             (Target::Existing(created, at), Some(catalog)) if catalog.created == *created => {
                 Ok(catalog.layout_at(*at))
             }
             (Target::Existing(..), _) => Err(Error::unavailable(format!(
-                "the batch was cut for a catalog '{}' that has been dropped; send it again",
-                commit.catalog
+                "the batch was cut for a catalog '{name}' that has been dropped; send it again"
             ))),
         }
     }
@@ -153,37 +152,43 @@ impl Catalogs {
     }
 
     /// Adds a batch or a part whose key is unused.
-    pub(crate) fn commit(&mut self, commit: Commit, logged_in: Option<InLog>) -> Result<Version> {
-        let cut = self.layout_of(&commit)?.clone();
-        self.check_columns(&commit, &cut)?;
-        let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
-        self.check_author(commit.author.as_ref(), &name)?;
-        let is_new = matches!(commit.target, Target::Like(_)) && self.ownership(&name).is_none();
+    pub(crate) fn commit(
+        &mut self,
+        entry: &Publish,
+        commit: &Commit,
+        logged_in: Option<InLog>,
+    ) -> Result<Version> {
+        let (name, segments) = (&entry.catalog, entry.own_segments());
+        let &Commit { ref key, part, fingerprint, ref matches, .. } = commit;
+        let cut = self.layout_of(name, &entry.target)?.clone();
+        self.check_columns(name, commit, &cut)?;
+        self.check_author(commit.author.as_ref(), name)?;
+        let is_new = matches!(entry.target, Target::Like(_)) && self.ownership(name).is_none();
         let is_further_load = part.is_some_and(|part| part.count > 1)
-            && self.load(&name, &key).is_none()
-            && self.loads_of(&name).next().is_some();
+            && self.load(name, key).is_none()
+            && self.loads_of(name).next().is_some();
         let least = if is_new || is_further_load { least_bytes_of_table(&cut) } else { 0 };
         if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
             space.check_room(least.max(*bytes) + object_bytes)?;
         } else if logged_in.is_none() || is_new {
-            let bytes = charge(bytes_without_margins(&segments));
-            self.check_room(commit.author.as_ref(), &name, bytes.max(least))?;
+            let bytes = charge(bytes_without_margins(segments));
+            self.check_room(commit.author.as_ref(), name, bytes.max(least))?;
         }
-        for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
+        for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| matched != name) {
             self.check_matchable(matched, commit.as_of)?;
             let named = self.at(matched, self.version)?.named_since();
             if commit.fit.as_ref().is_some_and(|fit| fit.judged_at < named) {
-                return Err(columns_changed(&name));
+                return Err(columns_changed(name));
             }
         }
-        self.check_replaceable((&name, &key), &commit.replaces, commit.as_of)?;
+        self.check_replaceable((name, key), &commit.replaces, commit.as_of)?;
 
         // A whole batch is treated as a load of one part. Nothing changes until nothing can fail.
         let version = self.leaps.after(self.version);
         let Part { index, count } = part.unwrap_or(Part { index: 0, count: 1 });
         let Fit { load: of_load, catalog: of_catalog, extremes, .. } =
-            commit.fit.unwrap_or_default();
-        let mut load = self.load(&name, &key).cloned().unwrap_or_else(|| {
+            commit.fit.clone().unwrap_or_default();
+        let mut load = self.load(name, key).cloned().unwrap_or_else(|| {
             let first = of_load.as_ref().and_then(|amendment| amendment.layout.as_ref());
             Load::new(version, first.unwrap_or(&cut).clone(), count)
         });
@@ -194,19 +199,19 @@ impl Catalogs {
         let shape = load.shapes.add(&cut, &load.layout)?;
         load.parts.insert(index, (version, fingerprint, shape));
         if !commit.replaces.is_empty() {
-            load.replaces = commit.replaces.into();
+            load.replaces = commit.replaces[..].into();
         }
-        let segments = segments.into_iter().map(|segment| Segment { shape, ..segment });
+        let segments = segments.iter().map(|segment| Segment { shape, ..segment.clone() });
         if load.parts_awaited() > 0 {
             segments.for_each(|segment| load.segments.insert(segment));
-            load.ownership = self.ownership_for(&name, commit.author.as_ref());
-            self.loads.insert((name, key), load);
+            load.ownership = self.ownership_for(name, commit.author.as_ref());
+            self.loads.insert((name.clone(), key.clone()), load);
             return Ok(self.next_version());
         }
 
-        let mut catalog = self.get(&name).cloned().unwrap_or_else(|| {
-            let mut new = Catalog::new(&name, version, load.layout.clone());
-            new.ownership = self.ownership_for(&name, commit.author.as_ref());
+        let mut catalog = self.get(name).cloned().unwrap_or_else(|| {
+            let mut new = Catalog::new(name, version, load.layout.clone());
+            new.ownership = self.ownership_for(name, commit.author.as_ref());
             new.shapes.seen = load.shapes.seen.clone();
             new
         });
@@ -226,8 +231,8 @@ impl Catalogs {
             fingerprint,
             parts: Vec::new(),
             shapes: load.parts.values().map(|&(.., shape)| renumbered(shape)).collect(),
-            matches,
-            footprint: logged_in.map_or_else(|| footprint(&segments), |log| log.footprint),
+            matches: matches.clone(),
+            footprint: logged_in.map_or_else(|| footprint(&segments), |_| commit.footprint.clone()),
         };
         if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
             batch.shapes = Vec::new();
@@ -244,20 +249,22 @@ impl Catalogs {
         self.by_creation.insert(id, catalog);
         let catalog = &mut self.by_creation[&id];
         replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
-        if space_of(&name).is_some() {
+        if space_of(name).is_some() {
             catalog.sizes_mut().add(version, bytes, batch.fingerprint.rows);
         }
-        catalog.add(&key, batch);
+        catalog.add(key, batch);
         for segment in segments {
             let (versions, shape) = (Versions::only(version), renumbered(segment.shape));
             catalog.segments.insert(Segment { versions, shape, ..segment });
         }
-        self.loads.remove(&(name, key));
+        if part.is_some() {
+            self.loads.remove(&(name.clone(), key.clone()));
+        }
         Ok(self.next_version())
     }
 
-    fn check_columns(&self, commit: &Commit, cut: &Layout) -> Result<()> {
-        let Commit { catalog: name, key, fit, as_of, .. } = commit;
+    fn check_columns(&self, name: &str, commit: &Commit, cut: &Layout) -> Result<()> {
+        let Commit { key, fit, as_of, .. } = commit;
         self.check_name(name, cut.is_saved())?;
         let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
         if cut.is_saved() && given_up.any(|(_, at)| at > *as_of) {

@@ -3,8 +3,6 @@
 //! The log takes any entry. Whether it takes effect is decided as it is applied, by every follower
 //! alike, from the entries before it. One that no longer fits is void.
 
-use std::iter::Sum;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,14 +12,12 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::keys::Lookup;
 use crate::{
-    Amendment, Association, Author, Beat, Contents, Doubt, Grant, Group, Holders, Ids, Layout,
-    Leaps, Level, Look, MatchList, Member, NodeId, Nodes, OwnerId, Position, Segment, SegmentKey,
-    Term, Turn, Version,
+    Author, Beat, Contents, Doubt, Grant, Holders, Leaps, Level, Member, NodeId, Nodes, OwnerId,
+    Position, Publish, Segment, SegmentKey, Term, Turn, Version,
 };
 
 /// Something that is proposed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "few entries are in memory at once")]
 pub enum Entry {
     /// Has all later entries judged by the rules of this level, unless the ledger has reached it already.
     Raise(Level),
@@ -31,8 +27,8 @@ pub enum Entry {
     Join(Vec<Member>),
     /// These cells are about to get this many bytes, and need nodes if they have none yet.
     Place(Vec<(Cell, u64)>),
-    /// Makes a batch visible, or adds a part to a bulk load, which its last part makes visible.
-    Commit(Commit),
+    /// Makes batches visible, or adds a part to a bulk load.
+    Publish(Box<Publish>),
     /// Something that a user or an operator asks for, of what there was at this version.
     Change(Change, Version),
     /// Work that began in this epoch goes on, and still needs what it has staged or planned on.
@@ -53,16 +49,12 @@ pub enum Entry {
     Since(Position, Box<Entry>),
     /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
     Drain(String, usize),
-    /// Makes several small batches visible, each by itself.
-    Group(Group),
     /// Log segments give way to ordinary ones with the same rows, written in this epoch.
     Flush(Epoch, Replacement),
     /// Records move from the ledger to files, or such files are merged. They were written in this epoch.
     File(Epoch, Filing),
     /// An entry that depends on records which are in files, with what was found there.
     LookedUp(Lookup, Box<Entry>),
-    /// Makes some batches visible, together with the objects that they found.
-    Associate(Box<Association>),
     /// Puts a group in the queue of those that found objects in the same places.
     AskTurn(Turn),
     /// Takes the turn with this id out of that queue.
@@ -74,126 +66,26 @@ pub enum Entry {
     /// An [`Entry::Join`] of what greetings found. Each node comes after what the ledger had of it before
     /// it was greeted, and is left out if that has changed since, for the greeting may be the older news.
     Greeted(Vec<(Option<Member>, Member)>),
-    /// An entry that brings batches, with the [look](Commit::look) of each.
-    Looks(Vec<Option<Arc<Look>>>, Box<Entry>),
 }
 
 impl Entry {
     /// This entry, for copies that were confirmed after the log had reached `position`.
     #[must_use]
     pub fn since(self, position: Position) -> Self {
-        Self::Since(position, Box::new(self))
+        match self {
+            Self::Publish(entry) => Self::Publish(Publish { since: position, ..*entry }.into()),
+            other => Self::Since(position, Box::new(other)),
+        }
     }
 
     /// What it proposes, without saying who asks, when its copies were confirmed or what was looked up.
     pub fn bare(&self) -> &Self {
         match self {
-            Self::Since(_, entry)
-            | Self::LookedUp(_, entry)
-            | Self::Looks(_, entry)
-            | Self::Asked(.., entry) => entry.bare(),
+            Self::Since(_, entry) | Self::LookedUp(_, entry) | Self::Asked(.., entry) => {
+                entry.bare()
+            }
             bare => bare,
         }
-    }
-}
-
-/// A batch whose segments, margins included, are all safely staged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Commit {
-    /// The catalog's name.
-    pub catalog: String,
-    /// The sender's name for the batch, unique in its catalog.
-    pub key: String,
-    /// Set if these rows are only one part of the batch.
-    pub part: Option<Part>,
-    /// A version that its sender knew of. It is void if the catalog was dropped after that.
-    pub as_of: Version,
-    /// Which columns the segments were cut with.
-    pub target: Target,
-    /// Tells a batch that is sent again from another with the same key.
-    pub fingerprint: Fingerprint,
-    /// When the segments were staged. Once the fence has passed that, they may have been collected.
-    pub epoch: Epoch,
-    /// The batch's segments, whose versions and shapes are yet to be set.
-    pub segments: Vec<Segment>,
-    /// The tables of its receipt.
-    pub matches: MatchList,
-    /// How its columns fit the catalog's. Without this, they must be the very same.
-    pub fit: Option<Fit>,
-    /// The keys of the batches to retract in the version that first shows this one, in order.
-    pub replaces: Vec<String>,
-    /// Who sent it, unless that was the store itself or its only user.
-    pub author: Option<Author>,
-    /// The random number of its sender's call, which all the attempts of that call share.
-    pub call: Option<u64>,
-    /// Set if its sender has looked for its rows in the catalog. Only [`Entry::with_looks`] writes this.
-    #[serde(skip)]
-    pub look: Option<Arc<Look>>,
-}
-
-/// A gateway's word that a batch fits the columns of its catalog, once these have been amended.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Fit {
-    /// The version whose columns the gateway looked at. The commit is void if they have changed.
-    pub judged_at: Version,
-    /// The change to the batch's load. A whole batch is a load of one part, which it begins.
-    pub load: Option<Amendment>,
-    /// The change to the catalog, if there is one already. It is made only if the load is now whole.
-    pub catalog: Option<Amendment>,
-    /// What the files have under its key and those that it replaces, if its catalog has any files.
-    pub lookup: Option<Lookup>,
-    /// How fast and how vague its rows are, if that is news. Unlike an amendment, it voids no other commit.
-    pub extremes: Option<Arc<skyweave_sky::Extremes>>,
-}
-
-/// One of the parts of a bulk load, which different machines may send at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
-    /// Which part this is, from 0.
-    pub index: u32,
-    /// How many parts the load has.
-    pub count: u32,
-}
-
-impl Part {
-    /// The places of a part's rows in their batch begin at its index times this.
-    pub const PLACES: u64 = 1 << 40;
-}
-
-/// The catalog that a batch was cut for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Target {
-    /// Any that these columns fit. If there is none of the name, the batch creates it.
-    Like(Arc<Layout>),
-    /// The one that was created at the first version, with the columns that it had at the second.
-    Existing(Version, Version),
-}
-
-/// A summary of a batch's values and their order, blind to how they were chunked.
-#[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
-pub struct Fingerprint {
-    /// How many rows the batch has.
-    pub rows: u64,
-    /// The sum of a hash of each row with its place.
-    pub hash: u64,
-    /// The range of its ids.
-    pub ids: Ids,
-}
-
-/// The hash covers the ids, whether or not their range is known.
-impl PartialEq for Fingerprint {
-    fn eq(&self, other: &Self) -> bool {
-        (self.rows, self.hash) == (other.rows, other.hash)
-    }
-}
-
-impl Sum for Fingerprint {
-    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        parts.fold(Self { rows: 0, hash: 0, ids: Ids::NONE }, |sum, part| Self {
-            rows: sum.rows + part.rows,
-            hash: sum.hash.wrapping_add(part.hash),
-            ids: sum.ids.spanning(part.ids),
-        })
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
 
 use crate::codec::{decode, encode};
-use crate::{Checkpoint, Entry, Log, Mark, Position, State, Version, WriteError};
+use crate::{Checkpoint, Entry, Log, Mark, Outcome, Position, State, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -21,7 +21,7 @@ pub struct Ledger {
     state: RwLock<State>,
     reading: tokio::sync::Mutex<()>,
     /// What became of the latest entries.
-    verdicts: Mutex<BTreeMap<Position, Result<Version>>>,
+    verdicts: Mutex<BTreeMap<Position, Result<Outcome>>>,
     growth: Mutex<Growth>,
     /// The newest checkpoint that anybody has stored, and the bytes of the entries read since that was heard of.
     unfolded: Mutex<(Position, usize)>,
@@ -41,8 +41,8 @@ impl Ledger {
         Self { log, state, reading, verdicts, growth, unfolded }
     }
 
-    /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
-    pub async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
+    /// Appends `entry`. Gives what it did, and a state that has it.
+    pub async fn propose(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
         let known = self.state.read().position;
         let bytes = encode(entry).map_err(WriteError::Refused)?;
         // Every follower would stop for good at an entry that it cannot read.
@@ -159,7 +159,7 @@ impl Ledger {
         }
         for &(position, ref bytes) in &stretch.entries {
             let entry = Entry::decode(position, bytes)?;
-            let verdict = state.apply(position, entry);
+            let verdict = state.judge(position, entry);
             state.level.check_known()?;
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
             self.count_unfolded(position, bytes.len() + BYTES_PER_ENTRY);

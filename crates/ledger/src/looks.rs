@@ -12,7 +12,7 @@ use imbl::Vector;
 use serde::{Deserialize, Deserializer, Serialize};
 use skyweave_error::{Error, Result};
 
-use crate::{Commit, Entry, OwnerId, State, Version};
+use crate::{Commit, OwnerId, State, Version};
 
 /// The ledger forgets the oldest hashes beyond these, which are those of some 40,000 small files.
 const MOST_HASHES_KEPT: usize = 1 << 17;
@@ -84,7 +84,7 @@ impl LatestLooks {
 
 impl State {
     /// Refuses a commit if a batch that its sender could not see may have some of its rows.
-    pub(crate) fn check_look(&self, Commit { catalog: name, look, .. }: &Commit) -> Result<()> {
+    pub(crate) fn check_look(&self, name: &str, Commit { look, .. }: &Commit) -> Result<()> {
         let (Some(look), Some(catalog)) = (look, self.catalogs.get(name)) else { return Ok(()) };
         let unseen = self.looks.batches.iter().rev().take_while(|(_, at, _)| *at > look.version);
         let mut rivals = unseen.filter(|(owner, ..)| *owner == catalog.id());
@@ -92,25 +92,6 @@ impl State {
             true => Err(rows_came_meanwhile(name)),
             false => Ok(()),
         }
-    }
-}
-
-impl Entry {
-    /// The same entry in a form that keeps the looks of its commits when it is written.
-    #[must_use]
-    pub fn with_looks(mut self) -> Self {
-        let looks = Vec::from_iter(self.commits_mut().into_iter().map(|it| it.look.take()));
-        if looks.iter().all(Option::is_none) { self } else { Self::Looks(looks, Box::new(self)) }
-    }
-
-    pub(crate) fn commits_mut(&mut self) -> Vec<&mut Commit> {
-        let group = match self {
-            Self::Commit(commit) => return vec![commit],
-            Self::Group(group) => group,
-            Self::Associate(both) => &mut both.group,
-            _ => return Vec::new(),
-        };
-        group.commits.iter_mut().map(|(commit, _)| commit).collect()
     }
 }
 

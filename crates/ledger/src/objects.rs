@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_sky::{Cell, Radius};
 
-use crate::groups::{InLog, Progress, Room};
 use crate::table_weight::LEAST_TABLE_BYTES;
+use crate::verdicts::{Judging, Progress};
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Fingerprint, Group, Ids, Layout, OwnerId, Position, Segment,
-    Spots, State, Version,
+    Batch, Catalog, Catalogs, Commit, Fingerprint, Ids, Layout, Outcome, OwnerId, Publish, Segment,
+    Spots, State, Verdict, Version,
 };
 
 /// The column that has each row's object.
@@ -31,11 +31,9 @@ pub fn companion_name(catalog: &str) -> String {
     format!("{catalog}{COMPANION_SUFFIX}")
 }
 
-/// Batches whose rows have objects, and the objects that they found. All are committed, or none.
+/// The objects that the batches of an entry found, and what they were matched with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Association {
-    /// The batches.
-    pub group: Group,
+pub struct NewObjects {
     /// Which column of their log segment has the objects.
     pub column: usize,
     /// A log segment of the new objects, if there are any. Those of one batch are a batch in it.
@@ -207,77 +205,59 @@ pub fn group_is_divided() -> Error {
 }
 
 impl State {
-    /// The verdict that a batch with objects would get now, if that would change nothing: because
-    /// it is void, or is stored already.
-    pub fn foregone_verdict(&self, commit: &Commit) -> Option<Result<Version>> {
-        let (mut next, commit) =
-            (self.clone(), Commit { epoch: self.calendar.now, ..commit.clone() });
-        let verdict = next.commit(commit, Some(InLog::default()), self.position, true);
-        (next.version() == self.version()).then_some(verdict)
-    }
-
-    /// Gives the version of the last batch. Each batch makes one, which has its new objects too.
+    /// Each batch makes a version, which has its new objects too.
     pub(crate) fn associate(
         &mut self,
-        association: Association,
-        since: Position,
-    ) -> Result<Version> {
-        let Association {
-            group,
-            column,
-            founded,
-            founded_counts,
-            founded_at,
-            matched_at,
-            spots,
-            turn,
-        } = association;
-        let first = group.commits.first().ok_or_else(|| Error::internal("an empty group"))?;
-        let (name, is_alone) = (&first.0.catalog.clone(), group.commits.len() == 1);
+        entry: &Publish,
+        log: &Segment,
+        new: &NewObjects,
+    ) -> Result<Outcome> {
+        let (name, is_alone) = (&entry.catalog, entry.batches.len() == 1);
         let alone = |refusal| if is_alone { refusal } else { group_is_divided() };
-        for (commit, _) in &group.commits {
+        for commit in &entry.batches {
             self.check_has_reached(commit.as_of).map_err(alone)?;
         }
         self.catalogs.check_association(name, true).map_err(alone)?;
 
         let companion = self.catalogs.companion(name, self.version());
         let is_disturbed = companion
-            .is_some_and(|objects| self.foundings.may_be_near(objects, &spots, matched_at));
-        let is_same = self.catalogs.check_not_dropped(name, matched_at);
-        if is_disturbed || is_same.and(self.catalogs.check_remembers(matched_at)).is_err() {
+            .is_some_and(|objects| self.foundings.may_be_near(objects, &new.spots, new.matched_at));
+        let is_same = self.catalogs.check_not_dropped(name, new.matched_at);
+        if is_disturbed || is_same.and(self.catalogs.check_remembers(new.matched_at)).is_err() {
             return Err(objects_changed());
         }
 
         let earlier = companion.map_or(0, |objects| objects.totals().rows as i64);
-        self.check_safe(founded.iter().chain([&group.log]), since)?;
+        self.check_safe(entry.segments(), entry.since)?;
         let [mut of_objects, mut of_batches] =
-            [0, column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
+            [0, new.column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
         let least = if companion.is_none() { LEAST_TABLE_BYTES } else { 0 };
-        let object_bytes = founded.as_ref().map_or(0, |log| log.bytes.max(least));
-        let mut room = Room::new(&group.log, object_bytes);
-        let (mut next, mut counts) = (self.clone(), founded_counts.into_iter());
-        for (commit, footprint) in group.commits {
-            let hash = commit.fingerprint.hash;
-            next.commit_next(&mut of_batches, &mut room, (commit, footprint.clone()), since);
-            if let Some(verdict) = of_batches.first_void() {
-                return if is_alone { verdict } else { Err(group_is_divided()) };
+        let object_bytes = new.founded.as_ref().map_or(0, |log| log.bytes.max(least));
+        let mut judging = Judging::new(entry, self, object_bytes);
+        let (mut next, mut counts) = (self.clone(), new.founded_counts.iter());
+        for commit @ Commit { key, fingerprint, footprint, .. } in &entry.batches {
+            let verdict = next.judge_batch(&mut judging, commit);
+            let is_stored = matches!(verdict, Verdict::Stored(_));
+            of_batches.note(key, fingerprint.rows, verdict);
+            if !is_stored {
+                return if is_alone { of_batches.end() } else { Err(group_is_divided()) };
             }
-            if let Some(count @ 1..) = counts.next() {
+            if let Some(&count) = counts.next().filter(|&&count| count > 0) {
                 // An object lies where the row that founded it does.
-                let key = next.catalogs.add_objects(name, count, hash, footprint)?;
-                of_objects.note_committed(next.version(), Some((companion_name(name), key)));
+                let key =
+                    next.catalogs.add_objects(name, count, fingerprint.hash, footprint.clone())?;
+                of_objects.note(&key, count.into(), Verdict::Stored(next.version()));
             }
         }
         let version = next.version();
         let companion = next.catalogs.companion(name, version).map(Catalog::id);
-        if let Some((founded, companion)) = founded.zip(companion) {
-            next.finish_group(of_objects, founded);
-            let founding = Founding { companion, version, spots: founded_at };
-            next.foundings.note(founding);
+        if let Some((founded, companion)) = new.founded.as_ref().zip(companion) {
+            next.add_log(&companion_name(name), founded, &of_objects);
+            next.foundings.note(Founding { companion, version, spots: new.founded_at.clone() });
         }
-        next.finish_group(of_batches, group.log);
+        next.add_log(name, log, &of_batches);
         *self = next;
-        self.turns.end(turn);
-        Ok(version)
+        self.turns.end(new.turn);
+        of_batches.end()
     }
 }

@@ -8,17 +8,16 @@ use skyweave_error::{Error, Result, Stale};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
-use crate::calls::{ClosedCalls, LatestCalls, subject_of};
-use crate::groups::{InLog, LatestVerdicts};
+use crate::calls::{ClosedCalls, LatestCalls};
 use crate::looks::LatestLooks;
 use crate::objects::{Foundings, check_not_companion};
 use crate::proofs::Proofs;
 use crate::service_orders::LastOrders;
 use crate::starts::Starts;
 use crate::{
-    Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
-    Leaps, Level, Lookup, Members, Move, NodeId, Origin, Part, Placement, Position, Replacement,
-    Segment, Status, Target, Tonight, Turns, Version, conflict, key_taken_meanwhile,
+    Calendar, Catalog, Catalogs, Change, Contents, Decision, Entry, Holders, Leaps, Level, Lookup,
+    Members, Move, NodeId, Origin, Outcome, Part, Placement, Position, Replacement, Segment,
+    Status, Tonight, Turns, Version,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -51,10 +50,7 @@ pub struct State {
     pub(crate) retired: Vector<(Epoch, SegmentId, Holders)>,
     /// Which nodes have been doubted, and which replaced segments are still kept.
     pub(crate) proofs: Proofs,
-    /// These are only for the proposers in this process, so checkpoints leave them out.
-    #[serde(skip)]
-    pub(crate) verdicts: LatestVerdicts,
-    /// They leave these out too, for no entry's effect depends on them.
+    /// Checkpoints leave these out, for no entry's effect depends on them.
     #[serde(skip)]
     pub(crate) calls: LatestCalls,
     /// Where objects have lately been founded.
@@ -171,9 +167,17 @@ impl State {
     /// Applies the entry at `position`, and gives the first version that shows its effect. If it
     /// is void, this says why, and changes nothing but the position.
     pub fn apply(&mut self, position: Position, entry: Entry) -> Result<Version> {
+        self.judge(position, entry).map(|outcome| outcome.version)
+    }
+
+    /// The same, with the verdict on each batch that it brings.
+    pub fn judge(&mut self, position: Position, entry: Entry) -> Result<Outcome> {
         self.position = position;
         self.calls.begin_by(self.version());
-        self.take(entry, position)
+        match entry {
+            Entry::Publish(entry) => self.publish(&entry),
+            other => self.take(other, position).map(Outcome::at),
+        }
     }
 
     /// The copies that `entry` names were confirmed after position `since`.
@@ -181,11 +185,6 @@ impl State {
         let position = self.position;
         match entry {
             Entry::Since(since, entry) => return self.take(*entry, since),
-            Entry::Looks(looks, mut entry) => {
-                let commits = entry.commits_mut().into_iter();
-                commits.zip(looks).for_each(|(commit, look)| commit.look = look);
-                return self.take(*entry, since);
-            }
             Entry::Asked(call, author, entry) => {
                 if let Entry::Change(change, as_of) = entry.bare() {
                     self.closed_calls.check_open(call, *as_of)?;
@@ -209,11 +208,7 @@ impl State {
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
             Entry::Greeted(news) => Arc::make_mut(&mut self.members).join_unless_overtaken(news),
             Entry::Place(cells) => self.place(cells),
-            Entry::Commit(commit) => return self.commit(commit, None, since, false),
-            Entry::Group(group) => self.commit_group(group, since)?,
-            Entry::Associate(association) => {
-                return self.associate(*association, since);
-            }
+            Entry::Publish(entry) => return self.publish(&entry).map(|outcome| outcome.version),
             Entry::AskTurn(turn) => self.turns.ask(turn, self.calendar.now),
             Entry::EndTurn(id) => self.turns.end(id),
             Entry::Flush(epoch, flushed) => self.flush(epoch, flushed, since)?,
@@ -259,76 +254,12 @@ impl State {
     }
 
     /// Does `work` with the records of `lookup` at hand.
-    fn knowing<T>(&mut self, lookup: Lookup, work: impl FnOnce(&mut Self) -> T) -> T {
+    pub(crate) fn knowing<T>(&mut self, lookup: Lookup, work: impl FnOnce(&mut Self) -> T) -> T {
         let owner = lookup.owner;
         self.catalogs.recall(lookup);
         let outcome = work(self);
         self.catalogs.forget_recalled(owner);
         outcome
-    }
-
-    /// A batch that has no segments of its own says how it is `in_log`.
-    pub(crate) fn commit(
-        &mut self,
-        mut commit: Commit,
-        in_log: Option<InLog>,
-        since: Position,
-        has_objects: bool,
-    ) -> Result<Version> {
-        if let Some(lookup) = commit.fit.as_mut().and_then(|fit| fit.lookup.take()) {
-            return self.knowing(lookup, |state| state.commit(commit, in_log, since, has_objects));
-        }
-        let Commit { catalog, key, part, segments, as_of, .. } = &commit;
-        self.check_has_reached(*as_of)?;
-        self.check_attempt(catalog, key, *part, *as_of)?;
-        let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
-        // A save looks up no key, so its verdict must not depend on those of a catalog with its name.
-        if is_saved && self.catalogs.get(catalog).is_some_and(|other| !other.layout.is_saved()) {
-            self.catalogs.check_name(catalog, true)?;
-        }
-        match self.catalogs.earlier(catalog, key, *part)? {
-            // Fingerprints can be compared only if they were taken with the same columns.
-            Some((_, fingerprint))
-                if fingerprint.rows == commit.fingerprint.rows
-                    && self.catalogs.earlier_layout(catalog, key, *part)
-                        != self.catalogs.layout_of(&commit).ok() =>
-            {
-                return Err(key_taken_meanwhile(catalog, key));
-            }
-            Some((version, fingerprint)) if fingerprint == commit.fingerprint => {
-                let has_replaced =
-                    self.catalogs.check_has_replaced((catalog, key), &commit.replaces);
-                return has_replaced.map(|()| version);
-            }
-            Some(_) => return Err(conflict(catalog, key)),
-            None => self.calendar.admit(commit.epoch)?,
-        }
-        self.closed_calls.check_open(commit.call, *as_of)?;
-        self.check_look(&commit)?;
-        if !has_objects && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
-            self.catalogs.check_association(catalog, false)?;
-        }
-        if part.is_some() {
-            self.check_part_follows_restore(*as_of)?;
-        }
-        self.check_safe(segments, since)?;
-        let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
-        let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
-        let (rows, at, call) = (commit.fingerprint.rows, self.calendar.now, commit.call);
-        let subject = subject_of(catalog, key, *part);
-        let look = commit.look.clone();
-        let version = self.catalogs.commit(commit, in_log)?;
-        self.calls.note(call, Some(subject), version, rows);
-        if let Some((catalog, key)) = name {
-            if let Some(look) = look
-                && let Some(stored) = self.catalogs.get(&catalog)
-            {
-                self.looks.note(stored.id(), version, look);
-            }
-            self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
-        }
-        cells.into_iter().for_each(|cell| self.tiling.refine_to(cell));
-        Ok(version)
     }
 
     fn restore(

@@ -1,4 +1,4 @@
-//! Log segments, in which the small batches of a [group](crate::Group) are stored together.
+//! Log segments, in which the small batches of a [group](crate::Publish) are stored together.
 //!
 //! A log segment is not cut by the tiling, and has no margin. It is filed under a point, only so
 //! that it has nodes. A catalog's log segments are its *tail*, which queries read like any other

@@ -6,7 +6,9 @@ use std::alloc::System;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use skyweave_ledger::{Change, Commit, Entry, Fingerprint, Layout, Position, State, Target};
+use skyweave_ledger::{
+    Change, Commit, Entry, Fingerprint, Layout, Position, Publish, Staged, State, Target,
+};
 use skyweave_sky::Radius;
 use skyweave_store::budget::{Counted, held_bytes};
 
@@ -32,28 +34,18 @@ fn a_retraction_takes_a_few_bytes_while_a_gateway_runs_and_after_it_has_started_
         Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN, motion });
     let mut state = State::default();
     for number in 0..3 * RETRACTIONS {
-        let (part, as_of, epoch, segments, matches, fit, replaces, author, call) =
-            Default::default();
-        let (catalog, key, target) =
-            ("night".into(), number.to_string(), Target::Like(layout.clone()));
         let fingerprint = Fingerprint { rows: number * 7919 % 200, ..Fingerprint::default() };
-        let commit = Commit {
-            catalog,
-            key,
-            part,
-            as_of,
-            target,
-            fingerprint,
-            epoch,
-            segments,
-            matches,
-            fit,
-            replaces,
-            look: None,
-            author,
-            call,
+        let commit = Commit { key: number.to_string(), fingerprint, ..Commit::default() };
+        let entry = Publish {
+            catalog: "night".into(),
+            target: Target::Like(layout.clone()),
+            rows: Staged::Cells(Vec::new()),
+            epoch: state.calendar.now,
+            since: state.position,
+            batches: vec![commit],
+            objects: None,
         };
-        apply(&mut state, Entry::Commit(commit));
+        apply(&mut state, Entry::Publish(entry.into()));
     }
     let (read_before, before) = (bytes_when_read(&state), held_bytes());
     // They are scattered, and come in no order.

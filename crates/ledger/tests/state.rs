@@ -6,20 +6,25 @@
 mod growth;
 #[path = "state/quotas.rs"]
 mod quotas;
+#[path = "state/sent.rs"]
+mod sent;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
-    Amendment, Association, Beat, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry,
-    Fingerprint, Fit, Footprint, Group, Holder, Holders, Layout, Ledger, Look, Match, Member, Move,
-    NodeId, OwnerId, Part, Position, Replacement, Seen, Segment, Spots, State, Status, Target,
-    Version, Versions, columns_changed, group_is_divided, objects_changed, rows_came_meanwhile,
+    Amendment, Beat, Change, Checkpoint, Decision, Doubt, EmbeddedLog, Entry, Fingerprint, Fit,
+    Footprint, Holder, Holders, Layout, Ledger, Look, Match, Member, Move, NewObjects, NodeId,
+    OwnerId, Part, Position, Publish, Replacement, Seen, Segment, Spots, State, Status, Target,
+    Verdict, Version, Versions, columns_changed, group_is_divided, objects_changed,
+    rows_came_meanwhile,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
 use uuid::Uuid;
+
+use self::sent::{Sent, alone, group};
 
 /// Five nodes in five racks, with a steward.
 struct Cluster(State);
@@ -46,7 +51,7 @@ impl Cluster {
     }
 
     /// A batch that is staged now, on the first three nodes.
-    fn staged(&self, key: &str) -> Commit {
+    fn staged(&self, key: &str) -> Sent {
         let schema = Arc::new(Schema::empty());
         let layout = Layout {
             schema,
@@ -56,7 +61,7 @@ impl Cluster {
             margin: Radius::USUAL_MARGIN,
             motion: Default::default(),
         };
-        Commit {
+        Sent {
             catalog: "stars".into(),
             key: key.into(),
             part: None,
@@ -76,7 +81,7 @@ impl Cluster {
 
     fn commit(&mut self, key: &str) -> Segment {
         let commit = self.staged(key);
-        self.apply(Entry::Commit(commit.clone())).unwrap();
+        self.apply(alone(commit.clone())).unwrap();
         commit.segments[0].clone()
     }
 
@@ -118,9 +123,9 @@ fn a_key_takes_one_batch_however_often_it_is_sent() {
     let mut cluster = Cluster::new();
     let (first, again, mut other) = (cluster.staged("a"), cluster.staged("a"), cluster.staged("a"));
     other.fingerprint.hash += 1;
-    assert_eq!(cluster.apply(Entry::Commit(first)), Ok(Version(1)));
-    assert_eq!(cluster.apply(Entry::Commit(again)), Ok(Version(1)));
-    assert!(matches!(cluster.apply(Entry::Commit(other)), Err(Error::Conflict(_))));
+    assert_eq!(cluster.apply(alone(first)), Ok(Version(1)));
+    assert_eq!(cluster.apply(alone(again)), Ok(Version(1)));
+    assert!(matches!(cluster.apply(alone(other)), Err(Error::Conflict(_))));
     assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 1));
 }
 
@@ -129,7 +134,7 @@ fn nothing_that_was_written_before_the_fence_can_enter_the_ledger() {
     let mut cluster = Cluster::new();
     let (old, late) = (cluster.commit("a"), cluster.staged("b"));
     cluster.pass_a_lease();
-    assert!(cluster.apply(Entry::Commit(late)).is_err());
+    assert!(cluster.apply(alone(late)).is_err());
     assert!(cluster.decide(Decision::Move(Epoch(0), moving(&old, &[3], &[]))).is_err());
     let new = vec![segment(&[0, 1, 2])];
     let replacement = Replacement { owner: OwnerId(1), old: vec![old.key()], new };
@@ -140,7 +145,7 @@ fn nothing_that_was_written_before_the_fence_can_enter_the_ledger() {
 #[test]
 fn a_commit_whose_disk_was_replaced_meanwhile_is_void_until_that_disk_is_back() {
     let mut cluster = Cluster::new();
-    let commit = Entry::Commit(cluster.staged("a"));
+    let commit = alone(cluster.staged("a"));
     cluster.apply(Entry::Join(vec![member(1, 99)])).unwrap();
     assert!(matches!(cluster.apply(commit.clone()), Err(Error::Unavailable(_))));
     cluster.apply(Entry::Join(vec![member(1, 1)])).unwrap();
@@ -152,7 +157,7 @@ fn a_copy_counts_only_if_its_node_has_not_been_doubted_since_it_was_made() {
     for doubt in [Doubt::Started(NodeId(1), 8), Doubt::Silent(NodeId(1))] {
         let mut cluster = Cluster::new();
         cluster.apply(Entry::Doubt(vec![Doubt::Started(NodeId(1), 7)])).unwrap();
-        let (commit, staged) = (Entry::Commit(cluster.staged("a")), cluster.0.position);
+        let (commit, staged) = (alone(cluster.staged("a")), cluster.0.position);
         cluster.apply(Entry::Doubt(vec![doubt])).unwrap();
         assert!(matches!(cluster.apply(commit.clone().since(staged)), Err(Error::Unavailable(_))));
         assert_eq!(cluster.apply(commit.since(cluster.0.position)), Ok(Version(1)));
@@ -163,7 +168,7 @@ fn a_copy_counts_only_if_its_node_has_not_been_doubted_since_it_was_made() {
 fn a_start_that_is_recorded_again_and_a_doubt_of_another_node_void_nothing() {
     let (mut cluster, start) = (Cluster::new(), Doubt::Started(NodeId(1), 7));
     cluster.apply(Entry::Doubt(vec![start])).unwrap();
-    let commit = Entry::Commit(cluster.staged("a")).since(cluster.0.position);
+    let commit = alone(cluster.staged("a")).since(cluster.0.position);
     cluster.apply(Entry::Doubt(vec![start, Doubt::Silent(NodeId(4))])).unwrap();
     assert_eq!(cluster.apply(commit), Ok(Version(1)));
 }
@@ -226,14 +231,14 @@ fn what_was_merged_is_kept_until_the_segment_that_now_has_its_rows_is_seen() {
 #[test]
 fn a_commit_that_names_a_node_which_never_joined_is_void() {
     let mut cluster = Cluster::new();
-    let commit = Commit { segments: vec![segment(&[0, 1, 2, 9])], ..cluster.staged("a") };
-    assert!(matches!(cluster.apply(Entry::Commit(commit)), Err(Error::Unavailable(_))));
+    let commit = Sent { segments: vec![segment(&[0, 1, 2, 9])], ..cluster.staged("a") };
+    assert!(matches!(cluster.apply(alone(commit)), Err(Error::Unavailable(_))));
 }
 
 #[test]
 fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
     let mut cluster = Cluster::new();
-    let late_commit = Entry::Commit(cluster.staged("a"));
+    let late_commit = alone(cluster.staged("a"));
     cluster.commit("a");
     let drop = Entry::Change(Change::Drop("stars".into()), Version(1));
     assert_eq!(cluster.apply(drop.clone()), Ok(Version(2)));
@@ -246,8 +251,8 @@ fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
 #[test]
 fn a_drop_of_a_load_whose_name_a_catalog_has_taken_meanwhile_is_refused_and_changes_nothing() {
     let mut cluster = Cluster::new();
-    let part = Commit { part: Some(Part { index: 0, count: 2 }), ..cluster.staged("load") };
-    cluster.apply(Entry::Commit(part)).unwrap();
+    let part = Sent { part: Some(Part { index: 0, count: 2 }), ..cluster.staged("load") };
+    cluster.apply(alone(part)).unwrap();
     cluster.commit("a");
     let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
     assert!(matches!(cluster.apply(drop(1)), Err(Error::Conflict(_))));
@@ -275,13 +280,13 @@ fn a_retraction_that_a_drop_has_overtaken_is_told_so_and_is_given_no_version() {
 fn a_batch_cannot_create_a_catalog_with_another_margin_than_its_unfinished_load_has() {
     let mut cluster = Cluster::new();
     let part = |cluster: &Cluster, index| {
-        let commit = Commit { part: Some(Part { index, count: 2 }), ..cluster.staged("load") };
-        Entry::Commit(commit).since(cluster.0.position)
+        let commit = Sent { part: Some(Part { index, count: 2 }), ..cluster.staged("load") };
+        alone(commit).since(cluster.0.position)
     };
     let mut visit = cluster.staged("visit");
     let Target::Like(layout) = &mut visit.target else { unreachable!() };
     Arc::make_mut(layout).margin = Radius::ZERO;
-    let visit = Entry::Commit(visit).since(cluster.0.position);
+    let visit = alone(visit).since(cluster.0.position);
     cluster.apply(part(&cluster, 0)).unwrap();
     assert!(matches!(cluster.apply(visit), Err(Error::Unavailable(_))));
     assert_eq!(cluster.apply(part(&cluster, 1)), Ok(Version(2)));
@@ -312,7 +317,7 @@ fn a_late_repeat_of_an_earlier_drop_lets_no_attempt_past_a_later_one() {
     let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
     cluster.commit("a");
     cluster.apply(drop(1)).unwrap();
-    let late_commit = Entry::Commit(cluster.staged("b"));
+    let late_commit = alone(cluster.staged("b"));
     cluster.commit("b");
     assert_eq!([3, 1].map(|as_of| cluster.apply(drop(as_of))), [Ok(Version(4)), Ok(Version(2))]);
     assert!(cluster.apply(late_commit).is_err());
@@ -326,7 +331,7 @@ fn a_batch_that_was_cut_for_a_dropped_catalog_does_not_join_its_successor() {
     cluster.commit("a");
     let is_taken = [1, 3].map(|created| {
         let target = Target::Existing(Version(created), Version(created));
-        cluster.apply(Entry::Commit(Commit { target, ..cluster.staged("b") })).is_ok()
+        cluster.apply(alone(Sent { target, ..cluster.staged("b") })).is_ok()
     });
     assert_eq!(is_taken, [false, true]);
 }
@@ -335,11 +340,11 @@ fn a_batch_that_was_cut_for_a_dropped_catalog_does_not_join_its_successor() {
 fn an_attempt_is_outdated_by_a_catalog_to_match_that_its_sender_cannot_have_known() {
     let mut cluster = Cluster::new();
     let matches = [Match::all_pairs("stars", Radius::ZERO)].into();
-    let visit = Commit { catalog: "visits".into(), matches, ..cluster.staged("visit") };
-    assert!(matches!(cluster.apply(Entry::Commit(visit.clone())), Err(Error::NotFound(_))));
+    let visit = Sent { catalog: "visits".into(), matches, ..cluster.staged("visit") };
+    assert!(matches!(cluster.apply(alone(visit.clone())), Err(Error::NotFound(_))));
     cluster.commit("a");
-    assert!(cluster.apply(Entry::Commit(visit.clone())).unwrap_err().is_outdated());
-    assert_eq!(cluster.apply(Entry::Commit(Commit { as_of: Version(1), ..visit })), Ok(Version(2)));
+    assert!(cluster.apply(alone(visit.clone())).unwrap_err().is_outdated());
+    assert_eq!(cluster.apply(alone(Sent { as_of: Version(1), ..visit })), Ok(Version(2)));
 }
 
 #[test]
@@ -368,7 +373,7 @@ fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
     cluster.commit("a");
     cluster.commit("b");
     let part = Some(Part { index: 0, count: 2 });
-    cluster.apply(Entry::Commit(Commit { part, ..cluster.staged("load") })).unwrap();
+    cluster.apply(alone(Sent { part, ..cluster.staged("load") })).unwrap();
     let retract = Change::Retract { catalog: "stars".into(), key: "b".into() };
     assert!(matches!(cluster.apply(Entry::Change(retract, Version(1))), Err(Error::NotFound(_))));
     cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(2))).unwrap();
@@ -446,7 +451,7 @@ fn a_draining_node_stays_for_a_batch_that_may_have_been_staged_on_it() {
     let commit = cluster.staged("a");
     cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
-    assert_eq!(cluster.apply(Entry::Commit(commit)), Ok(Version(1)));
+    assert_eq!(cluster.apply(alone(commit)), Ok(Version(1)));
 }
 
 #[test]
@@ -463,7 +468,7 @@ fn a_draining_node_leaves_only_when_it_holds_nothing() {
     cluster.pass_a_lease();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
     assert_eq!(cluster.0.members.status(NodeId(0)), Status::Left);
-    assert!(cluster.apply(Entry::Commit(cluster.staged("b"))).is_err());
+    assert!(cluster.apply(alone(cluster.staged("b"))).is_err());
 }
 
 #[test]
@@ -480,21 +485,21 @@ fn a_draining_node_stays_while_a_cell_is_placed_on_it() {
 fn a_save_that_was_refused_the_name_of_a_load_cannot_land_when_the_load_is_given_up() {
     let mut cluster = Cluster::new();
     let part = Some(Part { index: 0, count: 2 });
-    let as_of = cluster.apply(Entry::Commit(Commit { part, ..cluster.staged("load") })).unwrap();
+    let as_of = cluster.apply(alone(Sent { part, ..cluster.staged("load") })).unwrap();
     let target = Target::Like(Arc::new(Layout::saved(Arc::new(Schema::empty()))));
-    let save = Commit { target, ..cluster.staged("save") };
-    assert!(matches!(cluster.apply(Entry::Commit(save.clone())), Err(Error::Conflict(_))));
+    let save = Sent { target, ..cluster.staged("save") };
+    assert!(matches!(cluster.apply(alone(save.clone())), Err(Error::Conflict(_))));
     let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
     let as_of = cluster.apply(Entry::Change(retract, as_of)).unwrap();
-    assert!(matches!(cluster.apply(Entry::Commit(save.clone())), Err(Error::Conflict(_))));
-    cluster.apply(Entry::Commit(Commit { as_of, ..save })).unwrap();
+    assert!(matches!(cluster.apply(alone(save.clone())), Err(Error::Conflict(_))));
+    cluster.apply(alone(Sent { as_of, ..save })).unwrap();
 }
 
 #[test]
 fn a_part_from_before_a_load_was_given_up_neither_reopens_it_nor_joins_the_next() {
     let mut cluster = Cluster::new();
     let part = |cluster: &Cluster, key, index| {
-        Entry::Commit(Commit { part: Some(Part { index, count: 2 }), ..cluster.staged(key) })
+        alone(Sent { part: Some(Part { index, count: 2 }), ..cluster.staged(key) })
     };
     let (lingering, unrelated) =
         ([0, 1].map(|index| part(&cluster, "load", index)), part(&cluster, "other", 0));
@@ -521,12 +526,12 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
         let dice = xxhash_rust::xxh3::xxh3_64(&step.to_le_bytes()).to_le_bytes().map(usize::from);
         let (name, key) = (["stars", "night"][dice[0] % 2].to_owned(), (dice[1] % 6).to_string());
         let (latest, kind) = (cluster.0.version(), dice[2] % effects.len());
-        let commit = Commit { catalog: name.clone(), ..cluster.staged(&key) };
+        let commit = Sent { catalog: name.clone(), ..cluster.staged(&key) };
         let entry = match kind {
-            0 | 1 => Entry::Commit(commit),
+            0 | 1 => alone(commit),
             2 => {
                 let part = Some(Part { index: dice[3] as u32 % 2, count: 2 });
-                Entry::Commit(Commit { key: "load".into(), part, ..commit })
+                alone(Sent { key: "load".into(), part, ..commit })
             }
             3 => Entry::Change(Change::Retract { catalog: name, key }, latest),
             4 if dice[3] % 3 == 0 => Entry::Change(Change::Drop(name), latest),
@@ -573,12 +578,12 @@ fn copies_that_have_gone_different_ways_have_different_digests() {
     let Target::Like(layout) = &commit.target else { unreachable!() };
     let target = Target::Like(Arc::new(Layout { ra: 2, dec: 1, ..Layout::clone(layout) }));
     let ways = [
-        Entry::Commit(commit.clone()),
-        Entry::Commit(Commit { fingerprint, ..commit.clone() }),
-        Entry::Commit(Commit { key: "d".into(), ..commit.clone() }),
-        Entry::Commit(Commit { catalog: "day".into(), ..commit.clone() }),
-        Entry::Commit(Commit { catalog: "night".into(), ..commit.clone() }),
-        Entry::Commit(Commit { catalog: "night".into(), target, ..commit }),
+        alone(commit.clone()),
+        alone(Sent { fingerprint, ..commit.clone() }),
+        alone(Sent { key: "d".into(), ..commit.clone() }),
+        alone(Sent { catalog: "day".into(), ..commit.clone() }),
+        alone(Sent { catalog: "night".into(), ..commit.clone() }),
+        alone(Sent { catalog: "night".into(), target, ..commit }),
         Entry::Change(retract("a"), latest),
         Entry::Change(retract("b"), latest),
         Entry::Change(Change::Drop("stars".into()), latest),
@@ -605,7 +610,7 @@ fn a_commit_is_void_if_a_catalog_or_its_columns_came_after_it_was_fitted() {
     let mut cluster = Cluster::new();
     let fitted = |cluster: &Cluster, key, judged_at, catalog| {
         let fit = Some(Fit { judged_at: Version(judged_at), catalog, ..Fit::default() });
-        Entry::Commit(Commit { fit, ..cluster.staged(key) })
+        alone(Sent { fit, ..cluster.staged(key) })
     };
     let void = Err(columns_changed("stars"));
     cluster.commit("a");
@@ -617,26 +622,18 @@ fn a_commit_is_void_if_a_catalog_or_its_columns_came_after_it_was_fitted() {
     assert_eq!(cluster.apply(fitted(&cluster, "d", 2, None)), Ok(Version(4)));
 }
 
-/// A group whose log segment is on the first three nodes, and has one row for each of `commits`.
-fn group(commits: Vec<Commit>) -> Group {
-    let footprint = || Footprint::of([0].into_iter());
-    let (home_rows, log) = (commits.len() as u32, Some(footprint().for_log().into()));
-    let log =
-        Segment { cell: Cell::point(0), home_rows, margin_rows: 0, log, ..segment(&[0, 1, 2]) };
-    let bare = |commit| (Commit { segments: Vec::new(), ..commit }, footprint().for_batch());
-    Group { log, commits: commits.into_iter().map(bare).collect() }
-}
-
 #[test]
 fn a_group_of_nothing_new_adds_no_segment_and_one_whose_copies_are_doubted_is_void() {
     let mut cluster = Cluster::new();
     cluster.commit("a");
     let repeat = group(vec![cluster.staged("a")]);
-    cluster.apply(Entry::Group(repeat.clone())).unwrap();
-    assert_eq!(cluster.0.verdicts_of(repeat.log.id).unwrap().each, [Ok(Version(1))]);
-    let late = Entry::Group(group(vec![cluster.staged("b")])).since(cluster.0.position);
+    let outcome =
+        cluster.0.judge(Position(cluster.0.position.0 + 1), Entry::Publish(repeat)).unwrap();
+    assert_eq!(outcome.verdict(0), Verdict::Repeat(Version(1)));
+    let late = group(vec![cluster.staged("a"), cluster.staged("b")]);
+    let late = Entry::Publish(Publish { since: cluster.0.position, ..*late }.into());
     cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(0))])).unwrap();
-    assert!(cluster.apply(late).is_err());
+    assert_eq!(cluster.apply(late).unwrap_err().what_is_stale(), Some(Stale::Copies));
     assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 1));
 }
 
@@ -645,36 +642,37 @@ fn a_flush_takes_effect_once_and_only_with_just_the_committed_rows() {
     let mut cluster = Cluster::new();
     cluster.commit("a");
     let logged = group(["b", "a", "c"].map(|key| cluster.staged(key)).into());
-    cluster.apply(Entry::Group(logged.clone())).unwrap();
+    let log = logged.segments().next().unwrap().clone();
+    cluster.apply(Entry::Publish(logged)).unwrap();
     let mut flush = |home_rows| {
         let new = vec![Segment { home_rows, ..segment(&[0, 1, 2]) }];
-        let flushed = Replacement { owner: OwnerId(1), old: vec![logged.log.key()], new };
+        let flushed = Replacement { owner: OwnerId(1), old: vec![log.key()], new };
         cluster.apply(Entry::Flush(Epoch(0), flushed)).is_ok()
     };
     assert_eq!([3, 1, 2, 2].map(&mut flush), [false, false, true, false]);
     assert_eq!(cluster.0.catalogs.get("stars").unwrap().segments.tail().len(), 0);
-    assert_eq!(cluster.keepers(logged.log.id), [0, 1, 2], "until the new segment has been seen");
+    assert_eq!(cluster.keepers(log.id), [0, 1, 2], "until the new segment has been seen");
 }
 
 #[test]
 fn a_commit_whose_sender_knew_of_a_version_that_is_yet_to_come_is_void() {
     let mut cluster = Cluster::new();
     let fit = Some(Fit::default());
-    let early = Commit { as_of: Version(1), fit, ..cluster.staged("a") };
-    assert!(cluster.apply(Entry::Commit(early)).unwrap_err().is_overtaken());
+    let early = Sent { as_of: Version(1), fit, ..cluster.staged("a") };
+    assert!(cluster.apply(alone(early)).unwrap_err().is_overtaken());
 }
 
 /// Batches at key `at` that were matched with the objects as they are now, and each found one more.
 fn association(cluster: &Cluster, keys: &[&str], at: u64) -> Entry {
-    let group = group(keys.iter().map(|key| cluster.staged(key)).collect());
+    let mut group = group(keys.iter().map(|key| cluster.staged(key)).collect());
     let log = Some(Footprint::of([at].into_iter()).for_log().into());
     let (home_rows, founded_counts) = (keys.len() as u32, vec![1; keys.len()]);
     let founded = Some(Segment { cell: Cell::point(at), log, home_rows, ..segment(&[0, 1, 2]) });
     let spots = Spots::of(&[at], Radius::USUAL_MARGIN);
     let (column, founded_at, matched_at, turn) = (3, spots.clone(), cluster.0.version(), 0);
-    let both =
-        Association { group, column, founded, founded_counts, founded_at, matched_at, spots, turn };
-    Entry::Associate(both.into())
+    group.objects =
+        Some(NewObjects { column, founded, founded_counts, founded_at, matched_at, spots, turn });
+    Entry::Publish(group)
 }
 
 #[test]
@@ -723,12 +721,13 @@ fn large_visits_to_other_fields_void_no_slow_association() {
     let field = Cell::new(5, 7 << 10).unwrap().keys();
     let keys = Vec::from_iter(field.clone().step_by((field.end - field.start) as usize >> 14));
     for number in 0..20 {
-        let Entry::Associate(mut visit) = association(&cluster, &[&format!("v{number}")], keys[0])
+        let Entry::Publish(mut visit) = association(&cluster, &[&format!("v{number}")], keys[0])
         else {
             unreachable!()
         };
-        visit.founded_at = Spots::of(&keys, Radius::from_arcsec(1.0).unwrap());
-        cluster.apply(Entry::Associate(visit)).unwrap();
+        visit.objects.as_mut().unwrap().founded_at =
+            Spots::of(&keys, Radius::from_arcsec(1.0).unwrap());
+        cluster.apply(Entry::Publish(visit)).unwrap();
     }
     assert_eq!(cluster.apply(near), Err(objects_changed()));
     cluster.apply(apart).unwrap();
@@ -737,17 +736,17 @@ fn large_visits_to_other_fields_void_no_slow_association() {
 #[test]
 fn the_objects_of_each_batch_take_its_own_version() {
     let mut cluster = Cluster::new();
-    let Entry::Associate(mut both) = association(&cluster, &["a", "b", "c", "d"], 0) else {
+    let Entry::Publish(mut both) = association(&cluster, &["a", "b", "c", "d"], 0) else {
         unreachable!()
     };
-    both.founded_counts = vec![2, 0, 1, 1];
-    let logs = [both.founded.as_ref().unwrap().id, both.group.log.id];
-    assert_eq!(cluster.apply(Entry::Associate(both)), Ok(Version(4)));
-    for (log, versions) in logs.into_iter().zip([vec![1, 3, 4], vec![1, 2, 3, 4]]) {
-        let verdicts = cluster.0.verdicts_of(log).unwrap();
+    both.objects.as_mut().unwrap().founded_counts = vec![2, 0, 1, 1];
+    let logs = Vec::from_iter(both.segments().map(|log| log.id));
+    assert_eq!(cluster.apply(Entry::Publish(both)), Ok(Version(4)));
+    for (log, versions) in logs.into_iter().zip([vec![1, 2, 3, 4], vec![1, 3, 4]]) {
+        let (_, stored) = cluster.0.catalogs.segments().find(|(_, of)| of.id == log).unwrap();
+        let numbering = &stored.log.as_ref().unwrap().numbering;
         for (number, version) in versions.into_iter().map(Version).enumerate() {
-            assert_eq!(verdicts.each[number], Ok(version));
-            assert_eq!(verdicts.numbering.version(number as u64), Some(version));
+            assert_eq!(numbering.version(number as u64), Some(version));
         }
     }
 }
@@ -758,7 +757,7 @@ fn an_association_founds_nothing_unless_all_its_batches_are_new() {
     assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(1)));
     assert_eq!(cluster.apply(association(&cluster, &["a"], 0)), Ok(Version(1)));
     assert_eq!(cluster.apply(association(&cluster, &["b", "a"], 0)), Err(group_is_divided()));
-    assert!(cluster.apply(Entry::Commit(cluster.staged("without objects"))).is_err());
+    assert!(cluster.apply(alone(cluster.staged("without objects"))).is_err());
     assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 2));
 }
 
@@ -767,9 +766,8 @@ fn a_closed_call_stays_void_after_a_checkpoint() {
     let mut cluster = Cluster::new();
     cluster.apply(Entry::Close(7, Version(0))).unwrap();
     cluster.0 = postcard::from_bytes(&postcard::to_stdvec(&cluster.0).unwrap()).unwrap();
-    let is_taken = [7, 8].map(|call| {
-        cluster.apply(Entry::Commit(Commit { call: Some(call), ..cluster.staged("a") })).is_ok()
-    });
+    let is_taken = [7, 8]
+        .map(|call| cluster.apply(alone(Sent { call: Some(call), ..cluster.staged("a") })).is_ok());
     assert_eq!(is_taken, [false, true]);
 }
 
@@ -781,7 +779,7 @@ async fn an_entry_that_no_follower_could_read_is_not_appended() {
     let mut commit = Cluster::new().staged("a");
     let Target::Like(layout) = &mut commit.target else { unreachable!() };
     Arc::make_mut(layout).schema = Schema::new(vec![Field::new("deep", deep, true)]).into();
-    assert!(ledger.propose(&Entry::Commit(commit)).await.is_err());
+    assert!(ledger.propose(&alone(commit)).await.is_err());
     assert_eq!(ledger.latest().await.unwrap().position, Position(0));
 }
 
@@ -791,7 +789,7 @@ async fn a_batch_is_void_if_one_that_its_look_missed_shares_a_row_even_after_a_c
     let open = || Ledger::new(Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap()));
     let batch = |key, version, hashes: [u64; 2]| {
         let look = Some(Arc::new(Look::new(Version(version), hashes.into())));
-        Entry::Commit(Commit { look, ..Cluster::new().staged(key) }).with_looks()
+        alone(Sent { look, ..Cluster::new().staged(key) })
     };
     let ledger = open();
     let nodes = (0..5).map(|node| member(node, node));

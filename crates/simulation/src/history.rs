@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skyweave_ledger::{
-    Association, Change, Commit, Entry, Group, NodeId, Part, Position, State, Status, Version,
-    companion_name,
+    Change, Commit, Entry, NodeId, Outcome, Part, Position, Publish, Staged, State, Status,
+    Verdict, Version, companion_name,
 };
 use skyweave_reference::Source;
 use skyweave_store::Epoch;
@@ -143,8 +143,8 @@ impl History {
         self.sendings.get_mut(&name).expect("a gateway commits only whole parcels")
     }
 
-    /// Adds the version that `entry` has made, with the objects that it has `founded`.
-    fn add_version(&mut self, entry: &Entry, founded: Option<Parcel>) {
+    /// Adds the version that `step` has made, with the objects that it has `founded`.
+    fn add_version(&mut self, step: &Step, founded: Option<Parcel>) {
         let (version, mut catalogs) = (self.state.version(), self.latest());
         let empty = Batch { version, parcels: Vec::new(), saved: None, is_retracted: false };
         if let Some(objects) = founded {
@@ -152,19 +152,19 @@ impl History {
             let batch = Batch { parcels: vec![objects.into()], ..empty.clone() };
             catalogs.entry(name).or_default().insert(key, batch);
         }
-        match entry {
-            Entry::Commit(commit) if self.keepsake_of(commit).is_some() => {
+        match (&step.entry, step.batch()) {
+            (_, Some((entry, commit))) if self.keepsake_of(commit).is_some() => {
                 let batch = Batch { saved: self.keepsake_of(commit), ..empty };
                 catalogs
-                    .entry(commit.catalog.clone())
+                    .entry(entry.catalog.clone())
                     .or_default()
                     .insert(commit.key.clone(), batch);
             }
-            Entry::Commit(commit) => {
+            (_, Some((entry, commit))) => {
                 let sending = self.sending_of(commit);
                 sending.committed_at.push(version);
                 let (parcel, name) =
-                    (sending.parcel.clone(), (commit.catalog.clone(), commit.key.clone()));
+                    (sending.parcel.clone(), (entry.catalog.clone(), commit.key.clone()));
                 let mut batch = self.loads.remove(&name).unwrap_or(empty);
                 batch.parcels.push(parcel);
                 if batch.parcels.len() < commit.part.map_or(1, |part| part.count as usize) {
@@ -177,13 +177,13 @@ impl History {
                     batches.insert(name.1, Batch { version, ..batch });
                 }
             }
-            Entry::Change(Change::Retract { catalog, key }, _) => {
+            (Entry::Change(Change::Retract { catalog, key }, _), _) => {
                 let unfinished = self.loads.remove(&(catalog.clone(), key.clone()));
                 if unfinished.is_none() {
                     catalogs[catalog][key].is_retracted = true;
                 }
             }
-            Entry::Change(Change::Drop(name), as_of) => {
+            (Entry::Change(Change::Drop(name), as_of), _) => {
                 self.last_dropped.insert(name.clone(), version);
                 let mut batches = catalogs.get(name).into_iter().flat_map(|of| of.values());
                 if batches.any(|batch| batch.version <= *as_of) {
@@ -197,12 +197,30 @@ impl History {
     }
 }
 
-/// An entry, and what it did.
+/// An entry or one of its batches, and what that did.
 pub(crate) struct Step {
     pub(crate) entry: Entry,
+    /// Which of the entry's batches this is. A log segment has a step of its own, after those.
+    pub(crate) number: Option<usize>,
+    /// How many of the entry's batches it did not store.
+    pub(crate) unstored: usize,
     pub(crate) is_void: bool,
     pub(crate) before: State,
     pub(crate) after: State,
+}
+
+impl Step {
+    /// The batch that this step is of, if any, and its entry.
+    pub(crate) fn batch(&self) -> Option<(&Publish, &Commit)> {
+        let Entry::Publish(entry) = &self.entry else { return None };
+        Some((entry, &entry.batches[self.number?]))
+    }
+
+    /// The entry whose log segment this step is of, if any.
+    pub(crate) fn group(&self) -> Option<&Publish> {
+        let Entry::Publish(entry) = &self.entry else { return None };
+        self.number.is_none().then_some(entry)
+    }
 }
 
 impl World {
@@ -211,54 +229,44 @@ impl World {
         let entry = Entry::decode(position, bytes).expect("the truth can be read");
         self.trace.mix(bytes);
         let start = self.history.lock().state.clone();
-        let applied = |entry: Entry| {
-            let mut state = start.clone();
-            (state.apply(position, entry).is_err(), state)
+        let applied = |entry: Entry, number: Option<usize>| {
+            let (mut after, before) = (start.clone(), self.history.lock().state.clone());
+            let outcome = after.judge(position, entry.clone()).ok();
+            let is_refused = |of: &Outcome| {
+                number.is_some_and(|at| matches!(of.verdict(at as u64), Verdict::Refused(_)))
+            };
+            let (is_void, entry) = (outcome.as_ref().is_none_or(is_refused), entry.bare().clone());
+            let unstored = outcome.map_or(0, |outcome| outcome.numbering.void.len());
+            Step { entry, number, unstored, is_void, before, after }
         };
-        // The checkers see each commit of a group as an entry, with the states on either side of it.
-        if let Entry::Since(since, bare) = &entry
-            && let Entry::Group(group) = &**bare
+        let Entry::Publish(whole) = &entry else {
+            return self.take_step(applied(entry, None), None);
+        };
+        // The checkers see each batch as an entry, with the states on either side of it.
+        let through = |number: usize| {
+            let first = Publish { batches: whole.batches[..=number].to_vec(), ..(**whole).clone() };
+            applied(Entry::Publish(first.into()), Some(number))
+        };
+        if whole.objects.is_none() {
+            (0..whole.batches.len()).for_each(|number| self.take_step(through(number), None));
+        } else if let last = applied(entry.clone(), None).after.version()
+            && last > start.version()
         {
-            self.take_commits(group, |first| applied(Entry::Group(first).since(*since)).1);
-        } else if let Entry::Group(group) = &entry {
-            self.take_commits(group, |first| applied(Entry::Group(first)).1);
-        }
-        let (is_void, after) = applied(entry.clone());
-        if let Entry::Associate(whole) = entry.bare()
-            && after.version() > start.version()
-        {
-            let founded = checkers::objects::on_commit(self, whole, after.version());
-            let part = |group| Entry::Associate(Association { group, ..(**whole).clone() }.into());
-            for (number, objects) in founded.into_iter().enumerate() {
-                let objects = (!objects.rows.is_empty()).then_some(objects);
-                self.take_commit(&whole.group, number, objects, |first| applied(part(first)).1);
+            for (number, objects) in
+                checkers::objects::on_commit(self, whole, last).into_iter().enumerate()
+            {
+                self.take_step(through(number), (!objects.rows.is_empty()).then_some(objects));
             }
         }
-        self.take_step(entry.bare().clone(), is_void, after, None);
+        if let Staged::Log(_) = whole.rows {
+            self.take_step(applied(entry, None), None);
+        }
     }
 
-    /// `apply` gives the state after a group of only the first few commits.
-    fn take_commits(&self, group: &Group, apply: impl Fn(Group) -> State) {
-        (0..group.commits.len()).for_each(|number| self.take_commit(group, number, None, &apply));
-    }
-
-    fn take_commit(
-        &self,
-        group: &Group,
-        number: usize,
-        founded: Option<Parcel>,
-        apply: impl Fn(Group) -> State,
-    ) {
-        let after = apply(Group { commits: group.commits[..=number].to_vec(), ..group.clone() });
-        let is_void = after.verdicts_of(group.log.id).is_none_or(|of| of.each[number].is_err());
-        self.take_step(Entry::Commit(group.commits[number].0.clone()), is_void, after, founded);
-    }
-
-    fn take_step(&self, entry: Entry, is_void: bool, after: State, founded: Option<Parcel>) {
+    fn take_step(&self, step: Step, founded: Option<Parcel>) {
         let mut history = self.history.lock();
-        let before = std::mem::replace(&mut history.state, after.clone());
-        let step = Step { entry, is_void, before, after };
-        if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, is_void) {
+        history.state = step.after.clone();
+        if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, step.is_void) {
             history.loads.retain(|whose, load| whose.0 != *name || load.version > *as_of);
         }
         for node in step.after.members.serving() {
@@ -268,7 +276,7 @@ impl World {
             }
         }
         if step.after.version() > step.before.version() {
-            history.add_version(&step.entry, founded);
+            history.add_version(&step, founded);
         }
         drop(history);
         checkers::on_step(self, &step);

@@ -9,8 +9,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Checkpoint, Commit, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Stretch,
-    WriteError,
+    Checkpoint, Commit, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Staged,
+    Stretch, WriteError,
 };
 use tokio::time::sleep;
 
@@ -45,9 +45,10 @@ pub(crate) struct Waylaid {
 
 fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
     match entry.bare() {
-        Entry::Commit(commit) => Some((Kind::Commit, commit.segments.first()?)),
-        Entry::Group(group) => Some((Kind::Group, &group.log)),
-        Entry::Associate(both) => Some((Kind::Group, &both.group.log)),
+        Entry::Publish(entry) => match &entry.rows {
+            Staged::Cells(segments) => Some((Kind::Commit, segments.first()?)),
+            Staged::Log(log) => Some((Kind::Group, log)),
+        },
         Entry::Flush(_, flushed) => Some((Kind::Flush, flushed.new.first()?)),
         Entry::Decide(_, Decision::Replace(_, all)) => {
             Some((Kind::Merge, all.first()?.new.first()?))
@@ -75,19 +76,28 @@ fn keeping_a_log(world: &World, mut entry: Entry) -> Entry {
 }
 
 fn commits_of(entry: &mut Entry) -> Vec<&mut Commit> {
+    let Entry::Publish(entry) = entry else { return Vec::new() };
+    entry.batches.iter_mut().collect()
+}
+
+/// Whether `entry` is of a group that has objects, unless it is of no group.
+fn has_objects(entry: &Entry) -> Option<bool> {
+    let Entry::Publish(entry) = entry else { return None };
+    matches!(entry.rows, Staged::Log(_)).then(|| entry.objects.is_some())
+}
+
+/// The same entry, as if its copies had only just been confirmed.
+fn forgetting_when(entry: &Entry) -> Entry {
     match entry {
-        Entry::Since(_, bare) => commits_of(bare),
-        Entry::Commit(commit) => vec![commit],
-        Entry::Group(group) => group.commits.iter_mut().map(|(commit, _)| commit).collect(),
-        Entry::Associate(both) => both.group.commits.iter_mut().map(|(commit, _)| commit).collect(),
-        _ => Vec::new(),
+        Entry::Publish(_) => entry.clone().since(Position(u64::MAX)),
+        other => other.bare().clone(),
     }
 }
 
 /// The same entry with `bug`, if that is one which gets an entry past a rule of the ledger.
 fn with_bug(bug: Bug, mut entry: Entry) -> Option<Entry> {
-    if let (Bug::TrustsOldObjects, Entry::Since(_, bare)) = (bug, &mut entry)
-        && let Entry::Associate(association) = &mut **bare
+    if let (Bug::TrustsOldObjects, Entry::Publish(publish)) = (bug, &mut entry)
+        && let Some(association) = &mut publish.objects
     {
         association.matched_at.0 = u64::MAX;
         return Some(entry);
@@ -108,13 +118,14 @@ fn with_bug(bug: Bug, mut entry: Entry) -> Option<Entry> {
 }
 
 /// Now and then holds up a commit whose key another batch wants too, until that one has been filed.
-async fn let_a_rival_be_filed(world: &World, mut entry: Entry) {
-    let has_rival = |commit: &&mut Commit| {
+async fn let_a_rival_be_filed(world: &World, entry: &Entry) {
+    let Entry::Publish(entry) = entry else { return };
+    let has_rival = |commit: &&Commit| {
         let history = world.history.lock();
         let sendings = history.sendings.values().map(|sending| &sending.parcel);
         sendings.filter(|parcel| parcel.key == commit.key && parcel.part.is_none()).count() > 1
     };
-    let Some(commit) = commits_of(&mut entry).into_iter().find(has_rival) else { return };
+    let Some(commit) = entry.batches.iter().find(has_rival) else { return };
     let is_held = match world.bug {
         Some(bug) => bug == Bug::TrustsOldLookup && world.dice.one_in(2),
         None => world.setup.scenario == Scenario::Storm && world.dice.one_in(6),
@@ -122,8 +133,8 @@ async fn let_a_rival_be_filed(world: &World, mut entry: Entry) {
     let is_filed = || {
         let history = world.history.lock();
         let version =
-            history.at(history.state.version()).get(&commit.catalog)?.get(&commit.key)?.version;
-        Some(version <= history.state.catalogs.get(&commit.catalog)?.filed.through())
+            history.at(history.state.version()).get(&entry.catalog)?.get(&commit.key)?.version;
+        Some(version <= history.state.catalogs.get(&entry.catalog)?.filed.through())
     };
     let until_ms = world.trace.now_ms() + world.setup.lease_ms();
     while is_held && is_filed() != Some(true) && world.trace.now_ms() < until_ms {
@@ -138,7 +149,7 @@ impl Log for Waylaid {
         let keys = Vec::from_iter(commits_of(&mut entry.clone()).iter().map(|of| of.key.clone()));
         if let Some((kind, segment)) = first_new(&entry) {
             if self.world.bug.and_then(Bug::forgets_when) == Some(kind) {
-                bytes = entry.bare().encode()?;
+                bytes = forgetting_when(&entry).encode()?;
             }
             let holdup = &self.world.holdup;
             if *holdup.lock() == Holdup::Set(kind) {
@@ -166,15 +177,15 @@ impl Log for Waylaid {
             }
             sleep(Duration::from_secs(1)).await;
         }
-        if self.world.has_late_objects && matches!(entry.bare(), Entry::Associate(_)) {
+        if self.world.has_late_objects && has_objects(&entry) == Some(true) {
             sleep(Duration::from_millis(self.world.dice.within(0..900))).await;
         }
-        let_a_rival_be_filed(&self.world, entry.clone()).await;
+        let_a_rival_be_filed(&self.world, &entry).await;
         if let Some(faulty) = self.world.bug.and_then(|bug| with_bug(bug, entry.clone())) {
             bytes = faulty.encode()?;
         }
         let position = self.log.append(bytes).await?;
-        let is_group = matches!(entry.bare(), Entry::Group(_));
+        let is_group = has_objects(&entry) == Some(false);
         if is_group && self.world.bug == Some(Bug::RefusesDoubtedGroup) && self.world.dice.one_in(4)
         {
             return Err(WriteError::Refused(Error::Unavailable("a planted bug".into())));

@@ -1,46 +1,53 @@
 //! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
 
-use skyweave_ledger::{Commit, Decision, Entry, Filing, Move, NodeId, Segment, State};
+use skyweave_ledger::{Decision, Entry, Filing, Move, NodeId, Publish, Segment, State};
 
 use crate::history::Step;
 use crate::world::World;
 
-pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
+pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after, .. }: &Step) {
     let (trace, position, version) = (&world.trace, after.position, after.version());
     let [pods_before, pods] = [before, after].map(|state| state.members.pods().iter().len());
     if pods > pods_before.max(1) {
         trace.note(if version.0 == 0 { "pods at the start" } else { "pods formed later" }, pods);
     }
+    if let Some(batch) = step.batch() {
+        return match batch {
+            (entry, commit) if world.history.lock().keepsake_of(commit).is_some() => {
+                let what = match (*is_void, version > before.version()) {
+                    (true, _) if entry.epoch < before.calendar.fence => "commits of saves fenced",
+                    (true, _) => "commits of saves otherwise void",
+                    (false, true) => on_save(world, entry, after),
+                    (false, false) => "commits of saves repeated",
+                };
+                trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
+            }
+            (entry, commit) => {
+                let what = match (*is_void, version > before.version()) {
+                    (true, _) if entry.epoch < before.calendar.fence => "commits fenced",
+                    (true, _) => "commits otherwise void",
+                    (false, true) => "commits",
+                    (false, false) => "commits repeated",
+                };
+                trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
+                let layout =
+                    |of: &State| of.catalogs.get(&entry.catalog).map(|of| of.layout.clone());
+                let has_changed = layout(before).is_some() && layout(before) != layout(after);
+                trace.count("changes of columns", has_changed.into());
+            }
+        };
+    }
     match entry {
-        Entry::Commit(commit) if world.history.lock().keepsake_of(commit).is_some() => {
-            let what = match (*is_void, version > before.version()) {
-                (true, _) if commit.epoch < before.calendar.fence => "commits of saves fenced",
-                (true, _) => "commits of saves otherwise void",
-                (false, true) => on_save(world, commit, after),
-                (false, false) => "commits of saves repeated",
-            };
-            trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
-        }
-        Entry::Commit(commit) => {
-            let what = match (*is_void, version > before.version()) {
-                (true, _) if commit.epoch < before.calendar.fence => "commits fenced",
-                (true, _) => "commits otherwise void",
-                (false, true) => "commits",
-                (false, false) => "commits repeated",
-            };
-            trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
-            let layout = |of: &State| of.catalogs.get(&commit.catalog).map(|of| of.layout.clone());
-            let has_changed = layout(before).is_some() && layout(before) != layout(after);
-            trace.count("changes of columns", has_changed.into());
-        }
         Entry::Decide(term, _) if *term != before.term.number => {
             trace.note("decisions of former stewards", position);
         }
         Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
         Entry::Flush(..) if *is_void => trace.note("flushes void", position),
-        Entry::Associate(_) if *is_void => trace.note("associations void", position),
-        Entry::Associate(_) => trace.note("associations", position),
-        Entry::Group(_) if *is_void => trace.note("groups void", position),
+        Entry::Publish(group) if group.objects.is_some() && *is_void => {
+            trace.note("associations void", position)
+        }
+        Entry::Publish(group) if group.objects.is_some() => trace.note("associations", position),
+        Entry::Publish(_) if *is_void => trace.note("groups void", position),
         Entry::File(..) if *is_void => trace.note("filings void", position),
         _ if *is_void => {}
         Entry::File(_, Filing { old, new, .. }) => {
@@ -53,10 +60,10 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
             trace.note("flushes", format_args!("{:?} at {position}", flushed.old));
             trace.count("flushes of several logs", (flushed.old.len() > 1).into());
         }
-        Entry::Group(group) => {
-            let void = after.verdicts_of(group.log.id).map_or(0, |of| of.numbering.void.len());
-            let committed = group.commits.len() - void;
-            trace.note("groups", format_args!("{} at {position}", group.log.id));
+        Entry::Publish(group) => {
+            let void = step.unstored;
+            let committed = group.batches.len() - void;
+            trace.note("groups", position);
             trace.count("groups of several", (committed > 1).into());
             trace.count("logs with void rows", (committed > 0 && void > 0).into());
         }
@@ -88,13 +95,12 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::Waits(_)
         | Entry::LookedUp(..)
         | Entry::Asked(..)
-        | Entry::Looks(..)
         | Entry::Since(..) => {}
     }
 }
 
-fn on_save(world: &World, commit: &Commit, state: &State) -> &'static str {
-    for segment in &commit.segments {
+fn on_save(world: &World, entry: &Publish, state: &State) -> &'static str {
+    for segment in entry.own_segments() {
         let is_stored = world.requests.lock().stored.contains(&segment.id);
         let how =
             if is_stored { "saved segments made on nodes" } else { "saved segments gathered" };

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use skyweave_error::Result;
-use skyweave_ledger::{Commit, Entry, Group, Replacement, Segment, State, Version, WriteError};
+use skyweave_error::{Result, Stale};
+use skyweave_ledger::{Entry, Outcome, Replacement, Segment, State, WriteError};
 
 use super::Stager;
 use super::staging::{Fate, Staging};
@@ -18,24 +18,22 @@ impl Stager {
         &self,
         staging: &Arc<Staging>,
         mut entry: Entry,
-    ) -> Result<(Version, State)> {
+    ) -> Result<(Outcome, State)> {
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
         loop {
             staging.meet(Fate::InDoubt);
-            let refusal = match self.roster.propose(&entry.clone().with_looks().since(since)).await
-            {
-                Ok((version, state)) => {
+            let refusal = match self.roster.propose(&entry.clone().since(since)).await {
+                Ok((outcome, state)) => {
                     staging.meet(Fate::Committed(state.position));
-                    return Ok((version, state));
+                    return Ok((outcome, state));
                 }
                 Err(WriteError::Refused(refusal)) => refusal,
                 Err(doubt) => return Err(doubt.into()),
             };
             staging.meet(Fate::Garbage);
             let (state, staged) = (self.roster.ledger.known(), staged_by(&entry));
-            let is_curable = refusal.may_pass()
-                && state.position > since
-                && !staged.iter().all(|segment| state.are_safe(&segment.holders, since));
+            let is_curable =
+                refusal.what_is_stale() == Some(Stale::Copies) && state.position > since;
             if !is_curable || renewals == MOST_RENEWALS {
                 return Err(refusal);
             }
@@ -57,12 +55,8 @@ impl Stager {
 /// The segments that an entry brings.
 fn staged_by(entry: &Entry) -> Vec<Segment> {
     match entry {
-        Entry::Commit(commit) => commit.segments.clone(),
+        Entry::Publish(publish) => publish.segments().cloned().collect(),
         Entry::Restore(contents, ..) => contents.segments().map(|(_, of)| of.clone()).collect(),
-        Entry::Group(group) => vec![group.log.clone()],
-        Entry::Associate(both) => {
-            [&both.group.log].into_iter().chain(&both.founded).cloned().collect()
-        }
         Entry::Flush(_, flushed) => flushed.new.clone(),
         Entry::File(_, filing) => filing.new.iter().map(|file| file.segment.clone()).collect(),
         _ => Vec::new(),
@@ -72,14 +66,12 @@ fn staged_by(entry: &Entry) -> Vec<Segment> {
 /// The same entry, with `segments` in the place of those.
 fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
     match entry {
-        Entry::Commit(commit) => Entry::Commit(Commit { segments, ..commit }),
+        Entry::Publish(mut publish) => {
+            publish.segments_mut().zip(segments).for_each(|(old, renewed)| *old = renewed);
+            Entry::Publish(publish)
+        }
         Entry::Restore(contents, epoch, leaps) => {
             Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch, leaps)
-        }
-        Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
-        Entry::Associate(mut both) => {
-            (both.group.log, both.founded) = (segments[0].clone(), segments.get(1).cloned());
-            Entry::Associate(both)
         }
         Entry::Flush(epoch, flushed) => {
             Entry::Flush(epoch, Replacement { new: segments, ..flushed })

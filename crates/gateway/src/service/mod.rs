@@ -253,7 +253,7 @@ impl Service for Gateway {
         let as_of = state.version();
         self.writer.check_change(state.into_state(), &Change::Drain(node.clone()), as_of)?;
         let entry = Entry::Drain(node.clone(), self.view.racks_needed()).since(since);
-        let (version, _) = self.view.roster.propose(&entry).await?;
+        let version = self.view.roster.propose(&entry).await?.0.version;
         tracing::info!(node, "draining");
         Ok(version)
     }

@@ -49,8 +49,8 @@ impl Writer {
             }
             _ => Entry::Change(change.clone(), as_of),
         };
-        let (version, _) =
-            self.view.roster.propose(&Entry::Asked(call, author, entry.into())).await?;
+        let version =
+            self.view.roster.propose(&Entry::Asked(call, author, entry.into())).await?.0.version;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }

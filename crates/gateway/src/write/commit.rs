@@ -1,99 +1,169 @@
-//! The one ledger entry that makes a batch visible.
+//! Publishing staged rows. Every batch, part and saved result becomes visible here.
+//!
+//! The gateway says how a batch fits the columns of its catalog, and what its key has been used for.
+//! If either has changed by the entry's turn, the ledger calls that stale, and it is worked out again.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skyweave_batch::Noted;
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Segment, State, Target, Version, columns_changed,
-    not_looked_up,
+    Commit, Entry, Fingerprint, Fit, Outcome, Publish, Segment, Staged, State, Target,
+    columns_changed,
 };
-use skyweave_protocol::Ingest;
+use skyweave_protocol::{Ingest, Stopwatch};
 use skyweave_store::Epoch;
 
 use super::Writer;
+use super::admit::replaced_by;
+use super::group::Small;
+use super::pacing::Credit;
 use crate::receipt::Stored;
 use crate::replication::staging::Staging;
 
 /// Each time, another sender has changed the columns. After so many, this one had better begin again.
-pub(super) const MOST_FITTINGS: usize = 100;
+const MOST_FITTINGS: usize = 100;
 
-/// The commit of `ingest`, whose segments were staged in `epoch`, by either route.
-pub(super) fn commit_of(
-    ingest: &Ingest,
-    target: Target,
-    fingerprint: Fingerprint,
-    epoch: Epoch,
-    segments: Vec<Segment>,
-) -> Commit {
-    let (replaces, fit) = (replaced_by(ingest), None);
-    let Ingest { catalog, key, matches, part, as_of, author, call, .. } = ingest.clone();
-    Commit {
-        catalog,
-        key,
-        part,
-        as_of,
-        target,
-        fingerprint,
-        epoch,
-        segments,
-        matches,
-        fit,
-        replaces,
-        author,
-        call,
-        look: ingest.look.as_ref().map(|look| Arc::new(look.checked())),
+/// A batch whose rows have been checked, on its way to the ledger.
+pub(super) struct Pending<'a> {
+    pub(super) ingest: &'a Ingest,
+    pub(super) target: Target,
+    pub(super) commit: Commit,
+    /// What kinds of value its columns have.
+    seen: &'a Noted,
+}
+
+/// How the rows of a batch get onto the nodes.
+pub(super) enum Route<'a> {
+    /// They are there, in `segments` of their own that the gateway or the sender stored in `epoch`.
+    Alone { staging: Arc<Staging>, segments: Vec<Segment>, epoch: Epoch, _credit: Credit<'a> },
+    /// They are to share a log segment with other batches.
+    InGroup(Small<'a>),
+}
+
+impl<'a> Pending<'a> {
+    pub(super) fn new(
+        ingest: &'a Ingest,
+        target: Target,
+        fingerprint: Fingerprint,
+        seen: &'a Noted,
+    ) -> Self {
+        let Ingest { key, matches, part, as_of, author, call, .. } = ingest.clone();
+        let look = ingest.look.as_ref().map(|look| Arc::new(look.checked()));
+        let (replaces, footprint, fit) = (replaced_by(ingest), Vec::new(), None);
+        let commit = Commit {
+            key,
+            part,
+            as_of,
+            fingerprint,
+            footprint,
+            matches,
+            fit,
+            replaces,
+            author,
+            call,
+            look,
+        };
+        Self { ingest, target, commit, seen }
+    }
+
+    /// How it fits the columns that `state` has.
+    fn fit_in(&self, state: &State) -> Result<Fit> {
+        let Self { ingest: Ingest { catalog, may_evolve, .. }, target, commit, seen } = self;
+        let Commit { key, part, as_of, .. } = commit;
+        state.check_attempt(catalog, key, *part, *as_of)?;
+        state.catalogs.check_name(catalog, false)?;
+        let keys = state.catalogs.keys_of(catalog, key, &commit.replaces);
+        let lookup =
+            state.catalogs.get(catalog).map_or(Ok(None), |of| state.catalogs.lookup(of, &keys))?;
+        if state.catalogs.earlier(catalog, key, *part)?.is_some() {
+            // Another attempt got there first, so this one can only be told whether it is the same.
+            return Ok(Fit { judged_at: state.version(), lookup, ..Fit::default() });
+        }
+        // Epochs and motions are checked only once they are declared, which was after these rows were cut.
+        let is_declared = state
+            .catalogs
+            .layout_to_fit(catalog, key)
+            .is_some_and(|layout| layout.motion.is_declared);
+        if seen.has_doubtful_motion
+            && is_declared
+            && !state.catalogs.layout_of(catalog, target)?.motion.is_declared
+        {
+            return Err(columns_changed(catalog));
+        }
+        let fit =
+            skyweave_batch::fit(&state.catalogs, (catalog, target), commit, seen, *may_evolve)?;
+        Ok(Fit { lookup, ..fit })
     }
 }
 
-/// The keys that `ingest` replaces, in order and once each.
-pub(super) fn replaced_by(ingest: &Ingest) -> Vec<String> {
-    BTreeSet::from_iter(&ingest.replaces).into_iter().cloned().collect()
-}
-
-/// How `commit` fits the columns that `state` has.
-fn fit_in(state: &State, commit: &Commit, seen: &Noted, may_evolve: bool) -> Result<Fit> {
-    let Commit { catalog, key, part, as_of, .. } = commit;
-    state.check_attempt(catalog, key, *part, *as_of)?;
-    state.catalogs.check_name(catalog, false)?;
-    let keys = state.catalogs.keys_of(catalog, key, &commit.replaces);
-    let lookup =
-        state.catalogs.get(catalog).map_or(Ok(None), |of| state.catalogs.lookup(of, &keys))?;
-    if state.catalogs.earlier(catalog, key, *part)?.is_some() {
-        // Another attempt got there first, so this one can only be told whether it is the same.
-        return Ok(Fit { judged_at: state.version(), lookup, ..Fit::default() });
-    }
-    // Epochs and motions are checked only once they are declared, which was after these rows were cut.
-    let is_declared =
-        state.catalogs.layout_to_fit(catalog, key).is_some_and(|layout| layout.motion.is_declared);
-    if seen.has_doubtful_motion
-        && is_declared
-        && !state.catalogs.layout_of(commit)?.motion.is_declared
-    {
-        return Err(columns_changed(catalog));
-    }
-    Ok(Fit { lookup, ..skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)? })
-}
-
-/// Whether a commit to `catalog` was refused only because its fit was out of date.
-pub(super) fn needs_another_fit(refusal: &Error, catalog: &str) -> bool {
-    *refusal == columns_changed(catalog) || *refusal == not_looked_up(catalog)
+/// The entry for `batches` whose `rows` were stored in `staging`.
+pub(super) fn entry_of(
+    staging: &Staging,
+    (catalog, target): (&str, &Target),
+    rows: Staged,
+    batches: Vec<Commit>,
+) -> Publish {
+    let (catalog, target, epoch) = (catalog.to_owned(), target.clone(), staging.lease.epoch);
+    Publish { catalog, target, rows, epoch, since: staging.since, batches, objects: None }
 }
 
 impl Writer {
-    /// How `commit`, whose columns have `seen` such values, fits those of its catalog.
-    pub(super) async fn fit(&self, commit: &Commit, seen: &Noted, may_evolve: bool) -> Result<Fit> {
-        let fit = async |state| {
-            let batch = (&commit.catalog[..], &commit.key[..], &commit.replaces[..]);
-            let state = self.view.keys.recall_batch(state, batch).await?;
-            let fit = fit_in(&state, commit, seen, may_evolve)?;
-            if !commit.replaces.is_empty()
-                && state.catalogs.earlier(batch.0, batch.1, commit.part)?.is_none()
-            {
-                self.view.check_room_for_retractions(&state, commit.replaces.len())?;
+    /// Fits `batch` to its catalog and publishes it, again if the fit turns out to be stale.
+    pub(super) async fn commit<'a>(
+        self: &'a Arc<Self>,
+        mut batch: Pending<'a>,
+        mut route: Route<'a>,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Stored> {
+        let ingest = batch.ingest;
+        for _ in 0..MOST_FITTINGS {
+            batch.commit.fit = Some(self.fit(&batch).await?);
+            let verdict = match &route {
+                Route::Alone { staging, segments, epoch, .. } => {
+                    let (rows, commits) =
+                        (Staged::Cells(segments.clone()), vec![batch.commit.clone()]);
+                    let entry = entry_of(staging, (&ingest.catalog, &batch.target), rows, commits);
+                    let published = self.publish(staging, Publish { epoch: *epoch, ..entry }).await;
+                    stopwatch.lap("commit");
+                    let rows = batch.commit.fingerprint.rows;
+                    published.map(|(outcome, state)| Stored::new(state, outcome.version, rows))
+                }
+                Route::InGroup(small) => match self.join_group(&batch, small, stopwatch).await {
+                    Some(verdict) => verdict,
+                    None => {
+                        let sorted = small.sorted;
+                        drop(route);
+                        route = Box::pin(self.stage_alone(ingest, sorted, stopwatch)).await?;
+                        continue;
+                    }
+                },
+            };
+            let stale = verdict.as_ref().err().and_then(Error::what_is_stale);
+            if !matches!(stale, Some(Stale::Columns | Stale::KeyLookup)) {
+                return verdict;
             }
-            self.check_matches_of(commit, &state).await.map(|()| fit)
+        }
+        Err(columns_changed(&ingest.catalog))
+    }
+
+    async fn fit(&self, batch: &Pending<'_>) -> Result<Fit> {
+        let (catalog, commit @ Commit { key, part, matches, as_of, .. }) =
+            (&batch.ingest.catalog, &batch.commit);
+        let fit = async |state| {
+            let state =
+                self.view.keys.recall_batch(state, (catalog, key, &commit.replaces)).await?;
+            let fit = batch.fit_in(&state)?;
+            if state.catalogs.earlier(catalog, key, *part)?.is_some() {
+                return Ok(fit);
+            }
+            self.view.check_room_for_retractions(&state, commit.replaces.len())?;
+            // The state that admitted it may have had another catalog under a name that it matches.
+            let mut others = matches.iter().filter(|wanted| wanted.catalog != *catalog);
+            others
+                .try_for_each(|wanted| state.catalogs.check_matchable(&wanted.catalog, *as_of))?;
+            let own = (&catalog[..], state.catalogs.layout_of(catalog, &batch.target)?);
+            self.receipts.tasks_of(own, matches, (&state, state.version())).await.map(|_| fit)
         };
         // A stale state may not refuse a batch.
         match fit(self.view.roster.ledger.known()).await {
@@ -102,57 +172,16 @@ impl Writer {
         }
     }
 
-    /// The state that admitted a batch may have had another catalog under a name that it matches.
-    async fn check_matches_of(&self, commit: &Commit, state: &State) -> Result<()> {
-        let Commit { catalog, key, part, matches, as_of, .. } = commit;
-        if matches.is_empty() || state.catalogs.earlier(catalog, key, *part)?.is_some() {
-            return Ok(());
-        }
-        let mut others = matches.iter().filter(|wanted| wanted.catalog != *catalog);
-        others.try_for_each(|wanted| state.catalogs.check_matchable(&wanted.catalog, *as_of))?;
-        let own = (&catalog[..], state.catalogs.layout_of(commit)?);
-        self.receipts.tasks_of(own, matches, (state, state.version())).await.map(drop)
-    }
-
-    /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
-    /// its key is unused, its catalog the same, its staging unfenced and its copies still safe.
-    ///
-    /// It is void too if another batch has just changed the columns. The same segments are then
-    /// fitted to the new columns and proposed again. Their columns have `seen` such values.
-    pub(super) async fn commit(
-        &self,
-        staging: &Arc<Staging>,
-        mut commit: Commit,
-        seen: &Noted,
-        may_evolve: bool,
-    ) -> Result<Stored> {
-        let (rows, mut fittings) = (commit.fingerprint.rows, 1);
-        loop {
-            commit.fit = Some(self.fit(&commit, seen, may_evolve).await?);
-            let refusal = match self.publish(staging, Entry::Commit(commit.clone())).await {
-                Ok((version, state)) => return Ok(Stored::new(state, version, rows)),
-                Err(refusal) => refusal,
-            };
-            if fittings == MOST_FITTINGS || !needs_another_fit(&refusal, &commit.catalog) {
-                return Err(refusal);
-            }
-            fittings += 1;
-        }
-    }
-
-    /// Proposes an entry that brings batches, if the gateway has room for them.
+    /// Proposes `entry`, if the gateway has room for its batches. An error is the verdict on all of them.
     pub(super) async fn publish(
         &self,
         staging: &Arc<Staging>,
-        entry: Entry,
-    ) -> Result<(Version, State)> {
-        let commits = commits_in(&entry);
+        entry: Publish,
+    ) -> Result<(Outcome, State)> {
         let reserve = || {
-            if !commits.is_empty() {
-                self.check_room_in_the_log()?;
-                self.view.check_room_for_record()?;
-            }
-            commits.iter().map(|commit| self.room_for_heading(commit)).collect()
+            self.check_room_in_the_log()?;
+            self.view.check_room_for_record()?;
+            entry.batches.iter().map(|commit| self.room_for_heading(&entry, commit)).collect()
         };
         let _room: Vec<_> = match reserve() {
             // A stale state may not refuse a batch.
@@ -161,7 +190,7 @@ impl Writer {
             }
             room => room?,
         };
-        self.stager.propose(staging, entry).await
+        self.stager.propose(staging, Entry::Publish(entry.into())).await
     }
 
     /// Only batches wait for a checkpoint, for it may take any other entry to get a steward to make one.
@@ -175,15 +204,4 @@ impl Writer {
             "the ledger's members are full until the steward has made a checkpoint; try again",
         ))
     }
-}
-
-/// The batches that an entry brings, by whichever route they came.
-fn commits_in(entry: &Entry) -> Vec<&Commit> {
-    let group = match entry {
-        Entry::Commit(commit) => return vec![commit],
-        Entry::Group(group) => group,
-        Entry::Associate(both) => &both.group,
-        _ => return Vec::new(),
-    };
-    group.commits.iter().map(|(commit, _)| commit).collect()
 }

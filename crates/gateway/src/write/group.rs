@@ -9,22 +9,25 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::UInt64Type;
-use skyweave_batch::Noted;
 use skyweave_batch::{Run, log_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalogs, Commit, Entry, Footprint, Group, Layout, Segment, Shape, State, Target, Verdicts,
-    Version, columns_changed, split_name,
+    Catalogs, Commit, Footprint, Layout, NewObjects, Outcome, Publish, Segment, Shape, Staged,
+    State, Target, Verdict, Version, split_name,
 };
-use skyweave_protocol::{Ingest, Priority, Stopwatch};
+use skyweave_protocol::{Objects, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
-use skyweave_store::{Epoch, SegmentId, StagingId, fresh_id};
+use skyweave_store::{SegmentId, StagingId, fresh_id, nameless};
 use tokio::sync::oneshot;
 
 use super::Writer;
-use super::commit::{MOST_FITTINGS, commit_of, needs_another_fit};
+use super::commit::{Pending, entry_of};
+use super::objects::tables_of;
+use super::pacing::Credit;
+use super::shares::Seat;
 use crate::receipt::Stored;
 use crate::receipt::group_matches::GroupMatches;
+use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
 use crate::view::gathering::Gathering;
 
@@ -42,10 +45,25 @@ const ORDER_OF_A_NEIGHBOURHOOD: u8 = 5;
 pub(super) type Groups =
     Gathering<(Version, Shape, bool, Option<u64>, Option<Arc<str>>, u16), Member>;
 
+/// A batch whose rows are to go into a log segment.
+pub(super) struct Small<'a> {
+    pub(super) sorted: &'a Sorted,
+    bytes: usize,
+    footprint: Vec<Cell>,
+    seat: Seat,
+    _credit: Credit<'a>,
+}
+
+/// What the batches of a group have in common.
+pub(super) struct Terms {
+    pub(super) catalog: String,
+    pub(super) target: Target,
+    pub(super) layout: Arc<Layout>,
+}
+
 /// A batch in a group.
 pub(super) struct Member {
     pub(super) commit: Commit,
-    pub(super) footprint: Vec<Cell>,
     pub(super) runs: Vec<Run>,
     pub(super) stopwatch: Stopwatch,
     pub(super) verdict: oneshot::Sender<(Result<Stored>, Stopwatch)>,
@@ -70,148 +88,226 @@ fn width_class(catalog: &str, bytes: usize, rows: u64) -> u16 {
     split_name(catalog).0.map_or(0, class)
 }
 
+/// The catalog and the shape of a batch, unless it creates the one or changes the other.
+fn columns_kept_by(batch: &Pending<'_>, catalogs: &Catalogs) -> Option<(Version, Shape)> {
+    let (&Target::Existing(created, judged_at), Some(fit)) = (&batch.target, &batch.commit.fit)
+    else {
+        return None;
+    };
+    let changes_columns = fit.load.iter().chain(&fit.catalog).any(|of| of.layout.is_some());
+    let catalog =
+        catalogs.get(&batch.ingest.catalog).filter(|catalog| catalog.created == created)?;
+    (!changes_columns).then(|| (created, catalog.shapes.at(judged_at)))
+}
+
+/// The radius with which `batch` asks for objects, if it has any rows to give them to.
+fn radius_of(batch: &Pending<'_>) -> Option<Radius> {
+    batch.ingest.associate.filter(|_| batch.commit.fingerprint.rows > 0)
+}
+
 impl Writer {
-    /// Commits a batch in a group. None if it must be stored by itself, because it is large or a
-    /// part, or creates its catalog or changes the columns. They have `seen` such values.
-    ///
-    /// A batch that asks for objects is always taken, if need be as a group of its own.
-    pub(super) async fn commit_in_group(
-        self: &Arc<Self>,
-        (ingest, target): (&Ingest, &Target),
-        (sorted, seen): (&Sorted, &Noted),
-        layout: &Arc<Layout>,
-        stopwatch: &mut Stopwatch,
-    ) -> Result<Option<Stored>> {
-        let radius = ingest.associate.filter(|_| sorted.fingerprint.rows > 0);
+    /// None if `batch` must be stored by itself, because it is large or a part, or creates its catalog.
+    /// A batch that asks for objects always goes into a log segment, if need be as a group of one.
+    pub(super) async fn fit_for_a_group<'a>(
+        &'a self,
+        batch: &Pending<'a>,
+        sorted: &'a Sorted,
+    ) -> Result<Option<Small<'a>>> {
+        let &Pending { ingest, ref target, .. } = batch;
         let may_join = matches!(target, Target::Existing(..)) && ingest.part.is_none();
         let most_rows = if may_join { self.view.settings.limits.most_grouped_rows } else { 0 };
-        let (bytes, footprint) = match (size_if_small(sorted, most_rows), radius) {
+        let (bytes, footprint) = match (size_if_small(sorted, most_rows), radius_of(batch)) {
             (Some(small), _) => small,
             (None, Some(_)) => self.prepare_association(sorted, target).await?,
             (None, None) => return Ok(None),
         };
         let _credit = self.grant_credit(ingest, [(footprint[0], 0)].into_iter()).await?;
-        let mut commit =
-            commit_of(ingest, target.clone(), sorted.fingerprint, Epoch::default(), Vec::new());
         let seat = ingest.author.as_ref().map(|author| self.shares.seat(&author.user));
-        let seat = seat.unwrap_or_default();
-        for _ in 0..MOST_FITTINGS {
-            commit.fit = Some(self.fit(&commit, seen, ingest.may_evolve).await?);
-            let catalogs = self.view.roster.ledger.known().catalogs;
-            let kept = Self::columns_kept_by(&commit, &catalogs);
-            if kept.is_none() && radius.is_none() {
-                return Ok(None);
-            }
-
-            let (verdict, told) = oneshot::channel();
-            let member = Member {
-                commit: commit.clone(),
-                footprint: footprint.clone(),
-                runs: sorted.runs.clone(),
-                stopwatch: std::mem::replace(stopwatch, Stopwatch::start()),
-                verdict,
-            };
-            let (writer, layout) = (self.clone(), layout.clone());
-            let run = move |members| writer.clone().run_group(layout.clone(), radius, members);
-            if let Some((created, shape)) = kept {
-                let is_urgent = Priority::current() == Priority::High;
-                let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
-                let width = width_class(&ingest.catalog, bytes, sorted.fingerprint.rows);
-                let kind = (created, shape, is_urgent, bits, seat.apart_for.clone(), width);
-                let batches = catalogs.get(&ingest.catalog).map_or(0, |of| of.totals().batches);
-                let least_wait = self.traffic.note(created, batches, self.stager.relaying.usual());
-                self.groups.join(kind, (member, bytes), least_wait, run);
-            } else {
-                Priority::current().runtime().spawn(run(vec![member]));
-            }
-            drop(catalogs);
-            let stored;
-            (stored, *stopwatch) = told.await.map_err(|_| in_doubt())?;
-            match stored {
-                Err(refusal) if needs_another_fit(&refusal, &ingest.catalog) => {}
-                stored => return stored.map(Some),
-            }
-        }
-        Err(columns_changed(&ingest.catalog))
+        Ok(Some(Small { sorted, bytes, footprint, seat: seat.unwrap_or_default(), _credit }))
     }
 
-    /// The catalog and the shape of a commit, unless it creates the one or changes the other.
-    fn columns_kept_by(commit: &Commit, catalogs: &Catalogs) -> Option<(Version, Shape)> {
-        let (&Target::Existing(created, judged_at), Some(fit)) = (&commit.target, &commit.fit)
-        else {
+    /// Has `batch` published in a group, and gives its verdict. None if it must be stored by itself
+    /// after all, because it changes the columns.
+    pub(super) async fn join_group(
+        self: &Arc<Self>,
+        batch: &Pending<'_>,
+        small: &Small<'_>,
+        stopwatch: &mut Stopwatch,
+    ) -> Option<Result<Stored>> {
+        let (Small { sorted, bytes, footprint, seat, .. }, catalog) =
+            (small, &batch.ingest.catalog);
+        let (catalogs, radius) = (self.view.roster.ledger.known().catalogs, radius_of(batch));
+        let kept = columns_kept_by(batch, &catalogs);
+        if kept.is_none() && radius.is_none() {
             return None;
+        }
+        let (verdict, told) = oneshot::channel();
+        let member = Member {
+            commit: Commit { footprint: footprint.clone(), ..batch.commit.clone() },
+            runs: sorted.runs.clone(),
+            stopwatch: std::mem::replace(stopwatch, Stopwatch::start()),
+            verdict,
         };
-        let changes_columns = fit.load.iter().chain(&fit.catalog).any(|of| of.layout.is_some());
-        let catalog = catalogs.get(&commit.catalog).filter(|catalog| catalog.created == created)?;
-        (!changes_columns).then(|| (created, catalog.shapes.at(judged_at)))
+        let (target, layout) = (batch.target.clone(), sorted.layout.clone());
+        let (writer, terms) =
+            (self.clone(), Arc::new(Terms { catalog: catalog.clone(), target, layout }));
+        let run = move |members| writer.clone().run_group(terms.clone(), radius, members);
+        if let Some((created, shape)) = kept {
+            let is_urgent = Priority::current() == Priority::High;
+            let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
+            let width = width_class(catalog, *bytes, sorted.fingerprint.rows);
+            let kind = (created, shape, is_urgent, bits, seat.apart_for.clone(), width);
+            let batches = catalogs.get(catalog).map_or(0, |of| of.totals().batches);
+            let least_wait = self.traffic.note(created, batches, self.stager.relaying.usual());
+            self.groups.join(kind, (member, *bytes), least_wait, run);
+        } else {
+            Priority::current().runtime().spawn(run(vec![member]));
+        }
+        drop(catalogs);
+        let Ok((verdict, timed)) = told.await else { return Some(Err(in_doubt())) };
+        *stopwatch = timed;
+        Some(verdict)
     }
 
-    /// Stores and commits a group, tells each of its batches what became of it, and matches them.
-    /// With a `radius`, their rows get objects.
+    /// Stores and publishes a group, tells each of its batches what became of it, and matches them.
+    /// With a `radius`, their rows get objects first.
     async fn run_group(
         self: Arc<Self>,
-        layout: Arc<Layout>,
+        terms: Arc<Terms>,
         radius: Option<Radius>,
         mut members: Vec<Member>,
     ) {
         if let Some(radius) = radius {
-            return Box::pin(self.run_association(&layout, radius, members)).await;
+            return Box::pin(self.run_association(&terms, radius, members)).await;
         }
         members.retain(|member| !member.verdict.is_closed());
         if members.is_empty() {
             return;
         }
-        metrics::counter!("skyweave_groups_total").increment(1);
-        metrics::counter!("skyweave_grouped_batches_total").increment(members.len() as u64);
-        let (rows, state, Verdicts { each, numbering }) =
-            match self.commit_group(&layout, &mut members).await {
-                Ok(committed) => committed,
-                Err(error) => return tell_all(members, &error),
-            };
-        let mut matches = GroupMatches::new(&members[0].commit.catalog, rows, numbering);
-        for ((number, member), verdict) in (0..).zip(members).zip(each) {
-            let stored = verdict.map(|version| Stored {
-                shared: matches.add(number, &member.commit),
-                ..Stored::new(state.clone(), version, member.commit.fingerprint.rows)
-            });
-            let _ = member.verdict.send((stored, member.stopwatch));
+        let published = async {
+            let rows = self.rows_of(&members).await?;
+            members.iter_mut().for_each(|member| member.runs.clear());
+            members.iter_mut().for_each(|member| member.stopwatch.lap("cut"));
+            let (staging, entry) = self.stage_group(&terms, &mut members, &rows, None).await?;
+            self.publish_group(&staging, entry, rows).await
+        };
+        match published.await {
+            Ok(published) => self.announce(&terms, members, published).await,
+            Err(error) => tell_all(members, &error),
         }
-        self.receipts.match_group(matches, &state).await;
     }
 
-    /// The rows of the log segment, a state that has the group, and what became of its batches.
-    /// An error is the verdict on all of them.
-    async fn commit_group(
-        self: &Arc<Self>,
-        layout: &Layout,
+    /// The rows of the log segment of `members`.
+    pub(super) async fn rows_of(&self, members: &[Member]) -> Result<RecordBatch> {
+        let runs = Vec::from_iter(members.iter().map(|member| member.runs.clone()));
+        self.view.workers.lane(true).compute(move || log_of(&runs)).await
+    }
+
+    /// Stores a log segment of `rows`, and one of the `objects` that they found. Gives their entry.
+    pub(super) async fn stage_group(
+        &self,
+        terms: &Terms,
         members: &mut [Member],
-    ) -> Result<(RecordBatch, State, Verdicts)> {
-        let runs =
-            Vec::from_iter(members.iter_mut().map(|member| std::mem::take(&mut member.runs)));
-        let rows = self.view.workers.lane(true).compute(move || log_of(&runs)).await?;
-        members.iter_mut().for_each(|member| member.stopwatch.lap("cut"));
-
-        let name = |id: StagingId| vec![(describe(id.segment(0), &rows, layout), rows.clone())];
-        let (staging, mut staged) = self.stager.stage_logs(name).await?;
-        let log = staged.pop().ok_or_else(|| Error::internal("nothing was staged"))?;
+        rows: &RecordBatch,
+        objects: Option<(NewObjects, &RecordBatch)>,
+    ) -> Result<(Arc<Staging>, Publish)> {
+        let founded = objects.as_ref().map(|(_, rows)| *rows).filter(|rows| rows.num_rows() > 0);
+        let name = |id: StagingId| {
+            let log = describe(id.segment(0), rows, &terms.layout);
+            // Under the same point, both go to the same nodes and into one file.
+            let beside = |rows: &RecordBatch| {
+                let founded = describe(id.segment(1), rows, &Layout::of_objects(Radius::ZERO));
+                (Segment { cell: log.cell, ..founded }, rows.clone())
+            };
+            [(log.clone(), rows.clone())].into_iter().chain(founded.map(beside)).collect()
+        };
+        let (staging, staged) = self.stager.stage_logs(name).await?;
+        let [log, founded] =
+            [0, 1].map(|number| staged.iter().find(|log| log.id.number == number).cloned());
+        let log = log.ok_or_else(|| Error::internal("nothing was staged"))?;
         members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
-
-        let (id, epoch) = (log.id, staging.lease.epoch);
-        let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
-        let group = Group { log, commits: members.iter().map(commit).collect() };
-        let (_, state) = self.publish(&staging, Entry::Group(group)).await?;
-        self.flushing.note_own(id);
-        members.iter_mut().for_each(|member| member.stopwatch.lap("commit"));
-        let verdicts = state.verdicts_of(id).ok_or_else(in_doubt)?.clone();
-        Ok((rows, state, verdicts))
+        let commits = members.iter().map(|member| member.commit.clone()).collect();
+        let entry = entry_of(&staging, (&terms.catalog, &terms.target), Staged::Log(log), commits);
+        let objects = objects.map(|(objects, _)| NewObjects { founded, ..objects });
+        Ok((staging, Publish { objects, ..entry }))
     }
+
+    /// Publishes a group whose log segment has these `rows`, and takes it on to flush that.
+    pub(super) async fn publish_group(
+        &self,
+        staging: &Arc<Staging>,
+        entry: Publish,
+        rows: RecordBatch,
+    ) -> Result<Published> {
+        let logs = Vec::from_iter(entry.segments().map(|log| log.id));
+        let mut later_counts =
+            entry.objects.iter().flat_map(|new| new.founded_counts.iter().skip(1));
+        let has_later_objects = later_counts.any(|&count| count > 0);
+        let (outcome, state) = self.publish(staging, entry).await?;
+        logs.into_iter().for_each(|log| self.flushing.note_own(log));
+        Ok(Published { rows, has_later_objects, outcome, state })
+    }
+
+    /// Tells the batches of a group their verdicts and their objects, and matches them.
+    pub(super) async fn announce(&self, terms: &Terms, members: Vec<Member>, group: Published) {
+        let (Published { rows, has_later_objects, outcome, state }, count) = (group, members.len());
+        metrics::counter!("skyweave_groups_total").increment(1);
+        metrics::counter!("skyweave_grouped_batches_total").increment(count as u64);
+        // These are short cuts. Without them, each batch's objects and pairs are read from the nodes.
+        let (rows, objects) = with_lasting_ids(rows, &terms.layout, &outcome, count).unzip();
+        // A batch that was cut for no catalog in particular may have its columns in another order.
+        let rows = rows.filter(|_| matches!(terms.target, Target::Existing(..)));
+        let mut matches =
+            rows.map(|rows| GroupMatches::new(&terms.catalog, rows, outcome.numbering.clone()));
+        let mut objects = objects.into_iter().flatten();
+        for (number, Member { commit, verdict, mut stopwatch, .. }) in (0..).zip(members) {
+            let objects = objects.next();
+            let stored = outcome.verdict(number).version().map(|version| Stored {
+                shared: matches.as_mut().map(|all| all.add(number, &commit)).unwrap_or_default(),
+                objects,
+                ..Stored::new(state.clone(), version, commit.fingerprint.rows)
+            });
+            stopwatch.lap("commit");
+            let _ = verdict.send((stored, stopwatch));
+        }
+        if let Some(mut matches) = matches {
+            matches.has_later_objects = has_later_objects;
+            self.receipts.match_group(matches, &state).await;
+        }
+    }
+}
+
+/// A group that the ledger has judged.
+pub(super) struct Published {
+    rows: RecordBatch,
+    /// Whether any but the first batch founded objects.
+    has_later_objects: bool,
+    outcome: Outcome,
+    state: State,
+}
+
+/// The `rows` of `count` batches as the ledger has numbered their objects, and each batch's table of
+/// those. None if they were associated in vain, because another attempt had stored the batch.
+fn with_lasting_ids(
+    rows: RecordBatch,
+    layout: &Layout,
+    outcome: &Outcome,
+    count: usize,
+) -> Option<(RecordBatch, Vec<Objects>)> {
+    let Some(numbers) = outcome.numbering.objects else { return Some((rows, Vec::new())) };
+    let Verdict::Stored(_) = outcome.verdict(0) else { return None };
+    let ids = numbers.ids(rows.column(numbers.column)).ok()?;
+    let (tables, mut columns) =
+        (tables_of(&rows, layout, &ids, count).ok()?, rows.columns().to_vec());
+    columns[numbers.column] = ids;
+    Some((nameless(columns).ok()?, tables))
 }
 
 /// The log segment that has `rows`, before any disk has confirmed it.
 ///
 /// It is filed under the first point of the neighbourhood of one of its rows. That row is drawn at
 /// random, so that groups which span a whole field are shared among its neighbourhoods.
-pub(super) fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
+fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
     let keys = rows.column(layout.key()).as_primitive::<UInt64Type>().values();
     let drawn = keys[(fresh_id().as_u128() % keys.len() as u128) as usize];
     let logged = Footprint::of(keys.iter().copied()).for_log();

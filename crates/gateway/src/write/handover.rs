@@ -9,7 +9,7 @@ use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Voucher};
 use skyweave_sky::Cell;
 
 use super::Writer;
-use super::commit::commit_of;
+use super::commit::{Pending, Route};
 use crate::replication::staging::Staging;
 
 impl Writer {
@@ -34,7 +34,11 @@ impl Writer {
                 "nothing was applied, for the vouchers are from another cluster; send the rows again".into(),
             ));
         }
-        let ingest = Ingest { author, ..handover.as_ingest(&brief.visit) };
+        let ingest = Ingest {
+            author,
+            may_evolve: brief.visit.may_evolve,
+            ..handover.as_ingest(&brief.visit)
+        };
         self.view.check_era(ingest.as_of, ingest.era).await?;
         let segments = all_segments(&brief, &vouchers)?;
         let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;
@@ -42,16 +46,15 @@ impl Writer {
         let credit =
             self.grant_credit(&ingest, segments.iter().map(|of| (of.cell, of.bytes))).await?;
         let target = Target::Existing(brief.visit.created, brief.planned);
-        let commit = commit_of(&ingest, target, fingerprint, brief.epoch, segments);
+        let batch = Pending::new(&ingest, target, fingerprint, &seen);
         // None of the visit's segments is named after this staging, so its end discards none of them.
         let staging = Staging::new(self.view.roster.lease(&known), brief.position);
         if known.version() < brief.planned {
             self.view.roster.latest().await?;
         }
-        let stored = self.commit(&staging, commit, &seen, brief.visit.may_evolve).await;
+        let route = Route::Alone { staging, segments, epoch: brief.epoch, _credit: credit };
+        let stored = self.commit(batch, route, &mut arrival.stopwatch).await;
         let stored = stored.or_else(|refusal| self.stored_despite(&ingest, refusal))?;
-        drop(credit);
-        arrival.stopwatch.lap("commit");
 
         let is_as_assumed = super::assuming::holds(&brief, &seen, &stored.state);
         let stands = |voucher: &Voucher| {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Commit, Layout, Shapes, Target};
+use skyweave_ledger::{Commit, Layout, Publish, Shapes, Target};
 
 use super::Writer;
 
@@ -39,8 +39,13 @@ impl Drop for HeadingRoom {
 
 impl Writer {
     /// Room for the catalog or the load that `commit` would begin, or the columns that it would change.
-    pub(super) fn room_for_heading(&self, commit: &Commit) -> Result<Option<HeadingRoom>> {
-        let Commit { catalog: name, key, part, target, fit, .. } = commit;
+    pub(super) fn room_for_heading(
+        &self,
+        entry: &Publish,
+        commit: &Commit,
+    ) -> Result<Option<HeadingRoom>> {
+        let (Publish { catalog: name, target, .. }, Commit { key, part, fit, .. }) =
+            (entry, commit);
         let amendments = fit.iter().flat_map(|fit| fit.load.iter().chain(&fit.catalog));
         let amended: usize = amendments.flat_map(|of| of.layout.as_deref()).map(bytes_of).sum();
         let bytes = match (target, part) {

@@ -1,13 +1,21 @@
 //! The write path: how a batch gets from a sender onto the nodes and into the ledger.
 //!
-//! A batch whose rows come through the gateway begins in [`ingest`]. If it is small, it is stored
-//! and committed with others in a [`group`], which is also [matched together](crate::receipt::group_matches), and a
-//! flush later moves its rows to their cells. A visit that goes straight to the nodes begins in
-//! [`orders`] and comes back in [`handover`]. All end in [`commit`] and a [receipt](crate::receipt).
-//! A batch that asks for lasting objects goes through [`association`], whatever its size.
+//! There is one pipeline: admit, stage, publish, receipt. The routes differ only in the staging.
+//!
+//! | rows | admitted in | staged by |
+//! |---|---|---|
+//! | a large batch or a part, through the gateway | [`admit`] | [`cells`] |
+//! | small batches | [`admit`] | [`group`], in a shared log segment |
+//! | batches that ask for objects | [`admit`] | [`group`], after their [`association`] |
+//! | a visit that goes straight to the nodes | [`orders`] | its sender, who brings vouchers to [`handover`] |
+//! | an answer that is saved | [`save`] | the nodes that make it |
+//!
+//! All are published by [`commit`], and a batch then gets its [receipt](crate::receipt).
 
+mod admit;
 mod association;
 mod assuming;
+mod cells;
 mod changes;
 mod commit;
 mod group;

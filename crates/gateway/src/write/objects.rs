@@ -81,7 +81,7 @@ pub(super) fn tables_of(
 impl Writer {
     /// Every pair of a row of `log` and an object that `catalog` has in `state`.
     pub(super) async fn candidates(
-        self: &Arc<Self>,
+        &self,
         (log, layout): (&RecordBatch, &Layout),
         (catalog, radius): (&str, Radius),
         state: &State,
@@ -144,7 +144,7 @@ impl Writer {
 
     /// The same as the match of an upload, which bears any number of pairs, and nodes that fail.
     async fn pairs_by_query(
-        self: &Arc<Self>,
+        &self,
         task: &Task,
         left: &[ArrayRef],
         objects: &Catalog,

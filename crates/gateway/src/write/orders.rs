@@ -14,8 +14,8 @@ use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::StagingId;
 
 use super::Writer;
+use super::admit::check_batch;
 use super::assuming;
-use super::ingest::check_batch;
 use crate::DirectRoute;
 use crate::replication::stand_ins::{Chooser, StandIns};
 

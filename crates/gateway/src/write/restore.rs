@@ -70,7 +70,7 @@ impl Writer {
         let (_, chance) = fresh_id().as_u64_pair();
         let leaps = leaps.with_restore(contents.origin.version, unix_time(), chance);
         let entry = Entry::Restore(contents, staging.lease.epoch, leaps);
-        let (version, _) = self.stager.propose(&staging, entry).await?;
+        let version = self.stager.propose(&staging, entry).await?.0.version;
         tracing::info!(version = version.0, "restored");
         Ok(version)
     }

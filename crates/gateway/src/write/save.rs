@@ -13,12 +13,15 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use futures::{FutureExt, SinkExt};
 use skyweave_batch::{conform, saved_layout};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Entry, Fingerprint, Layout, Segment, State, Target, Version};
+use skyweave_ledger::{
+    Commit, Fingerprint, Layout, Outcome, Segment, Staged, State, Target, Version,
+};
 use skyweave_protocol::{Reply, Save};
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Writer;
+use super::commit::entry_of;
 use crate::read::{Answer, Replies, Saving, point_of_segment};
 use crate::sharing::Ticket;
 use crate::view::names::check_names;
@@ -100,26 +103,15 @@ impl Writer {
         }
 
         let count = segments.len();
-        let commit = Entry::Commit(Commit {
-            catalog: save.name.clone(),
-            key: save.key.clone(),
-            part: None,
-            as_of: save.as_of,
-            target: Target::Like(layout.clone()),
-            // The key stands for the question and its version, so any two attempts are the same.
-            fingerprint: Fingerprint { rows, ..Fingerprint::default() },
-            epoch: staging.lease.epoch,
-            segments,
-            matches: [].into(),
-            fit: None,
-            author,
-            call: save.call,
-            replaces: Vec::new(),
-            look: None,
-        });
+        // The key stands for the question and its version, so any two attempts are the same.
+        let fingerprint = Fingerprint { rows, ..Fingerprint::default() };
+        let Save { key, as_of, call, .. } = save.clone();
+        let commit = Commit { key, as_of, fingerprint, author, call, ..Commit::default() };
+        let target = Target::Like(layout.clone());
+        let entry = entry_of(staging, (&save.name, &target), Staged::Cells(segments), vec![commit]);
         ticket.shield()?;
-        match self.publish(staging, commit).await {
-            Ok((version, _)) => {
+        match self.publish(staging, entry).await {
+            Ok((Outcome { version, .. }, _)) => {
                 tracing::info!(
                     name = save.name,
                     rows,

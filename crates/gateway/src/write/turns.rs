@@ -118,8 +118,13 @@ pub(super) struct Contender<'a> {
 
 impl<'a> Contender<'a> {
     /// Waits for the gateway's earlier groups that are near the `spots` of these `members`.
-    pub(super) async fn enter(writer: &'a Writer, members: &[Member], spots: Spots) -> Self {
-        let (id, catalog) = (fresh_id().as_u128(), members[0].commit.catalog.clone());
+    pub(super) async fn enter(
+        writer: &'a Writer,
+        catalog: &str,
+        members: &[Member],
+        spots: Spots,
+    ) -> Self {
+        let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
         let local_turns = &writer.turns;
         let has_come_back = local_turns.take_back(members);
         let rows: u64 = members.iter().map(|member| member.commit.fingerprint.rows).sum();

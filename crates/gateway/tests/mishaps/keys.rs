@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Catalog, Change, Checkpoint, Commit, Entry, FileKind, Fit, Lookup, Match, OwnerId, Part,
-    Position, Target, Version, not_looked_up,
+    Position, Publish, Staged, Target, Version, not_looked_up,
 };
 use skyweave_protocol::{Heading, Ingest, Poll, Receipt, Rows, Run, Service, Start, Want};
 use skyweave_query::{Query, Source};
@@ -182,24 +182,18 @@ async fn a_commit_is_void_if_its_key_may_have_been_filed_since_it_was_looked_up(
     let mut commit = |key: String, through: Option<u64>| {
         let found = vec![(key.as_str().into(), None)];
         let lookup = through.map(|through| Lookup { owner, through: Version(through), found });
-        let (part, fingerprint, segments, matches, replaces) = Default::default();
-        let commit = Commit {
-            author: None,
-            call: None,
+        let fit = Some(Fit { judged_at: latest, lookup, ..Fit::default() });
+        let commit = Commit { key, as_of: latest, fit, ..Commit::default() };
+        let entry = Publish {
             catalog: "stars".into(),
-            as_of: latest,
             target: Target::Existing(Version(1), latest),
+            rows: Staged::Cells(Vec::new()),
             epoch: state.calendar.now,
-            fit: Some(Fit { judged_at: latest, lookup, ..Fit::default() }),
-            key,
-            part,
-            fingerprint,
-            segments,
-            matches,
-            replaces,
-            look: None,
+            since: state.position,
+            batches: vec![commit],
+            objects: None,
         };
-        state.apply(Position(state.position.0 + 1), Entry::Commit(commit))
+        state.apply(Position(state.position.0 + 1), Entry::Publish(entry.into()))
     };
     // The third key was indeed unused at version 2.
     assert_eq!(commit(key(2), Some(2)), Err(not_looked_up("stars")));

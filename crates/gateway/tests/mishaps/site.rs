@@ -12,7 +12,7 @@ use skyweave_error::{Error, Result};
 use skyweave_gateway::{Gateway, Limits, Settings, Upkeep};
 use skyweave_ledger::{
     Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Leaps, Ledger, Log,
-    NodeId, Position, Segment, State, Stretch, Target, WriteError,
+    NodeId, Position, Publish, Segment, Staged, State, Stretch, Target, WriteError,
 };
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
@@ -67,6 +67,10 @@ struct UnreliableLog {
     folded: Mutex<Position>,
 }
 
+fn has_plain_batches(entry: &Entry) -> bool {
+    matches!(entry, Entry::Publish(entry) if entry.objects.is_none())
+}
+
 #[async_trait]
 impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
@@ -78,15 +82,13 @@ impl Log for UnreliableLog {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
         }
         if let Some(&node) = self.unsteady.get()
-            && matches!(
-                Entry::decode(Position(0), &entry)?.bare(),
-                Entry::Commit(_) | Entry::Group(_)
-            )
+            && has_plain_batches(&Entry::decode(Position(0), &entry)?)
         {
             self.log.append(Entry::Doubt(vec![Doubt::Silent(node)]).encode()?).await?;
         }
-        if let Entry::Associate(both) = Entry::decode(Position(0), &entry)?.bare()
-            && both.group.commits[0].0.key == "slow"
+        if let Entry::Publish(group) = Entry::decode(Position(0), &entry)?
+            && group.objects.is_some()
+            && group.batches[0].key == "slow"
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -97,10 +99,8 @@ impl Log for UnreliableLog {
             tokio::time::sleep(Duration::from_secs(10)).await;
         }
         let position = self.log.append(entry.clone()).await?;
-        let publishes = matches!(
-            Entry::decode(position, &entry)?.bare(),
-            Entry::Commit(_) | Entry::Group(_) | Entry::Restore(..)
-        );
+        let entry = Entry::decode(position, &entry)?;
+        let publishes = has_plain_batches(&entry) || matches!(entry.bare(), Entry::Restore(..));
         let mishap = self.next_mishap.lock().take_if(|_| publishes);
         match mishap {
             Some(Mishap::Panic) => panic!("a planted bug"),
@@ -292,24 +292,18 @@ impl Site {
 
     /// The same, for a batch that has these `segments`.
     pub(crate) async fn create_by_hand(&self, like: &Catalog, segments: Vec<Segment>) {
-        let (state, (part, fingerprint, matches)) = (self.state().await, Default::default());
-        let commit = Commit {
+        let state = self.state().await;
+        let commit = Commit { key: "empty".into(), as_of: state.version(), ..Commit::default() };
+        let entry = Publish {
             catalog: like.name.clone(),
-            key: "empty".into(),
-            part,
-            as_of: state.version(),
-            fit: None,
-            replaces: Vec::new(),
-            look: None,
-            author: None,
-            call: None,
             target: Target::Like(like.layout.clone()),
-            fingerprint,
+            rows: Staged::Cells(segments),
             epoch: state.calendar.now,
-            segments,
-            matches,
+            since: state.position,
+            batches: vec![commit],
+            objects: None,
         };
-        self.append(&Entry::Commit(commit)).await;
+        self.append(&Entry::Publish(entry.into())).await;
     }
 
     pub(crate) fn ingest(

@@ -9,8 +9,8 @@ impl Cluster {
     fn come_and_go(&mut self, catalog: &str, key: &str, is_dropped: bool) -> Entry {
         let part = Some(Part { index: 0, count: 2 });
         let (catalog, segments) = (catalog.to_owned(), Vec::new());
-        let commit = Commit { catalog: catalog.clone(), part, segments, ..self.staged(key) };
-        self.apply(Entry::Commit(commit)).unwrap();
+        let commit = Sent { catalog: catalog.clone(), part, segments, ..self.staged(key) };
+        self.apply(alone(commit)).unwrap();
         let end = match is_dropped {
             true => Change::Drop(catalog),
             false => Change::Retract { catalog, key: key.into() },
@@ -25,7 +25,7 @@ impl Cluster {
 fn old_names_and_keys_are_forgotten_and_attempts_from_before_their_end_stay_void() {
     for is_dropped in [true, false] {
         let mut cluster = Cluster::new();
-        let lingering = Entry::Commit(cluster.staged("forgotten"));
+        let lingering = alone(cluster.staged("forgotten"));
         let end = cluster.come_and_go("stars", "forgotten", is_dropped);
         let remembers = |cluster: &Cluster| {
             let checkpoint = Checkpoint::of(&cluster.0).unwrap().state;
@@ -43,6 +43,6 @@ fn old_names_and_keys_are_forgotten_and_attempts_from_before_their_end_stay_void
         cluster.0 = postcard::from_bytes(&postcard::to_stdvec(&cluster.0).unwrap()).unwrap();
         assert!(cluster.apply(lingering).is_err_and(|refusal| refusal.is_overtaken()));
         assert!(cluster.apply(end).is_err_and(|refusal| refusal.is_overtaken()));
-        cluster.apply(Entry::Commit(recent)).unwrap();
+        cluster.apply(alone(recent)).unwrap();
     }
 }

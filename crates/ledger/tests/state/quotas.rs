@@ -10,15 +10,15 @@ impl Cluster {
     }
 
     /// A private batch of one segment.
-    fn sized(&self, key: &str, home_rows: u32, bytes: u64) -> Commit {
-        let mut commit = Commit { catalog: NAME.into(), ..self.staged(key) };
+    fn sized(&self, key: &str, home_rows: u32, bytes: u64) -> Sent {
+        let mut commit = Sent { catalog: NAME.into(), ..self.staged(key) };
         commit.segments = vec![Segment { home_rows, bytes, ..segment(&[0, 1, 2]) }];
         commit.fingerprint.rows = home_rows.into();
         commit
     }
 
     fn store(&mut self, key: &str, rows: u32, bytes: u64) {
-        self.apply(Entry::Commit(self.sized(key, rows, bytes))).unwrap();
+        self.apply(alone(self.sized(key, rows, bytes))).unwrap();
     }
 
     fn retract(&mut self, key: &str) {
@@ -51,7 +51,7 @@ fn margins_count_for_nothing_whether_they_come_with_a_batch_or_later() {
     assert_eq!(cluster.used_bytes(), 10 << 20);
     let mut cornered = cluster.sized("cornered", 100, 40 << 20);
     cornered.segments[0].margin_rows = 300;
-    cluster.apply(Entry::Commit(cornered)).unwrap();
+    cluster.apply(alone(cornered)).unwrap();
     let space = cluster.0.catalogs.space("vera");
     assert_eq!((space.used_bytes, space.old_bytes), (20 << 20, 0));
 }
@@ -79,11 +79,11 @@ async fn a_retraction_frees_its_own_bytes_after_a_merge_and_a_checkpoint() {
     let (mut cluster, name) = (Cluster::new(), "vera~alerts");
     let mut old = Vec::new();
     for (key, rows, mib) in [("narrow", 1_000_000, 10), ("wide", 10, 90)] {
-        let mut commit = Commit { catalog: name.into(), ..cluster.staged(key) };
+        let mut commit = Sent { catalog: name.into(), ..cluster.staged(key) };
         (commit.segments[0].home_rows, commit.segments[0].bytes) = (rows, mib << 20);
         commit.fingerprint.rows = rows.into();
         old.push(commit.segments[0].key());
-        cluster.apply(Entry::Commit(commit)).unwrap();
+        cluster.apply(alone(commit)).unwrap();
     }
     let versions = Versions { oldest: Version(1), newest: Version(2) };
     let new =
@@ -115,8 +115,7 @@ fn one_load_needs_only_its_own_room_beside_its_table_and_a_further_one_that_of_a
     let mut send = |key, index| {
         let author = Some(skyweave_ledger::Principal::new("vera", &[]).author());
         let part = Some(Part { index, count: 2 });
-        let sent =
-            cluster.apply(Entry::Commit(Commit { part, author, ..cluster.sized(key, 1, 1 << 20) }));
+        let sent = cluster.apply(alone(Sent { part, author, ..cluster.sized(key, 1, 1 << 20) }));
         (sent.is_ok(), cluster.used_bytes() >> 20)
     };
     let sent = [send("load", 0), send("further", 0), send("load", 1)];

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Entry, Version};
+use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Ingest, Receipt};
 
 use super::Promise;
@@ -17,13 +17,13 @@ pub(crate) fn on_send(world: &World, parcel: &Arc<Parcel>) {
     world.history.lock().sendings.entry(parcel.name()).or_insert(new).may_commit = true;
 }
 
-pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
+pub(crate) fn on_step(world: &World, step @ Step { before, after, .. }: &Step) {
     if after.version().0 > before.version().0 + 1 {
         let how =
             format!("one change led from version {} to {}", before.version(), after.version());
         world.trace.violate(Promise::Atomicity, how);
     }
-    let Entry::Commit(commit) = entry else { return };
+    let Some((entry, commit)) = step.batch() else { return };
     let (mut history, key) = (world.history.lock(), &commit.key);
     if after.version() == before.version() || history.keepsake_of(commit).is_some() {
         return;
@@ -31,7 +31,7 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     if !history.sending_of(commit).may_commit {
         world.trace.violate(Promise::Atomicity, format_args!("{key} landed after its last word"));
     }
-    let batches = history.at(before.version()).get(&commit.catalog).cloned().unwrap_or_default();
+    let batches = history.at(before.version()).get(&entry.catalog).cloned().unwrap_or_default();
     for old in &history.sending_of(commit).parcel.replaces {
         world.trace.count("batches replaced", 1);
         if batches.get(old).is_none_or(|old| old.is_retracted) {

@@ -42,7 +42,7 @@ fn check(world: &World, state: &State, segment: &Segment, excused: &BTreeSet<usi
     }
 }
 
-pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
+pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after, .. }: &Step) {
     let (harmed, last_harm) = {
         let disks = world.disks.lock();
         (disks.harmed.clone(), disks.last_harm)
@@ -54,11 +54,14 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         harmed.iter().copied().filter(is_excused).collect()
     };
     match entry {
-        Entry::Commit(commit) if after.version() > before.version() => {
-            commit.segments.iter().for_each(|new| check(world, after, new, &excused(commit.epoch)));
+        Entry::Publish(entry) if step.number.is_some() && after.version() > before.version() => {
+            entry
+                .own_segments()
+                .iter()
+                .for_each(|new| check(world, after, new, &excused(entry.epoch)));
         }
-        Entry::Group(_) | Entry::Associate(_) => {
-            for (epoch, log) in logs_taken(entry, after) {
+        Entry::Publish(_) => {
+            for (epoch, log) in logs_taken(step, after) {
                 check(world, after, log, &excused(epoch));
             }
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use arrow::ipc::reader::StreamReader;
-use skyweave_ledger::{Association, Entry, OBJECT_ID, Version, companion_name};
+use skyweave_ledger::{OBJECT_ID, Publish, Version, companion_name};
 use skyweave_protocol::Receipt;
 use skyweave_reference::{Source, separation_arcsec};
 
@@ -45,12 +45,12 @@ fn replay(objects: &mut Vec<Source>, rows: &[Source], radius_arcsec: f64) -> Obj
 
 /// Replays the batches of an `association`, whose `last` has that version. Gives the new objects
 /// of each, which come in its own version.
-pub(crate) fn on_commit(world: &World, association: &Association, last: Version) -> Vec<Parcel> {
-    let (mut history, commits) = (world.history.lock(), &association.group.commits);
-    let (companion, mut version) = (companion_name(&commits[0].0.catalog), history.state.version());
+pub(crate) fn on_commit(world: &World, association: &Publish, last: Version) -> Vec<Parcel> {
+    let (mut history, commits) = (world.history.lock(), &association.batches);
+    let (companion, mut version) = (companion_name(&association.catalog), history.state.version());
     let mut objects = history.rows(&companion, version);
     let (earlier, mut rows, mut each) = (objects.len(), 0, Vec::new());
-    for (commit, _) in commits {
+    for commit in commits {
         let (parcel, before) = (history.sending_of(commit).parcel.clone(), objects.len());
         let radius = world.association_radius(&parcel).expect("it asked for objects");
         let settled = replay(&mut objects, &parcel.rows, radius.angle().arcsec());
@@ -61,7 +61,7 @@ pub(crate) fn on_commit(world: &World, association: &Association, last: Version)
         each.push(Parcel::new(companion.clone(), key, None, new));
     }
     let founded = objects.len() - earlier;
-    let claimed = association.founded.as_ref().map_or(0, |log| log.home_rows as usize);
+    let claimed = association.segments().nth(1).map_or(0, |log| log.home_rows as usize);
     if (claimed, last) != (founded, version) {
         let how = format!("{claimed} objects were founded by {last}, not {founded} by {version}");
         world.trace.violate(Promise::Objects, how);
@@ -72,9 +72,9 @@ pub(crate) fn on_commit(world: &World, association: &Association, last: Version)
 }
 
 /// A batch's objects are in its own version, and are not in the one before.
-pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
-    let Entry::Commit(commit) = entry else { return };
-    let Some(objects) = after.catalogs.companion(&commit.catalog, after.version()) else { return };
+pub(crate) fn on_step(world: &World, step @ Step { before, after, .. }: &Step) {
+    let Some((entry, _)) = step.batch() else { return };
+    let Some(objects) = after.catalogs.companion(&entry.catalog, after.version()) else { return };
     for version in [before.version(), after.version()] {
         let expected = world.history.lock().rows(&objects.name, version).len() as u64;
         let shown = objects.totals_at(version).map(|totals| totals.rows);

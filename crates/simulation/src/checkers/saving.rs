@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Entry, Version};
+use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Want};
 
 use super::{Promise, endings};
@@ -96,7 +96,7 @@ impl Call {
     }
 }
 
-pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
+pub(crate) fn on_step(world: &World, step @ Step { before, after, .. }: &Step) {
     if after.version() == before.version() {
         return;
     }
@@ -108,9 +108,9 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
         .iter_mut()
         .zip(rivals)
         .for_each(|(of, has_rival)| of.has_met_a_rival |= has_rival);
-    let Entry::Commit(commit) = entry else { return };
+    let Some((entry, commit)) = step.batch() else { return };
     let Some(keepsake) = history.keepsake_of(commit) else { return };
-    let Commit { catalog: name, key, segments, .. } = commit;
+    let (name, key, segments) = (&entry.catalog, &commit.key, entry.own_segments());
     let violate =
         |how| world.trace.violate(Promise::Saving, format_args!("{key}, as {name}, {how}"));
 

@@ -9,12 +9,12 @@ use super::Promise;
 use crate::history::Step;
 use crate::world::World;
 
-pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
+pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after, .. }: &Step) {
     let violate =
         |how| world.trace.violate(Promise::Exactness, format_args!("{how} at {}", after.position));
     match entry {
-        Entry::Group(_) | Entry::Associate(_) => {
-            let mut logs = logs_taken(entry, after).into_iter();
+        Entry::Publish(_) => {
+            let mut logs = logs_taken(step, after).into_iter();
             if logs.any(|(_, log)| !is_as_sent(world, after, log)) {
                 violate("a log segment has other rows or versions than were committed");
             }
@@ -34,15 +34,11 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
 }
 
 /// The log segments of `entry` that `state` has, each with the epoch in which it was staged.
-pub(crate) fn logs_taken<'a>(entry: &Entry, state: &'a State) -> Vec<(Epoch, &'a Segment)> {
-    let (group, founded) = match entry {
-        Entry::Group(group) => (group, None),
-        Entry::Associate(both) => (&both.group, both.founded.as_ref().map(|log| log.id)),
-        _ => return Vec::new(),
-    };
-    let is_new = |log: &Segment| log.id == group.log.id || Some(log.id) == founded;
-    let logs = state.catalogs.segments().filter(|(_, log)| is_new(log));
-    logs.map(|(_, log)| (group.commits[0].0.epoch, log)).collect()
+pub(crate) fn logs_taken<'a>(step: &Step, state: &'a State) -> Vec<(Epoch, &'a Segment)> {
+    let Some(group) = step.group() else { return Vec::new() };
+    let logs =
+        state.catalogs.segments().filter(|(_, log)| group.segments().any(|new| new.id == log.id));
+    logs.map(|(_, log)| (group.epoch, log)).collect()
 }
 
 fn tail(state: &State, owner: OwnerId) -> impl Iterator<Item = &Segment> {

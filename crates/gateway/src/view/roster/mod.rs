@@ -16,7 +16,7 @@ use futures::future::{TryFutureExt, join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version, WriteError,
+    Entry, Ledger, Member, Members, NodeId, Outcome, Position, State, Status, WriteError,
 };
 use skyweave_protocol::{Connect, Greeting, Hello, Priority};
 use skyweave_runtime::peers::{NodePeer, Peers};
@@ -185,7 +185,7 @@ impl Roster {
 
     /// Appends an entry, unless the ledger has lost some, or may have. One more would hide that for
     /// good, for it could land beyond all that the nodes have seen.
-    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
+    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
         if self.is_out_of_touch() {
             self.latest().await.map_err(WriteError::Refused)?;
         }

@@ -1,6 +1,6 @@
 //! Machines that restart, or take one another's names and addresses.
 
-use skyweave_ledger::{Beat, Change, Checkpoint, Decision, EmbeddedLog, Log, Stretch};
+use skyweave_ledger::{Beat, Change, Checkpoint, Decision, EmbeddedLog, Log, Stretch, Version};
 use skyweave_node::StorageNode;
 use skyweave_protocol::Node;
 use skyweave_runtime::Workers;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::Error;
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Layout, Member, Position, Segment, Target, Version, Versions,
+    Commit, Entry, Layout, Member, Position, Publish, Segment, Staged, Target, Version, Versions,
 };
 use skyweave_sky::Radius;
 use skyweave_store::{DiskId, StagingId, Usage};
@@ -94,22 +94,17 @@ impl Scene {
             margin: Radius::USUAL_MARGIN,
             motion: Default::default(),
         };
-        self.apply(Entry::Commit(Commit {
+        let commit = Commit { key: staging.to_string(), ..Commit::default() };
+        let entry = Publish {
             catalog: "stars".into(),
-            key: staging.to_string(),
-            part: None,
-            as_of: Version(0),
-            fit: None,
-            replaces: Vec::new(),
-            look: None,
-            author: None,
-            call: None,
             target: Target::Like(Arc::new(layout)),
-            fingerprint: Fingerprint::default(),
+            rows: Staged::Cells(cells.zip(0..).map(segment).collect()),
             epoch: self.state.calendar.now,
-            segments: cells.zip(0..).map(segment).collect(),
-            matches: [].into(),
-        }));
+            since: self.state.position,
+            batches: vec![commit],
+            objects: None,
+        };
+        self.apply(Entry::Publish(entry.into()));
     }
 
     fn silence(&mut self, nodes: &[u32], seconds: u64) {

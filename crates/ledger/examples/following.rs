@@ -1,0 +1,121 @@
+//! What it costs a gateway to decode and apply a camera's groups, for each batch.
+//!
+//! `cargo run --release -p skyweave-ledger --example following -- BATCHES_IN_A_GROUP CATALOGS`
+
+#![expect(clippy::unwrap_used, reason = "a benchmark fails by panicking")]
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use skyweave_ledger::{
+    Commit, Entry, Fingerprint, Fit, Footprint, Holder, Layout, Match, MatchList, Member,
+    NewObjects, NodeId, Position, Principal, Publish, Right, Segment, Spots, Staged, State, Target,
+    Version,
+};
+use skyweave_sky::{Cell, Radius};
+use skyweave_store::{DiskId, StagingId};
+
+const BATCHES: u64 = 20_000;
+
+fn next(state: &State) -> Position {
+    Position(state.position.0 + 1)
+}
+
+fn log_at(key: u64, home_rows: u32) -> Segment {
+    let holders = (0..3).map(|node| Holder { node: NodeId(node), generation: 0 }).collect();
+    let log = Some(Footprint::of([key].into_iter()).for_log().into());
+    let (id, cell, (versions, shape)) =
+        (StagingId::fresh().segment(0), Cell::point(key), Default::default());
+    Segment { id, cell, versions, shape, home_rows, margin_rows: 0, bytes: 1000, holders, log }
+}
+
+fn entry(
+    state: &State,
+    (catalog, target): (&str, Target),
+    rows: Staged,
+    batches: Vec<Commit>,
+) -> Publish {
+    let (catalog, epoch, since) = (catalog.to_owned(), state.calendar.now, state.position);
+    Publish { catalog, target, rows, epoch, since, batches, objects: None }
+}
+
+/// Five nodes, and so many empty catalogs of 110 columns. The last is the camera's.
+fn cluster(catalogs: u64) -> State {
+    let mut state = State::default();
+    let member = |node: u128| {
+        let (name, disk) = (node.to_string(), DiskId(uuid::Uuid::from_u128(node)));
+        Member { rack: name.clone(), address: name.clone(), name, disk }
+    };
+    state.apply(next(&state), Entry::Join((0..5).map(member).collect())).unwrap();
+    let fields = (0..110).map(|number| Field::new(format!("c{number}"), DataType::Float64, true));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let layout = Arc::new(Layout { schema, ..Layout::of_objects(Radius::USUAL_MARGIN) });
+    for number in 1..=catalogs {
+        let empty = vec![Commit { key: "empty".into(), ..Commit::default() }];
+        let target = (&number.to_string()[..], Target::Like(layout.clone()));
+        let entry = entry(&state, target, Staged::Cells(Vec::new()), empty);
+        state.apply(next(&state), Entry::Publish(entry.into())).unwrap();
+    }
+    state
+}
+
+fn main() {
+    let argument =
+        |place, usual| std::env::args().nth(place).map_or(usual, |it| it.parse().unwrap());
+    let (size, catalogs): (u64, u64) = (argument(1, 32), argument(2, 5));
+    let (mut state, radius) = (cluster(catalogs), Radius::from_arcsec(1.0).unwrap());
+    let matches = MatchList::from_iter(
+        (1..catalogs.min(5)).map(|of| Match::all_pairs(&of.to_string(), radius)),
+    );
+    let sender = Principal {
+        user: "camera".into(),
+        rights: vec![Right::Admin],
+        catalogs: Vec::new(),
+        takes_ownership: true,
+    };
+    let (mut took, mut bytes) = (Duration::ZERO, 0);
+    for group in 0..BATCHES / size {
+        let (as_of, place) = (state.version(), group << 44);
+        let commit = |number| Commit {
+            key: format!("visit-{group}/{number}"),
+            as_of,
+            fingerprint: Fingerprint {
+                rows: 60,
+                hash: u64::MAX - number,
+                ..Fingerprint::default()
+            },
+            footprint: Footprint::of([place].into_iter()).for_batch(),
+            matches: matches.clone(),
+            fit: Some(Fit { judged_at: as_of, ..Fit::default() }),
+            author: Some(sender.author()),
+            call: Some(u64::MAX - group * size - number),
+            ..Commit::default()
+        };
+        let spots = Spots::of(&[place], radius);
+        let objects = Some(NewObjects {
+            column: 109,
+            founded: Some(log_at(place, size as u32)),
+            founded_counts: vec![1; size as usize],
+            founded_at: spots.clone(),
+            matched_at: as_of,
+            spots,
+            turn: 0,
+        });
+        let target = (&catalogs.to_string()[..], Target::Existing(Version(catalogs), as_of));
+        let rows = Staged::Log(log_at(place, 60 * size as u32));
+        let entry =
+            Publish { objects, ..entry(&state, target, rows, (0..size).map(commit).collect()) };
+        let encoded = Entry::Publish(entry.into()).encode().unwrap();
+
+        // A gateway's calls hold earlier states, so whatever an entry changes is copied.
+        let (_held, began) = (state.clone(), Instant::now());
+        state.apply(next(&state), Entry::decode(next(&state), &encoded).unwrap()).unwrap();
+        (took, bytes) = (took + began.elapsed(), bytes + encoded.len() as u64);
+    }
+    println!(
+        "{:.1} µs and {} bytes for each batch",
+        took.as_secs_f64() * 1e6 / BATCHES as f64,
+        bytes / BATCHES
+    );
+}
