@@ -94,11 +94,7 @@ impl Credentials {
         build: impl FnOnce(Parsed) -> Result<T, Box<dyn std::error::Error>>,
     ) -> Result<T> {
         let parse_and_build = || {
-            #[allow(
-                deprecated,
-                reason = "our clients have the same provider, which needs no C++ tools"
-            )]
-            let provider = Arc::new(ring::default_provider());
+            let provider = Arc::new(provider());
             let mut roots = RootCertStore::empty();
             for root in CertificateDer::pem_slice_iter(&self.authority_pem) {
                 roots.add(root?)?;
@@ -256,20 +252,35 @@ impl LedgerSecrets {
     }
 }
 
+/// A server of this library chooses P-384 whenever both ends have it, in whatever order they list it.
+/// That costs several times as much, and a cluster that starts makes thousands of handshakes at once.
+fn provider() -> CryptoProvider {
+    #[allow(deprecated, reason = "this provider needs no C++ tools")]
+    let usual = ring::default_provider();
+    CryptoProvider { kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1], ..usual }
+}
+
+/// tonic takes its provider from the process's default. That keeps P-384 as its last choice, for it
+/// also serves to reach other people's servers.
+fn new_client() -> ClientTlsConfig {
+    let mut usual = provider();
+    usual.kx_groups.push(ring::kx_group::SECP384R1);
+    let _ = usual.install_default();
+    ClientTlsConfig::new()
+}
+
 /// For a client of a gateway: trusts `authority` alone, or else the system's roots.
 pub fn client_tls(authority: Option<&Path>) -> Result<ClientTlsConfig> {
     let Some(path) = authority else {
-        return Ok(ClientTlsConfig::new().with_native_roots());
+        return Ok(new_client().with_native_roots());
     };
     let pem = read(path, holds::<CertificateDer>)?;
-    Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))
+    Ok(new_client().ca_certificate(Certificate::from_pem(pem)))
 }
 
 /// For a sender that calls nodes, which `authority_pem` vouches for.
 pub fn sender_tls(authority_pem: &[u8]) -> ClientTlsConfig {
-    ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(authority_pem))
-        .domain_name(NODE_NAME)
+    new_client().ca_certificate(Certificate::from_pem(authority_pem)).domain_name(NODE_NAME)
 }
 
 fn holds<T: PemObject>(pem: &[u8]) -> bool {

@@ -11,7 +11,8 @@ use skyweave_security::{
 };
 use tempfile::TempDir;
 use tokio::net::TcpStream;
-use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::CryptoProvider;
+use tokio_rustls::rustls::{HandshakeKind, NamedGroup, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tonic::Request;
 use tonic::service::interceptor::InterceptedService;
@@ -124,6 +125,22 @@ async fn call(server: impl Into<Answerer>, client: impl Into<Option<ClientTlsCon
     let outcome = roles.try_recv().map_or(Refused, Served);
     assert_eq!(answer.is_err(), outcome == Refused);
     outcome
+}
+
+#[tokio::test]
+async fn servers_and_senders_agree_on_the_cheapest_curve_in_their_first_messages() {
+    let Cluster { node, gateway, .. } = Cluster::new();
+    let (near, far) = tokio::io::duplex(1 << 16);
+    let accepted = TlsAcceptor::from(Arc::new(node.server_tls().unwrap())).accept(far);
+    let caller = TlsConnector::from(Arc::new(gateway.to_nodes().mutual_client().unwrap()));
+    let (called, _) =
+        tokio::try_join!(caller.connect(NODE_NAME.try_into().unwrap(), near), accepted).unwrap();
+    let (_, connection) = called.get_ref();
+    assert_eq!(connection.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+    assert_eq!(connection.handshake_kind(), Some(HandshakeKind::Full));
+
+    sender_tls(&node.to_nodes().authority_pem);
+    assert_eq!(CryptoProvider::get_default().unwrap().kx_groups[0].name(), NamedGroup::X25519);
 }
 
 #[tokio::test]
