@@ -2,6 +2,8 @@
 
 import itertools
 import signal
+import subprocess
+import sys
 from functools import partial
 
 import numpy as np
@@ -232,6 +234,35 @@ def test_such_a_sender_converts_the_catalogs_positions_and_no_others(cluster, na
         camera.ingest(name, table, key="second")
         stored = sky.search(name).to_arrow().to_pydict()
     assert (stored["host_ra"], stored["ra"]) == ([180, 180], [1, 1])
+
+
+SENDER_WITH_FEW_FILES = """
+import os, resource, sys
+import numpy as np
+import skyweave
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (96, 96))
+sky, random, direct = skyweave.connect(sys.argv[1], token=sys.argv[2]), np.random.default_rng(5), 0
+for number in range(60):
+    # Twelve fields, which between them reach far more nodes than there are files for.
+    ra, dec = random.uniform(0, 2, (2, 5000)) + [[30 * (number % 12)], [10 * (number % 12) - 60]]
+    receipt = sky.ingest("night", {"id": np.arange(5000), "ra": ra, "dec": dec}, key=str(number))
+    direct += "route" in receipt.timings
+    for file in [open(os.devnull) for _ in range(24)]:
+        file.close()
+assert direct > 0 and sky.search("night").count() == 60 * 5000
+"""
+
+
+def test_a_sender_leaves_its_program_some_files_however_many_nodes_there_are(tmp_path):
+    with Cluster(tmp_path, "--nodes=40") as cluster:
+        program = [
+            sys.executable,
+            "-c",
+            SENDER_WITH_FEW_FILES,
+            *map(cluster.description.get, ["url", "token"]),
+        ]
+        subprocess.run(program, check=True)
 
 
 def test_gateways_that_relay_visits_let_none_go_directly(tmp_path):

@@ -22,28 +22,64 @@ pub type NodePeer = Arc<Peer<dyn Node>>;
 /// The nodes that have been called, each with what has been seen of it.
 pub struct Peers {
     connect: Connect,
-    known: Mutex<BTreeMap<String, NodePeer>>,
+    /// Beyond so many, those that have been unused for longest are let go, with their links.
+    most: usize,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Each with the number of the look-up that last gave it.
+    by_address: BTreeMap<String, (NodePeer, u64)>,
+    look_ups: u64,
 }
 
 impl Peers {
-    /// None so far.
+    /// None so far. Every node that is called is remembered.
     pub fn new(connect: Connect) -> Self {
-        Self { connect, known: Mutex::default() }
+        Self::at_most(usize::MAX, connect)
+    }
+
+    /// The same for a process that may keep links to only the `most` nodes, besides those that it is calling.
+    pub fn at_most(most: usize, connect: Connect) -> Self {
+        Self { connect, most, known: Mutex::default() }
+    }
+
+    /// How many of a cluster's `nodes` it can remember at once.
+    pub fn room_among(&self, nodes: usize) -> usize {
+        self.most.min(nodes)
     }
 
     /// Those that have been silent for longer than `patience` allows.
     pub fn suspects(&self, patience: Patience) -> Vec<NodePeer> {
-        self.known.lock().values().filter(|peer| peer.is_suspect(patience)).cloned().collect()
+        let known = self.known.lock();
+        known
+            .by_address
+            .values()
+            .map(|(peer, _)| peer)
+            .filter(|peer| peer.is_suspect(patience))
+            .cloned()
+            .collect()
     }
 
     /// The node at `address`, without waiting to reach it.
     pub fn get(&self, address: &str) -> Result<NodePeer> {
-        let mut known = self.known.lock();
-        if let Some(peer) = known.get(address) {
+        let Known { by_address, look_ups } = &mut *self.known.lock();
+        *look_ups += 1;
+        if let Some((peer, last_used)) = by_address.get_mut(address) {
+            *last_used = *look_ups;
             return Ok(peer.clone());
         }
+        while by_address.len() >= self.most {
+            // A silent node goes last, or each visit would have to find it out again.
+            let idle = by_address.values().filter(|(peer, _)| peer.calls() == 0);
+            let oldest =
+                idle.min_by_key(|(peer, last_used)| (peer.is_suspect(Patience::LONG), *last_used));
+            let Some(oldest) = oldest.map(|(peer, _)| peer.address().to_owned()) else { break };
+            by_address.remove(&oldest);
+        }
         let peer = Peer::new(address, (self.connect)(address)?);
-        known.insert(address.to_owned(), peer.clone());
+        by_address.insert(address.to_owned(), (peer.clone(), *look_ups));
         Ok(peer)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use skyweave_error::Result;
 use skyweave_protocol::{Access, Chart, Connect, Patience, Peer, Service};
 use skyweave_runtime::Peers;
@@ -78,11 +79,12 @@ impl Charts {
         }
     }
 
-    /// Opens a link to each node of `chart`, and keeps the chart.
+    /// Keeps `chart`, and opens links to its nodes. If they are too many, the rest wait until they are needed.
     pub(super) async fn open_links(&self, catalog: &str, chart: Option<Chart>) -> Result<()> {
         let Some(chart) = chart else { return Ok(()) };
         let (chart, nodes) = self.keep(catalog, chart);
-        let peers = chart.nodes.iter().map(|at| nodes.get(at)).collect::<Result<Vec<_>>>()?;
+        let first = chart.nodes.iter().take(nodes.room_among(chart.nodes.len()));
+        let peers = first.map(|at| nodes.get(at)).collect::<Result<Vec<_>>>()?;
         join_all(peers.iter().map(|peer| peer.check(peer.far.warm()))).await;
         *self.links.lock() = Links::Open;
         Ok(())
@@ -119,16 +121,25 @@ impl Charts {
         let mut nodes = self.nodes.lock();
         let kept = match nodes.take().filter(|(known, _)| known == access) {
             Some(kept) => kept,
-            None => (access.clone(), Arc::new(Peers::new((self.reach)(access)))),
+            None => (
+                access.clone(),
+                Arc::new(Peers::at_most(most_linked_nodes(), (self.reach)(access))),
+            ),
         };
         nodes.insert(kept).1.clone()
     }
 }
 
+/// A link is two sockets, and the program that sends needs most of its files for itself.
+fn most_linked_nodes() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    usize::try_from(files / 4 / 2).unwrap_or(usize::MAX).max(1)
+}
+
 /// A sender behind a firewall finds every node silent. It asks one again with each visit.
 pub(super) fn are_in_reach(chart: &Chart, nodes: &Peers) -> bool {
     let mut silent = nodes.suspects(Patience::LONG);
-    if 2 * silent.len() <= chart.nodes.len() {
+    if 2 * silent.len() <= nodes.room_among(chart.nodes.len()) {
         return true;
     }
     silent.swap_remove(skyweave_store::fresh_id().as_u128() as usize % silent.len()).probe();

@@ -181,8 +181,10 @@ impl Courier {
                 async { delivered.await.map_err(Error::internal)? }
             };
             let delivered: FuturesUnordered<_> = orders.into_iter().map(start).collect();
-            let are_all_slow =
-                || nodes.suspects(Patience::LONG).len() + 3 > chart.nodes.len().max(3);
+            let are_all_slow = || {
+                nodes.suspects(Patience::LONG).len() + 3
+                    > nodes.room_among(chart.nodes.len()).max(3)
+            };
             let Some(delivered) = collect(delivered, at_most, are_all_slow).await? else { break };
             stopwatch.lap("link");
             return Ok(Some(Staged::new(brief, delivered, stopwatch.stop())));
