@@ -66,7 +66,7 @@ fn main() {
     let (size, catalogs): (u64, u64) = (argument(1, 32), argument(2, 5));
     let (mut state, radius) = (cluster(catalogs), Radius::from_arcsec(1.0).unwrap());
     let matches = MatchList::from_iter(
-        (1..catalogs.min(5)).map(|of| Match::all_pairs(&of.to_string(), radius)),
+        (1..catalogs.min(5)).map(|of| Match::all_pairs(of.to_string(), radius)),
     );
     let sender = Principal {
         user: "camera".into(),

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_gateway::{Gateway, Limits, Settings, Upkeep};
 use skyweave_ledger::{
-    Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Leaps, Ledger, Log,
-    NodeId, Position, Publish, Segment, Staged, State, Stretch, Target, WriteError,
+    Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Fit, Leaps, Ledger,
+    Log, NodeId, Position, Publish, Segment, Staged, State, Stretch, Target, WriteError,
 };
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
@@ -293,7 +293,10 @@ impl Site {
     /// The same, for a batch that has these `segments`.
     pub(crate) async fn create_by_hand(&self, like: &Catalog, segments: Vec<Segment>) {
         let state = self.state().await;
-        let commit = Commit { key: "empty".into(), as_of: state.version(), ..Commit::default() };
+        // With a fit, the ledger takes the proposer's word for the columns, even beside a load that has others.
+        let fit = Some(Fit { judged_at: state.version(), ..Fit::default() });
+        let commit =
+            Commit { key: "empty".into(), as_of: state.version(), fit, ..Commit::default() };
         let entry = Publish {
             catalog: like.name.clone(),
             target: Target::Like(like.layout.clone()),
