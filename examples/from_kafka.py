@@ -63,16 +63,17 @@ class Partition:
         self.sky, self.catalog, self.prefix = sky, catalog, prefix
         self.last: int | None = None  # Where the batch before the next one begins.
         self.offset, self.last_ids = 0, set[int]()
-        own = [batch for batch in batches if batch.key.startswith(prefix)]
-        sizes = {int(batch.key.removeprefix(prefix)): batch.rows for batch in own}
-        starts = [*sorted(sizes), math.inf]
+        own = {int(it.key.removeprefix(prefix)): it for it in batches if it.key.startswith(prefix)}
+        starts = [*sorted(own), math.inf]
         self.limit = starts[0]  # Where the next batch must end, if it fills a gap.
         if self.limit > 0:
             return
         for start, limit in itertools.pairwise(starts):
-            self.limit = limit
+            self.limit, batch = limit, own[int(start)]
+            if batch.retracted and limit == math.inf:
+                raise SystemExit(f"{batch.key} is retracted, so nothing shows where it ended")
             # Most batches have a row for each offset, and need not be read to find their end.
-            if start + sizes[int(start)] != limit or limit == starts[-2]:
+            if not batch.retracted and (start + batch.rows != limit or limit == starts[-2]):
                 self.go_on_after(int(start))
                 if self.offset < limit:
                     break

@@ -158,3 +158,12 @@ def test_a_partition_that_is_added_meanwhile_is_read(tmp_path, monkeypatch):
         with pytest.raises(KeyboardInterrupt):
             from_kafka.run(topic.brokers, topic.name, topic.name, sky, "alerts")
         assert stored_ids(sky) == list(range(20))
+
+
+def test_a_batch_that_was_retracted_is_no_gap(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        run = Partition(sky, "alerts", "topic/0/", [])
+        for offsets in range(5, 10), range(10, 20):
+            run.store(alerts(offsets))
+        sky.retract("alerts", "topic/0/0")
+        assert Partition(sky, "alerts", "topic/0/", sky.batches("alerts")).offset == 20
