@@ -6,6 +6,7 @@ export class Refusal extends Error {
   constructor(status, reason) {
     super(reason);
     this.wantsToken = status === 401 || status === 403;
+    this.isUnavailable = status === 503;
   }
 }
 

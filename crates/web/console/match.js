@@ -3,8 +3,8 @@
 import { drawAxes, drawEmpty, linear } from "./chart.js";
 import { download } from "./download.js";
 import { byId, html, offer, svg } from "./elements.js";
-import { brief, counted, exact, rounded, wait } from "./figures.js";
-import { ask, inPlainWords, linesOf } from "./gateway.js";
+import { brief, counted, exact, rounded, some, wait } from "./figures.js";
+import { Refusal, ask, inPlainWords, linesOf } from "./gateway.js";
 import { QuestionForm, describe } from "./question.js";
 
 /** The browser holds a file until it is whole, and this many pairs are about half a gigabyte. */
@@ -17,6 +17,7 @@ export class MatchPanel {
   /** What was last asked, and the gateway's last word on it. */
   #question;
   #tally = null;
+  #overview;
 
   constructor(onCone) {
     this.#onCone = onCone;
@@ -35,7 +36,8 @@ export class MatchPanel {
     this.#review();
   }
 
-  show({ catalogs, saved }, [largest, second]) {
+  show(overview, [largest, second]) {
+    const { catalogs, saved } = (this.#overview = overview);
     const names = [...catalogs.map(({ name }) => name), ...saved];
     const { left, right } = this.#form.fields;
     const before = [left.value, right.value];
@@ -74,7 +76,7 @@ export class MatchPanel {
     try {
       await work(signal);
     } catch (problem) {
-      const how = signal.aborted ? "was cancelled." : `failed: ${inPlainWords(problem)}`;
+      const how = signal.aborted ? "was cancelled." : `failed: ${this.#explain(problem)}`;
       this.#report(html("span", { class: signal.aborted ? "" : "problem" }, `${what} ${how}`));
       if (!this.#tally?.is_whole) this.#tally = null;
       this.#plot();
@@ -83,12 +85,22 @@ export class MatchPanel {
     this.#review();
   }
 
+  /** A gateway tells of an outage by keys and addresses. The console knows it by its nodes. */
+  #explain(problem) {
+    const { catalogs, nodes } = this.#overview;
+    const { left, right } = this.#question;
+    const lost = catalogs.find((of) => [left, right].includes(of.name) && of.unreachable.length);
+    const down = nodes.filter(({ usage }) => !usage).map(({ name }) => name);
+    if (!problem.isUnavailable || !lost || !down.length) return inPlainWords(problem);
+    return `part of ${lost.name} is only on nodes that do not answer: ${some(down)}. Try again once they are back, or choose a cone outside the map's red cells.`;
+  }
+
   async #match(question, signal) {
     const began = performance.now();
     this.#question = question;
     this.#clear("Matching…");
     for await (const tally of linesOf(await ask("match", this.#question, signal))) {
-      if (tally.error) throw new Error(tally.error);
+      if (tally.error) throw new Refusal(tally.status, tally.error);
       this.#tally = tally;
       byId("match-progress").value = tally.progress;
       this.#report(html("strong", {}, counted(tally.pairs, "pair")), " so far");

@@ -105,3 +105,24 @@ def test_a_reload_keeps_the_choice_of_every_column(console, guarded):
     console.find("#every-column").click()
     console.browser.refresh()
     eventually(lambda: console.texts("#every-column", "checked") == [True])
+
+
+def test_a_window_that_just_fits_two_columns_has_room_for_waits_and_for_signs(console, guarded):
+    screen = {"width": 1001, "height": 900, "deviceScaleFactor": 1, "mobile": False}
+    note_left_edges = """
+        const draw = CanvasRenderingContext2D.prototype.fillText;
+        window.edges = {};
+        CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+            if (this.textAlign === "right") edges[text] = x - this.measureText(text).width;
+            draw.call(this, text, x, y);
+        };"""
+    console.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    try:
+        console.open(guarded)
+        assert console.texts("#waits", "clientWidth")[0] >= 240
+        console.run(note_left_edges)
+        console.show_map("optical", frame="galactic")
+        eventually(lambda: {"+30°", "\N{MINUS SIGN}30°"} <= set(console.run("return edges")))
+        assert min(console.run("return edges").values()) >= 0
+    finally:
+        console.browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})

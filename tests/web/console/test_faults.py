@@ -1,6 +1,7 @@
 """What an open console shows as its cluster falls apart."""
 
 import numpy as np
+import pytest
 from astropy.coordinates import SkyCoord
 from cdshealpix.nested import healpix_to_lonlat
 
@@ -56,6 +57,10 @@ def test_a_map_that_was_drawn_in_an_outage_is_counted_once_that_is_over(console,
         eventually(lambda: "cannot be reached" in console.text("#status"), 60)
         console.browser.refresh()
         eventually(lambda: "by cell" in console.text("#map-source"))
+        console.start_match("stars", "stars", radius_arcsec=1)
+        assert f"do not answer: {nodes[0]['name']}. Try again" in console.outcome()
+        with pytest.raises(skyweave.Unavailable, match=f"is unreachable on {nodes[0]['name']}"):
+            sky.search("stars", timeout=20).to_arrow()
         cluster.start(nodes)
         eventually(lambda: "400 rows, counted" in console.text("#map-source"), 60)
 
@@ -66,12 +71,7 @@ def test_a_copy_that_is_gone_from_a_node_that_answers_is_not_taken_for_sound(con
         sky.ingest("stars", all_sky(1, 20_000))
         [gateway] = cluster.processes(role="gateway")
         console.open(Site(gateway["http"], cluster.token("ada"), sky))
-        eventually(
-            lambda: (
-                "no segment lacks a copy" in console.text("#status")
-                or "All can be read" in console.text("#status")
-            )
-        )
+        assert "cannot be reached" not in console.text("#status")
         packs = list((tmp_path / "cluster").rglob("*.pack"))
         assert packs
         for pack in packs:

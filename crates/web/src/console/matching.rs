@@ -50,7 +50,10 @@ pub(super) async fn tallies(caller: Caller, asked: Parameters) -> Result<Respons
         let (mut tally, mut replies) = state?;
         let (line, goes_on) = match tally.take_some(&mut replies).await {
             Ok(()) => (json!(tally), !tally.is_whole),
-            Err(error) => (json!({ "error": error.to_string() }), false),
+            Err(error) => {
+                let (reason, status) = (error.to_string(), Refusal::from(error).status());
+                (json!({ "error": reason, "status": status.as_u16() }), false)
+            }
         };
         Some((Ok::<_, Infallible>(format!("{line}\n")), goes_on.then_some((tally, replies))))
     };
