@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from astropy.coordinates import Latitude, Longitude
 from cdshealpix import lonlat_to_healpix
+from scipy.stats import binom
 
 import skyweave
 from skyweave import InvalidInput, Match, Prior
@@ -29,6 +30,21 @@ def densities(left, right, order, shown):
         for side in (left, right)
     )
     size, key_area = 4 ** (29 - order), 360**2 / np.pi / 12 / 4**29
+
+    def if_sparse(key):
+        def others(order):
+            return max(((theirs >> 58 - 2 * order == key >> 58 - 2 * order) & shown).sum() - 1, 0)
+
+        def is_even(part, whole):
+            chances = binom(others(whole), 4.0 ** (whole - part))
+            return min(chances.cdf(others(part)), chances.sf(others(part) - 1)) >= 1 / 40
+
+        used = order
+        while order == 8 and used > (0 if shown is True else 5) and others(used) + 1 < 16:
+            if not all(is_even(part, used - 1) for part in range(used, 9)):
+                break
+            used -= 1
+        return used < order and max(others(used), 1) / (4 ** (29 - used) * key_area)
 
     def around(key, apart):
         is_inside = (theirs // size == key // size) & shown
@@ -61,6 +77,8 @@ def densities(left, right, order, shown):
 
         near, median = stretch(64)
         if len(wide) < 8 or gaps.max() <= 16 * median_high(gaps[wide]):
+            if sparse := if_sparse(key):
+                return sparse
             is_cluster = 1 / near.mean() > 2 * mean and not is_lone(1 / near.mean(), mean)
             return max(mean, 1 / stretch(8)[0].mean()) if is_cluster else mean
         local = 1 / near[near <= 8 * median].mean()
@@ -351,3 +369,46 @@ def test_two_stars_that_were_each_seen_several_times_are_no_crowded_field(detect
     asked = {"sigma": 5, "find": "best", "error": 30, "right_error": 0.1}
     pairs = skyweave.match(at_arcsec(first), at_arcsec(right), prior=Prior(0.5), **asked)
     assert pc.min(pairs.to_arrow()["p_any"]).as_py() > 0.95
+
+
+def sparse_sky(density, kept):
+    """Half of the left rows have a counterpart, among the one right row in `kept` that passes."""
+    random, rows, error = np.random.default_rng(1), 20_000 * kept, 100 / density**0.5
+    width = (20_000 / density) ** 0.5
+
+    def anywhere(count):
+        heights = random.uniform(-1, 1, count) * min(1, np.radians(width) / 2)
+        ra = random.uniform(0, width * max(1, np.radians(width) / 2), count)
+        return np.c_[ra, np.degrees(np.arcsin(heights))]
+
+    right = anywhere(rows)
+    true = np.flatnonzero(abs(right[:20_000, 1]) < 80)[:4000]
+    offsets = random.normal(0, error / 3600, (4000, 2))
+    offsets[:, 0] /= np.cos(np.radians(right[true, 1]))
+    left = np.r_[right[true] + offsets, anywhere(4000)]
+    ids = np.r_[true, rows + np.arange(4000)], np.arange(rows)
+    sides = zip(ids, (left, right), strict=True)
+    return *({"id": own, "ra": at[:, 0] % 360, "dec": at[:, 1]} for own, at in sides), error
+
+
+@pytest.mark.parametrize(("density", "kept"), [(0.5, 1), (5, 1), (50, 1), (200, 1), (2, 10)])
+def test_a_sparse_catalog_gets_about_the_probabilities_of_its_true_density(
+    sky, name, density, kept
+):
+    left, right, error = sparse_sky(density, kept)
+    for part in np.array_split(np.arange(len(right["id"])), [100, 15_000]):
+        sky.ingest(name, {column: rows[part] for column, rows in right.items()}, error=0.1)
+    asked = {"sigma": 4, "error": error, "find": "best"}
+    asked |= {"where": "right.id < 20000"} if kept > 1 else {}
+    known, stored, sent = (
+        sky.match(left, table, prior=prior, **asked, **more)
+        .to_arrow()
+        .sort_by("left_id")["p_match"]
+        for table, prior, more in [
+            (name, Prior(0.5, density), {}),
+            (name, Prior(0.5), {}),
+            (right, Prior(0.5), {"right_error": 0.1}),
+        ]
+    )
+    assert np.mean(stored) == pytest.approx(np.mean(known), abs=0.015)
+    np.testing.assert_allclose(stored, sent, 1e-6)

@@ -2,38 +2,75 @@
 //!
 //! Rows are counted in HEALPix pixels of a fixed order, and never in cells, for a split would then change
 //! answers. A pixel may be larger than a cell. If only the number of its rows matters, the ledger counts the
-//! segments that lie wholly in it, and the node counts the others.
+//! segments that lie wholly in it, and the node counts the others. The same goes for the larger pixels
+//! in which a sparse catalog is counted.
 
 use std::sync::Arc;
 
 use skyweave_ledger::Segment;
-use skyweave_sky::{Cell, Crowding};
+use skyweave_sky::{Cell, Crowding, Prior};
 
 use crate::{Plan, Side, Slice, Usage};
 
 impl Plan {
+    /// If the match counts rows, the area that holds the pixels of the left rows of `cell`, and the one
+    /// that holds all the larger pixels that they may need.
+    pub(crate) fn counted_areas(&self, cell: Cell) -> Option<[Cell; 2]> {
+        let uncertainty = &self.task.binding().query.uncertainty;
+        let (order, prior) = uncertainty.counted_order().zip(uncertainty.prior)?;
+        let own = Cell::containing(cell.keys().start, cell.order().min(order));
+        let (are_tested, mut widest) = (self.tests_right_rows(), own);
+        for larger in own.ancestors().rev() {
+            if larger.order() < prior.coarsest_order(are_tested)
+                || !are_tested && self.surely_has_enough_rows(widest)
+            {
+                break;
+            }
+            widest = larger;
+        }
+        Some([own, widest])
+    }
+
+    fn tests_right_rows(&self) -> bool {
+        self.task.filters(Side::Right).next().is_some()
+    }
+
+    fn surely_has_enough_rows(&self, area: Cell) -> bool {
+        let (segments, mut rows) = (&self.sources[Side::Right as usize].segments, 0);
+        segments.cut_overlapping(area).filter(|of| area.contains(of.cell)).any(|segment| {
+            let slices = self.slices(Side::Right, [segment].into_iter(), |of| of.cell.keys());
+            if slices.iter().any(|slice| slice.shown.is_none()) {
+                rows += u64::from(segment.home_rows);
+            }
+            rows >= Prior::ENOUGH_ROWS
+        })
+    }
+
     /// Adds to the `right` slices of `cell` what it takes to count the rows in its pixels, if the match does.
     pub(crate) fn add_counted_slices(&self, right: &mut Vec<Slice>, cell: Cell) {
-        let Some(order) = self.task.binding().query.uncertainty.counted_order() else { return };
         let Some(mut widening) = right.first().and_then(Slice::widening).cloned() else { return };
-        let area = Cell::containing(cell.keys().start, cell.order().min(order));
-        let keys = |of: &Segment| {
-            if of.log.is_none() && area.contains(of.cell) { of.cell } else { area }.keys()
-        };
         let prior = self.task.binding().query.uncertainty.prior;
-        let is_one_count = area.order() == order
-            && prior.is_some_and(|prior| !prior.looks_for_holes())
-            && self.task.filters(Side::Right).next().is_none();
+        let Some(([own, widest], prior)) = self.counted_areas(cell).zip(prior) else { return };
+        let is_inside = |of: &Segment| of.log.is_none() && widest.contains(of.cell);
+        let keys = |of: &Segment| if is_inside(of) { of.cell } else { widest }.keys();
+        // The order of the smallest pixel whose count has a segment, if only its number of rows matters.
+        let counted_from = |of: Cell| match own.contains(of) {
+            true => Some(own.order()).filter(|&it| it == prior.order && !prior.looks_for_holes()),
+            false if of.contains(own) => None,
+            false => own.ancestors().rev().find(|larger| larger.contains(of)).map(Cell::order),
+        };
         let (segments, usage) =
             (&self.sources[Side::Right as usize].segments, Some(Arc::new(Usage::Counted)));
-        for segment in segments.overlapping(area).filter(|segment| segment.home_rows > 0) {
+        for segment in segments.overlapping(widest).filter(|segment| segment.home_rows > 0) {
             for slice in self.slices(Side::Right, [segment].into_iter(), keys) {
                 let is_whole =
-                    slice.shown.is_none() && segment.log.is_none() && area.contains(segment.cell);
-                if is_one_count && is_whole {
-                    widening.rows_counted += u64::from(segment.home_rows);
-                } else {
-                    right.push(Slice { usage: usage.clone(), ..slice });
+                    slice.shown.is_none() && is_inside(segment) && !self.tests_right_rows();
+                match counted_from(segment.cell).filter(|_| is_whole) {
+                    Some(order) => {
+                        widening.rows_counted.resize(usize::from(own.order()) + 1, 0);
+                        widening.rows_counted[usize::from(order)] += u64::from(segment.home_rows);
+                    }
+                    None => right.push(Slice { usage: usage.clone(), ..slice }),
                 }
             }
         }

@@ -62,8 +62,9 @@ pub struct Widening {
     pub(crate) outliers: Vec<(Key, Angle, Angle)>,
     /// The first and the last year that the rows of each side may be moved to, if they are moved.
     pub(crate) targets: [Option<[f64; 2]>; 2],
-    /// For a prior, the right rows in the unit's pixel that the ledger has counted. Only a first slice has any.
-    pub(crate) rows_counted: u64,
+    /// For a prior, the right rows that the ledger has counted, by the order of the smallest pixel that
+    /// holds both them and the unit's own pixels. Only a first slice has any.
+    pub(crate) rows_counted: Vec<u64>,
     /// For a prior, about how many rows the right table has. The count stops once they are many.
     pub(crate) table_rows: u64,
 }
@@ -164,7 +165,7 @@ impl Reach {
             needs.into_iter().filter_map(listed).collect(),
             self.sides.each_ref().map(|side| side.targets),
         );
-        Widening { usual: self.usual(), outliers, targets, rows_counted: 0, table_rows: 0 }
+        Widening { usual: self.usual(), outliers, targets, rows_counted: Vec::new(), table_rows: 0 }
     }
 
     /// How far apart a row of `side` with `our` extent and a partner with `their` extent may be stored.

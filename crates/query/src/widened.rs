@@ -59,7 +59,7 @@ impl Plan {
         let is_mutual = query.join.as_ref().is_some_and(|join| join.find == Find::Mutual);
         are_served(&partners_in(cell, &reach), Side::Right)
             && (!is_mutual || are_served(&rivals_in(cell, &reach), Side::Left))
-            && query.uncertainty.counted_order().is_none_or(|order| order >= cell.order())
+            && self.counted_areas(cell).is_none_or(|[_, widest]| widest == cell)
     }
 
     /// How far the left rows had better be spread, if at all.

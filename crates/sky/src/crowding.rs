@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use skyweave_error::{Result, invalid};
 
 use crate::probability::{SQUARE_ARCSEC_PER_SQUARE_DEGREE, square_degrees};
+use crate::sparse::density_around;
 use crate::{Agreement, Angle, Cell, Key, Position};
 
 /// Narrower gaps, as between the detections of one star, say nothing of how far apart stars usually are.
@@ -125,14 +126,22 @@ pub struct Crowding {
     has_holes: bool,
     /// The density of the rows, if they are few and all close together.
     huddle: Option<f64>,
+    /// That of a larger pixel, if they are few and part of a sparse catalog.
+    sparse: Option<f64>,
 }
 
 impl Crowding {
     /// A table with more rows is taken for a survey, and never for [tiny fields](Self::tiny_field).
     pub const MOST_ROWS_OF_TINY_FIELDS: u64 = 4000;
 
-    /// That of the rows with these `keys`, which are all in `pixel`.
-    pub fn of(pixel: Cell, keys: impl IntoIterator<Item = Key>) -> Self {
+    /// That of the rows with these `keys`, which are all in `pixel`. If they are few, it may `count`
+    /// the rows of the pixels that contain this one, as far as the `coarsest_order`.
+    pub fn of(
+        pixel: Cell,
+        keys: impl IntoIterator<Item = Key>,
+        coarsest_order: u8,
+        count: impl FnMut(Cell) -> Result<u64>,
+    ) -> Result<Self> {
         let ends = pixel.keys();
         let mut edges = Vec::from_iter([ends.start].into_iter().chain(keys).chain([ends.end]));
         edges.sort();
@@ -141,9 +150,13 @@ impl Crowding {
         let wide =
             (0..edges.len() - 1).filter(|&gap| edges[gap + 1] - edges[gap] > least).collect();
         let huddle = density_of_huddle(pixel, &edges[1..edges.len() - 1]);
-        let mut crowding = Self { edges, wide, has_holes: false, huddle };
+        let mut crowding = Self { edges, wide, has_holes: false, huddle, sparse: None };
         crowding.has_holes = !crowding.holes(&crowding.wide, MEDIANS_PER_SURE_HOLE).is_empty();
-        crowding
+        if !crowding.has_holes && huddle.is_none() {
+            let rows = crowding.edges.len() as u64 - 2;
+            crowding.sparse = density_around((pixel, rows), coarsest_order, count)?;
+        }
+        Ok(crowding)
     }
 
     /// The spread of the rows, if they may be a field that is too small to be measured.
@@ -160,7 +173,7 @@ impl Crowding {
 
     /// The rows per square degree around `key`.
     pub fn density_at(&self, key: Key) -> f64 {
-        if let Some(density) = self.huddle {
+        if let Some(density) = self.huddle.or(self.sparse) {
             return density;
         }
         let gaps = self.edges.len() - 1;

@@ -30,6 +30,7 @@ mod probability;
 mod reach;
 mod region;
 mod separations;
+mod sparse;
 mod tiling;
 mod trigonometry;
 mod vectors;

@@ -1,6 +1,9 @@
 //! A unit's pairs with their probabilities. Each depends on all the candidates of its left row.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::iter::repeat_n;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
@@ -9,6 +12,7 @@ use skyweave_sky::join::{MOST_MEASURED, Neighbour, RunRow};
 use skyweave_sky::{Agreement, Angle, Cell, Crowding, Key, Prior, Spread, rows_in};
 
 use super::nearest::{Ranked, Row};
+use super::run::Run;
 use super::{Effort, Job, halves};
 use crate::{Find, Join, Keep, Piece, Side, Slice, Unit, Usage};
 
@@ -201,33 +205,65 @@ impl Job<'_> {
         let rows = candidates.chunk_by(|a, b| a.row == b.row);
         let keys = Vec::from_iter(rows.map(|own| left.keys[own[0].row as usize]));
         let pixel_of = |key: &Key| Cell::containing(*key, prior.order);
-        let (None, Some(first)) = (prior.density, keys.first().map(pixel_of)) else {
-            return Ok(vec![(prior.density.unwrap_or_default(), None); keys.len()]);
-        };
-        let slices = self.right.slices.iter().enumerate();
-        let counted = slices.filter(|(_, slice)| slice.usage.as_deref() == Some(&Usage::Counted));
-        let run = |(number, _)| self.right.run_near(number, left, first.radius() + first.radius());
-        let runs = counted.map(run).collect::<Result<Vec<_>>>()?;
-        let (known, mut densities) = (self.widening()?.rows_counted, Vec::new());
+        if let Some(density) = prior.density {
+            return Ok(vec![(density, None); keys.len()]);
+        }
+        let mut counter = Counter { job: self, runs: BTreeMap::new(), counts: BTreeMap::new() };
+        let coarsest = prior.coarsest_order(self.task.filters(Side::Right).next().is_some());
+        let mut densities = Vec::new();
         for keys in keys.chunk_by(|a, b| pixel_of(a) == pixel_of(b)) {
             self.segments.check_wanted()?;
             let pixel = pixel_of(&keys[0]);
-            let inside = runs.iter().map(|run| run.points()).flat_map(|points| {
-                let rows = rows_in(points.keys, pixel.keys());
-                rows.filter(move |&row| points.is_selected(row)).map(move |row| points.keys[row])
-            });
             if prior.looks_for_holes() {
-                let crowding = Crowding::of(pixel, inside);
+                let inside = Vec::from_iter(counter.keys_in(pixel)?);
+                let crowding = Crowding::of(pixel, inside, coarsest, |it| counter.count(it))?;
                 let tiny_field = crowding.tiny_field(self.widening()?.table_rows);
                 densities.extend(keys.iter().map(|&key| (crowding.density_at(key), tiny_field)));
             } else {
-                densities.extend(repeat_n(
-                    (prior.mean_density(known + inside.count() as u64), None),
-                    keys.len(),
-                ));
+                let density = prior.mean_density(counter.count(pixel)?);
+                densities.extend(repeat_n((density, None), keys.len()));
             }
         }
         Ok(densities)
+    }
+}
+
+/// Finds the right rows in the pixels of a job's left rows.
+struct Counter<'j, 'a> {
+    job: &'j Job<'a>,
+    /// For each order that has been asked about, the rows that its pixels may have.
+    runs: BTreeMap<u8, Vec<Rc<Run<'a>>>>,
+    counts: BTreeMap<Cell, u64>,
+}
+
+impl Counter<'_, '_> {
+    /// The keys of the rows in `pixel` that the ledger has not counted.
+    fn keys_in(&mut self, pixel: Cell) -> Result<impl Iterator<Item = Key>> {
+        let Job { left, right, .. } = self.job;
+        let runs = match self.runs.entry(pixel.order()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let slices = right.slices.iter().enumerate();
+                let counted = slices.filter(|(_, it)| it.usage.as_deref() == Some(&Usage::Counted));
+                let width = pixel.radius() + pixel.radius();
+                let runs = counted.map(|(number, _)| right.run_near(number, left.points(), width));
+                new.insert(runs.collect::<Result<_>>()?)
+            }
+        };
+        Ok(runs.iter().map(|run| run.points()).flat_map(move |points| {
+            let rows = rows_in(points.keys, pixel.keys());
+            rows.filter(move |&row| points.is_selected(row)).map(move |row| points.keys[row])
+        }))
+    }
+
+    fn count(&mut self, pixel: Cell) -> Result<u64> {
+        if let Some(&rows) = self.counts.get(&pixel) {
+            return Ok(rows);
+        }
+        let known: u64 = self.job.widening()?.rows_counted.iter().skip(pixel.order().into()).sum();
+        let rows = known + self.keys_in(pixel)?.count() as u64;
+        self.counts.insert(pixel, rows);
+        Ok(rows)
     }
 }
 

@@ -57,19 +57,23 @@ pub(super) fn densities(
         return Ok(vec![density; left.len()]);
     }
     let key = |row: &reference::Source| Position::new(row.ra_deg, row.dec_deg).map(|at| at.key());
-    let mut pixels = HashMap::<Cell, Vec<_>>::new();
-    for key in right.iter().map(key) {
-        let key = key?;
-        pixels.entry(Cell::containing(key, prior.order)).or_default().push(key);
-    }
+    let mut keys = right.iter().map(key).collect::<Result<Vec<_>>>()?;
+    keys.sort_unstable();
+    let inside = |pixel: Cell| {
+        let place = |end| keys.partition_point(|&key| key < end);
+        &keys[place(pixel.keys().start)..place(pixel.keys().end)]
+    };
+    let count = |pixel| Ok(inside(pixel).len() as u64);
     let mut known = HashMap::new();
     let mut measured = |key| {
         let pixel = Cell::containing(key, prior.order);
-        let keys = pixels.get(&pixel).map_or(&[][..], Vec::as_slice);
         if !prior.looks_for_holes() {
-            return prior.mean_density(keys.len() as u64);
+            return count(pixel).map(|rows| prior.mean_density(rows));
         }
-        known.entry(pixel).or_insert_with(|| Crowding::of(pixel, keys.to_vec())).density_at(key)
+        let crowding = known.entry(pixel).or_insert_with(|| {
+            Crowding::of(pixel, inside(pixel).to_vec(), prior.coarsest_order(false), count)
+        });
+        crowding.as_ref().map(|crowding| crowding.density_at(key)).map_err(Clone::clone)
     };
-    left.iter().map(|row| key(row).map(&mut measured)).collect()
+    left.iter().map(|row| measured(key(row)?)).collect()
 }
