@@ -255,6 +255,10 @@
 - 0688 [A fourth search, and trying its fixes](0688-a-fourth-search-and-its-fixes.md)
 - 0690 [A look for a file's rows holds until its commit](0690-a-look-holds-until-the-commit.md)
 - 0691 [A result that has been saved is read from its table](0691-a-saved-result-is-read-from-its-table.md)
+- 0710 [A NaN is missing everywhere](0710-a-nan-is-missing.md)
+- 0711 [A constant has its column's precision, and no comparison rounds](0711-a-constant-has-its-columns-precision.md)
+- 0712 [A unit survives a product](0712-a-unit-survives-a-product.md)
+- 0713 [A sparse catalog is counted in larger pixels](0713-the-density-of-a-sparse-catalog.md)
 - 0730 [What is made from something private is private](0730-made-from-private-is-private.md)
 - 0731 [No sign-in comes out of the browser's history](0731-no-sign-in-comes-out-of-the-history.md)
 - 0732 [Whatever is read for a receipt is read in one place](0732-reading-for-a-receipt.md)

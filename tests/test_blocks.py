@@ -6,7 +6,6 @@ among them, and a tail. Its columns rise with position, so that the bounds of bl
 
 import operator
 from contextlib import ExitStack
-from copy import deepcopy
 
 import numpy as np
 import pyarrow as pa
@@ -82,7 +81,7 @@ def field(request, shared_folder):
         yield sky, snapshots
 
 
-def comparison(random, rows, is_sql):
+def comparison(random, rows):
     """A condition on one column, and which rows pass it."""
     name = random.choice([name for name in rows.column_names if name not in ("ra", "dec")])
     column = rows[name]
@@ -94,8 +93,8 @@ def comparison(random, rows, is_sql):
         return f"id IN ({', '.join(map(repr, chosen))})", passes
     values = column.fill_null(0).to_numpy()
     if column.type.bit_width < 64 or pa.types.is_floating(column.type):
-        # In SQL, NaN is above every number. The column's type cannot hold some of the constants.
-        values = np.nan_to_num(values.astype(float), nan=np.inf, posinf=np.inf)
+        # A NaN is missing. The column's type cannot hold some of the constants.
+        values, is_valid = values.astype(float), is_valid & ~np.isnan(values)
         shift = [0, 0, 0, 0.5, 1 / 4096, 1 << 33][random.integers(6)]
         chosen = [each + shift for each in chosen if np.isfinite(each)]
     if random.random() < 0.3:
@@ -103,17 +102,15 @@ def comparison(random, rows, is_sql):
         passes = np.isin(values, np.array(chosen, values.dtype))
         return f"{name} IN ({', '.join(map(str, chosen))})", passes & is_valid
     sign = random.choice(list(COMPARISONS))
-    if not is_sql and sign not in ("=", "<>"):
-        is_valid = is_valid & ~np.isnan(column.fill_null(0).to_numpy())
     if random.random() < 0.3:
         return f"{chosen[0]} {sign} {name}", COMPARISONS[sign](chosen[0], values) & is_valid
     return f"{name} {sign} {chosen[0]}", COMPARISONS[sign](values, chosen[0]) & is_valid
 
 
-def condition(random, rows, is_sql=False, depth=2):
+def condition(random, rows, depth=2):
     if depth == 0 or random.random() < 0.6:
-        return comparison(random, rows, is_sql)
-    (first, a), (second, b) = (condition(random, rows, is_sql, depth - 1) for _ in range(2))
+        return comparison(random, rows)
+    (first, a), (second, b) = (condition(random, rows, depth - 1) for _ in range(2))
     if random.random() < 0.6:
         return f"({first} AND {second})", a & b
     return f"({first} OR {second})", a | b
@@ -123,11 +120,9 @@ def condition(random, rows, is_sql=False, depth=2):
 def test_a_filter_gives_every_row_that_passes_and_no_other(field, seed):
     (sky, snapshots), random = field, np.random.default_rng(seed)
     for version, rows in snapshots * 20:
-        _, passes_in_sql = condition(deepcopy(random), rows, is_sql=True)
         where, passes = condition(random, rows)
         found = sky.search("field", where=where, at=version, columns=["number"])
         if random.random() < 0.3:
-            passes = passes_in_sql
             found = sky.sql(f"SELECT number FROM field WHERE {where}", at=version)
         expected = np.sort(rows["number"].to_numpy()[passes])
         assert np.array_equal(np.sort(found.to_arrow()["number"]), expected), (version, where)

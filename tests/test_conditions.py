@@ -233,7 +233,7 @@ def test_a_magnitude_that_is_nan_passes_no_cut(sky, stored, kind):
     for where in ["mag > 20", "20 <= phot.g", "NOT mag < 20", "mag NOT BETWEEN 0 AND 20"]:
         assert sky.search(stars, where=where).to_arrow()["id"].to_pylist() == [2], where
     assert sky.search(stars, where="mag > 20 OR isnan(mag)").count() == 2
-    assert sky.sql(f"SELECT id FROM {stars} WHERE mag > 20").count() == 2
+    assert sky.sql(f"SELECT id FROM {stars} WHERE mag > 20").count() == 1
 
 
 def test_a_condition_does_not_fail_on_a_row_that_its_other_terms_decide(sky, stored):
@@ -294,7 +294,7 @@ def test_a_visit_is_refused_for_a_condition_that_no_row_could_be_tested_by(sky, 
         with pytest.raises(skyweave.InvalidInput, match="cannot use the condition"):
             sky.ingest(name, row, key="visit", match={name: skyweave.Match(1, where=where)})
     assert sky.receipt(name, "visit") is None
-    for where in ["id % 2 = 1", "id % -1 = 0", "id < 0 OR 0 = 0 OR id % 0 = 1", "mjd % 0 <> 1"]:
+    for where in ["id % 2 = 1", "id % -1 = 0", "id < 0 OR 0 = 0 OR id % 0 = 1", "isnan(mjd % 0)"]:
         assert sky.search(name, where=where).count() == 1
 
 

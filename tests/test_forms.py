@@ -133,7 +133,7 @@ REFUSED_VALUES = {
     "lag(CAST(t AS DATE), 1, 2021-01-01) OVER (ORDER BY id)": "write a date in quotes",
     "lead(t, 1, 2021-01-01) OVER (ORDER BY id)": "write a date in quotes",
     "n XOR 3": "cannot use 'XOR'",
-    "CAST(mag AS FLOAT(53))": "cannot use 'FLOAT(53)'",
+    "CAST(mag AS FLOAT(54))": "cannot use 'FLOAT(54)'",
     "CAST(mag AS DECIMAL(261, 2))": "cannot use 'DECIMAL",
     "CAST(mag AS DECIMAL(9, 257))": "cannot use 'DECIMAL",
     "CAST(t AS TIMESTAMPTZ)": "plain string",

@@ -229,7 +229,7 @@ SELECT id FROM a ORDER BY CASE WHEN f THEN INTERVAL '1 day' ELSE INTERVAL '25 ho
 SELECT extract(epoch FROM max(CASE WHEN f THEN INTERVAL '1 day' ELSE INTERVAL '25 hours' END)) FROM a
 SELECT id, extract(epoch FROM greatest(t - TIMESTAMP '2021-01-01', INTERVAL '2 days')) FROM a
 SELECT id, t - TIMESTAMP '2021-01-01' + INTERVAL '1 day' > INTERVAL '50 hours' FROM a
-SELECT id, t::DATE > t - INTERVAL '5 hours', t::DATE = t, t::DATE < '2021-01-03 12:00:00' FROM a
+SELECT id, t::DATE > t - INTERVAL '5 hours', t::DATE = t, t::DATE < '2021-01-03' FROM a
 SELECT id, t::TIME > '12:00:00', t::TIME < TIME '06:00:00' FROM a
 SELECT id, t::TIME + INTERVAL '5 hours' FROM a
 SELECT id, t::TIMESTAMP(3) > TIMESTAMP '2020-12-25 09:31:55.7499' FROM a
@@ -238,7 +238,7 @@ SELECT id, t::DATE - t > INTERVAL '-5 hours' FROM a
 
 -- Casts
 SELECT id, -n::DOUBLE / 2 FROM a
-SELECT id, CAST(mag / 3 AS FLOAT) FROM a
+SELECT id, CAST(mag / 4 AS FLOAT) FROM a
 SELECT id, CAST(mag / 3 AS FLOAT(24)) FROM a
 SELECT id, CAST(mag / 3 AS REAL), CAST(n AS DOUBLE PRECISION) / 7, n::FLOAT8 / 9, n::FLOAT4 FROM a
 SELECT id, CAST(s AS VARCHAR(2)) FROM a
@@ -858,6 +858,9 @@ SELECT b.n, count(*) FROM a JOIN b USING (n) GROUP BY n HAVING -n < -3
 -- A part of a sort key may be a key of the groups that has a subquery.
 SELECT * EXCLUDE (mag), floor(mag - (SELECT min(mag) FROM a)) FROM (SELECT id % 2 AS odd, mag FROM a) GROUP BY 1, 2 ORDER BY -floor(mag - (SELECT min(mag) FROM a)), odd
   -- SELECT odd, k FROM (SELECT id % 2 AS odd, floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY odd, k ORDER BY -k, odd
+SELECT DISTINCT *, count(*) AS n FROM (SELECT id % 7 AS k FROM a) s GROUP BY 1 ORDER BY count(*), k
+SELECT DISTINCT *, count(*) FROM (SELECT id % 7 AS k FROM a) s GROUP BY 1 ORDER BY count(*) DESC, k
+SELECT DISTINCT s.*, count(*) AS n, max(k) AS m FROM (SELECT id % 7 AS k FROM a) s GROUP BY k ORDER BY -count(*), max(k)
 SELECT DISTINCT * EXCLUDE (mag), floor(mag - (SELECT min(mag) FROM a)) FROM (SELECT id % 2 AS odd, mag FROM a) GROUP BY 1, 2 ORDER BY -abs(floor(mag - (SELECT min(mag) FROM a))), odd
   -- SELECT odd, k FROM (SELECT id % 2 AS odd, floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY odd, k ORDER BY -abs(k), odd
 SELECT * FROM (SELECT * EXCLUDE (mag), floor(mag - (SELECT min(mag) FROM a)) AS k FROM (SELECT id % 2 AS odd, mag FROM a) GROUP BY 1, 2 ORDER BY floor(mag - (SELECT min(mag) FROM a)) * (SELECT -min(mag) FROM b), odd LIMIT 3) ORDER BY 1, 2

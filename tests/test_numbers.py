@@ -1,4 +1,4 @@
-"""Values, groups, windows and orders are what DuckDB makes them, even with NaNs and huge ids."""
+"""Values, groups, windows and orders are what DuckDB makes them, if it has a null for each NaN."""
 
 import duckdb
 import numpy as np
@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 
 import skyweave
+from tests.random_sql.oracle import with_nulls_for_nans
 from tests.skies import all_sky
 
 ROWS = 1200
@@ -38,6 +39,9 @@ CONDITIONS = [
     "x between -3 and 20",
     "x in (0, 1, 2, 3, 19)",
     "y not in (0, 1, 2, 3, 19)",
+    "x <> y",
+    "x is null",
+    "not y between x and 20",
 ]
 _SLIDING = "OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)"
 _CROSSED = "(SELECT n AS k, count(*) AS c FROM t GROUP BY n), (SELECT n AS j FROM t WHERE id < 30)"
@@ -48,14 +52,20 @@ STATEMENTS = [
     *(f"SELECT id FROM t WHERE {condition}" for condition in CONDITIONS),
     "SELECT id, nullif(x, 0), nullif(x, y), greatest(x, y), least(x, 3) FROM t",
     "SELECT id, CASE x WHEN 0 THEN 1 WHEN y THEN 2 END, x IS DISTINCT FROM y FROM t",
-    "SELECT v < 0 FROM (SELECT -CAST('NaN' AS DOUBLE) AS v)",
+    "SELECT id, coalesce(x, y, 99), x IS NOT NULL, CAST(nullif(x, x * 2) AS BOOLEAN) FROM t",
+    "SELECT count(x), sum(x), avg(x), stddev(x), corr(x, n) FROM t WHERE x IS NULL OR abs(x) < 99",
+    "SELECT n, count(y), last_value(x ORDER BY x NULLS LAST, id) FROM t GROUP BY n",
+    "SELECT id FROM t WHERE x NOT IN (SELECT y FROM t WHERE y > 20)",
+    "SELECT id, x > ALL (SELECT y FROM t WHERE id < 9 AND (y IS NULL OR y < 20)) FROM t",
+    "SELECT x FROM t INTERSECT SELECT y FROM t",
+    "SELECT id FROM t ORDER BY x DESC NULLS LAST, id LIMIT 500",
     "SELECT id FROM t ORDER BY x NULLS LAST, id LIMIT 500",
     "SELECT x, count(*) FROM t GROUP BY x",
     "SELECT DISTINCT x, y FROM t",
     "SELECT x FROM t UNION SELECT -x FROM t",
     "SELECT count(DISTINCT x), count(DISTINCT y), min(x), max(y) FROM t",
     "SELECT id % 400, min(x), max(x), min(y), max(y) FROM t GROUP BY 1",
-    "SELECT median(x), first_value(id ORDER BY x NULLS LAST, id) FROM t WHERE x > -9 OR isnan(x)",
+    "SELECT median(x), first_value(id ORDER BY x NULLS LAST, id) FROM t WHERE x > -9 OR x IS NULL",
     "SELECT count(*) FROM t a JOIN t b ON a.x = b.x",
     "SELECT count(*) FROM t a JOIN t b USING (y)",
     "SELECT id FROM t WHERE x IN (SELECT -y FROM t WHERE id < 99)",
@@ -164,6 +174,7 @@ def catalog(stored):
 
 def rows_of(table):
     def cell(value):
+        value = None if value != value else value
         return str(round(value, 9) + 0.0 if isinstance(value, float) else value)
 
     columns = [column.to_pylist() for column in table.columns]
@@ -172,10 +183,10 @@ def rows_of(table):
 
 def expected(text):
     database = duckdb.connect()
-    database.register("given", TABLE)
+    database.register("given", with_nulls_for_nans(TABLE))
     database.execute("""CREATE TABLE t AS FROM given; SET integer_division = true;
         CREATE MACRO distance(a, b, c, d) AS abs(a - c) + abs(b - d)""")
-    return database.sql(text.replace("first_value", "first")).to_arrow_table()
+    return database.sql(text.replace("st_value", "st")).to_arrow_table()
 
 
 @pytest.mark.parametrize("text", STATEMENTS)
@@ -187,8 +198,6 @@ def test_a_statement_gives_what_another_engine_does(sky, catalog, text):
 @pytest.mark.parametrize("condition", CONDITIONS)
 def test_a_search_keeps_the_rows_that_another_engine_does(sky, catalog, condition):
     found = sky.search(catalog, where=condition).to_arrow().select(["id"])
-    # Unlike in SQL, a NaN is not above every number.
-    condition += {"y >= 20": " AND NOT isnan(y)", "-x > 0": " AND NOT isnan(x)"}.get(condition, "")
     assert rows_of(found) == rows_of(expected(f"SELECT id FROM t WHERE {condition}"))
 
 

@@ -76,4 +76,4 @@ def test_the_root_of_a_negative_variance_pairs_rows_as_it_does_anywhere_else(sky
     expected = {(row["a_id"], row["b_id"]) for row in tested.to_arrow().to_pylist() if row["ok"]}
     found = sky.sql(f"SELECT a.id, b.id FROM {table} a JOIN {table} b ON {APART} < {limit}")
     assert {(row["a_id"], row["b_id"]) for row in found.to_arrow().to_pylist()} == expected
-    assert ((1, 2) in expected) == ("abs" not in square)
+    assert (1, 2) not in expected

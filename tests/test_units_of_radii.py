@@ -1,4 +1,6 @@
-"""A statement never takes a column for another unit of angle than the one that it declares."""
+"""No statement or condition takes a column for another unit than the one that it declares."""
+
+import re
 
 import astropy.units as u
 import pytest
@@ -52,3 +54,70 @@ def test_another_unit_is_refused_with_a_conversion_that_works(joined, on, column
 )
 def test_a_radius_in_the_right_unit_is_taken(joined, on):
     assert joined(on) == [1, 2]
+
+
+@pytest.fixture(scope="module")
+def sides(stored):
+    place = {"id": [1], "ra": [10.0], "dec": [0.0]}
+    errors = {"mas": [50.0] * u.mas, "pm": [50.0] * u.mas / u.yr, "age": [1.0] * u.yr}
+    offsets = {"id": [1, 2, 3], "ra": [10.0] * 3, "dec": [0.1 / 3600, 20 / 3600, 100 / 3600]}
+    others = {"arcsec": [0.01] * 3 * u.arcsec, "noise": [100, 900, 900] * u.mJy}
+    return stored(QTable(place | errors | {"flux": [1.0] * u.Jy})), stored(QTable(offsets | others))
+
+
+def in_a_statement(sky, sides, condition):
+    on = condition.replace("sep_arcsec", "separation_arcsec(a.ra, a.dec, b.ra, b.dec)")
+    return sky.sql("SELECT b.id FROM {} a JOIN {} b ON ".format(*sides) + on).count()
+
+
+def in_a_match(sky, sides, condition):
+    return sky.match(*sides, 200, where=condition).count()
+
+
+@pytest.mark.parametrize("count", [in_a_statement, in_a_match])
+@pytest.mark.parametrize(
+    ("condition", "column", "converted"),
+    [
+        ("sep_arcsec < 3 * mas", "mas", "mas / 1000.0"),
+        ("sep_arcsec / 60 < mas * 3", "mas", "mas / 60000.0"),
+        ("sep_arcsec / mas < 3", "mas", "mas / 1000.0"),
+        ("sep_arcsec BETWEEN 0 AND 3 * (mas + 0.01)", "mas", "mas / 1000.0"),
+        ("sep_arcsec < 3 * sqrt(mas * mas + arcsec * arcsec)", "arcsec", "arcsec * 1000.0"),
+        ("power(sep_arcsec, 2) < 9 * power(mas, 2)", "mas", "mas / 1000.0"),
+        ("sep_arcsec < 3 * pm * age", "pm", "pm / 1000.0"),
+        ("flux > 5 * noise", "noise", "noise / 1000.0"),
+        ("flux / noise > 5", "flux", "flux * 1000.0"),
+    ],
+)
+def test_a_product_keeps_its_unit(sky, sides, count, condition, column, converted):
+    with pytest.raises(skyweave.InvalidInput) as refusal:
+        count(sky, sides, condition)
+    assert f"'{converted}'" in str(refusal.value)
+    condition = re.sub(rf"\b{column}\b", f"({converted})", condition)
+    if "sqrt" in condition:
+        with pytest.raises(skyweave.InvalidInput, match="where arcseconds are wanted"):
+            count(sky, sides, condition)
+        condition += " / 1000"
+    assert count(sky, sides, condition) == 1
+
+
+@pytest.mark.parametrize("count", [in_a_statement, in_a_match])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "sep_arcsec < 3 * mas / 1000",
+        "sep_arcsec < 0.003 * mas",
+        "sep_arcsec * 1000 < 3 * mas",
+        "sep_arcsec / mas * 1000 < 3",
+        "sep_arcsec < 15 * arcsec",
+        "radians(sep_arcsec / 3600) < 3 * mas / 3.6e6 * pi() / 180",
+        "sep_arcsec < 3 * sqrt(mas * mas / 1e6 + arcsec * arcsec)",
+    ],
+)
+def test_a_conversion_may_be_written_anywhere(sky, sides, count, condition):
+    assert count(sky, sides, condition) == 1
+
+
+def test_a_conversion_may_come_from_a_subquery(sky, sides):
+    left = f"(SELECT * FROM {sides[0]}, (SELECT 1000.0 AS per_arcsec))"
+    assert in_a_statement(sky, (left, sides[1]), "sep_arcsec < 3 * mas / per_arcsec") == 1

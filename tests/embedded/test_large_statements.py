@@ -10,6 +10,7 @@ import pytest
 
 import skyweave
 from tests.local_cluster import Cluster
+from tests.random_sql.oracle import with_nulls_for_nans
 from tests.skies import all_sky
 
 ROWS = 700_000
@@ -84,6 +85,6 @@ def sky(request, tables, tmp_path_factory):
 def test_a_large_statement_agrees_with_duckdb(sky, tables, statement):
     oracle = duckdb.connect()
     for name, table in tables.items():
-        oracle.register(name, table)
+        oracle.register(name, with_nulls_for_nans(table))
     found = sky.sql(statement, timeout=300).to_arrow()
     assert found.equals(pa.table(oracle.sql(statement)).cast(found.schema))

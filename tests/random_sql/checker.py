@@ -51,7 +51,7 @@ def _comparable(row):
 def _comparable_value(value):
     if isinstance(value, dict):
         return _comparable(value.values())
-    return "NaN" if value != value else value
+    return None if value != value else value
 
 
 def _are_close(one, other):

@@ -7,6 +7,7 @@ import threading
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from tests.brute_force import vectors
 
@@ -88,6 +89,15 @@ def rows_of(table):
     return list(zip(*(column.to_pylist() for column in table.columns), strict=True))
 
 
+def with_nulls_for_nans(table):
+    """A NaN is missing in a statement, but DuckDB takes it for the greatest number."""
+    for place, column in enumerate(table.columns):
+        if pa.types.is_floating(column.type):
+            known = pc.if_else(pc.is_nan(column), None, column)
+            table = table.set_column(place, table.field(place), known)
+    return table
+
+
 class NoAnswer(Exception):
     """Brute force would take too long or give too many rows, or DuckDB lacks the form."""
 
@@ -119,7 +129,7 @@ class Oracle:
     def rows(self, text, tables):
         for name, table in tables.items():
             if name.lower() in text.lower() and table is not self.loaded.get(name):
-                self.database.register("given", table)
+                self.database.register("given", with_nulls_for_nans(table))
                 self.database.execute(f"CREATE OR REPLACE TABLE {name} AS FROM given")
                 self.loaded[name] = table
         timer = threading.Timer(self.patience_s, self.database.interrupt)

@@ -6,6 +6,7 @@ import socket
 from dataclasses import replace
 
 import astropy.units as u
+import numpy as np
 import pytest
 import pyvo
 import requests
@@ -71,6 +72,20 @@ def test_astroquery_gets_the_pairs_of_an_upload(anonymous, mode, format):
     adql = PAIRS.format("tap_upload.mine").replace("SELECT", "SELECT TOP 999999")
     job = launch(adql, upload_resource=MINE, upload_table_name="mine", output_format=format)
     assert_same_pairs(job.get_results(), anonymous, "named")
+
+
+@pytest.mark.parametrize(
+    ("condition", "ids"),
+    [("mag > 20", [2]), ("mag IS NULL", [3]), ("mag = 17.3", [1]), ("ABS(mag) >= 17.3", [1, 2])],
+)
+def test_a_number_means_in_adql_what_it_does_in_a_search(guarded, name, condition, ids):
+    mags = np.array([17.3, 21, np.nan], "float32")
+    guarded.sky.ingest(name, {"id": [1, 2, 3], "ra": [1.0] * 3, "dec": [2.0] * 3, "mag": mags})
+    try:
+        found = pyvo_tap(guarded).run_sync(f"SELECT id FROM {name} WHERE {condition} ORDER BY id")
+    finally:
+        guarded.sky.drop(name)
+    assert found.to_table()["id"].tolist() == ids
 
 
 def test_taplint_reports_no_errors(guarded):

@@ -10,6 +10,7 @@ mod beneath;
 mod circles;
 mod cut;
 mod declared;
+mod dimensions;
 mod doubts;
 mod evolve;
 mod fingerprint;
@@ -49,6 +50,7 @@ pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{
     Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
 };
+pub use dimensions::{DEGREE, dimension_of};
 pub use doubts::{
     FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
     needs_latest_columns, unit_by_range,

@@ -194,7 +194,7 @@ pub fn is_degrees(unit: &str) -> bool {
 }
 
 /// The scale, and each name's power. So `mas / yr`, `mas yr-1` and `mas.yr**-1` have the same.
-fn factors(unit: &str) -> Option<(f64, BTreeMap<String, i32>)> {
+pub(crate) fn factors(unit: &str) -> Option<(f64, BTreeMap<String, i32>)> {
     // The Gaia archive used to put the quantity before a unit, as in `Angle[mas]`.
     let bracketed = ["Angle[", "Angular Velocity["].iter().find_map(|kind| unit.strip_prefix(kind));
     let unit = bracketed.and_then(|rest| rest.strip_suffix(']')).unwrap_or(unit);

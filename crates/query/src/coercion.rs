@@ -23,12 +23,17 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
+use crate::casts::choose_size;
 use crate::choices::keep_chosen_digits;
+use crate::constants::{count_digits, give_columns_precision, stored_type, untyped_constant};
 use crate::declared_times::{respell, sort_by_time};
+use crate::durations::settle_abs;
 use crate::numbers::TIME_BESIDE_DATE;
+use crate::precision::{
+    compare_in_full, order_in_full, widen_beside_narrow_floats, would_round_an_id,
+};
 use crate::times::{
-    check_no_text_meets_a_period, compare_as_instants, make_room_for_far_constant,
-    read_texts_as_times,
+    check_no_text_meets_a_period, is_whole_day, make_room_for_far_constant, read_texts_as_times,
 };
 use crate::whole::exact_remainder;
 
@@ -55,7 +60,9 @@ pub(crate) fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Some(parts) = exact_apart_from_floats(&operation, schema)? {
         return parts.map_children(|part| settle(part, schema).map(Transformed::yes)).data();
     }
-    let mut operation = exact_remainder(widen_decimals(operation, schema)?, schema)?;
+    choose_size(&mut operation, schema)?;
+    let operation = settle_abs(widen_decimals(operation, schema)?, schema)?;
+    let mut operation = exact_remainder(operation, schema)?;
     keep_chosen_digits(&mut operation, schema)?;
     meet_as_doubles(&mut operation, schema)?;
     make_room(&mut operation, schema)?;
@@ -75,7 +82,8 @@ fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Result<Option<Expr
             Some(if *negated { one.and(other) } else { one.or(other) })
         }
         Expr::Between(Between { expr, negated, low, high })
-            if would_round(expr, [&**low, high].into_iter(), schema) =>
+            if would_round(expr, [&**low, high].into_iter(), schema)
+                || needs_two_precisions([expr, low, high], schema) =>
         {
             check_repeatable(expr, 1)?;
             let [value, low, high] = [expr, low, high].map(|it| Expr::clone(it));
@@ -86,6 +94,13 @@ fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Result<Option<Expr
         }
         _ => None,
     })
+}
+
+/// Whether the value of a `BETWEEN` must be rounded in one way for each of its bounds.
+fn needs_two_precisions(all @ [value, low, high]: [&Expr; 3], schema: &DFSchema) -> bool {
+    would_round_an_id(all.into_iter().map(|it| (it, schema)))
+        || untyped_constant(value).is_some()
+            && stored_type(low, schema).ok() != stored_type(high, schema).ok()
 }
 
 /// Likewise, `CASE id WHEN 1 ... WHEN 2.5` becomes `CASE WHEN id = 1 ... WHEN id = 2.5`.
@@ -168,6 +183,13 @@ pub fn types_to_mix_in(types: &[DataType]) -> Result<Vec<DataType>> {
     if has(is_date) && has(DataType::is_numeric) {
         return plan_err!(
             "a date cannot be compared or mixed with a number; write a date in quotes, as in '2021-01-01'"
+        );
+    }
+    if has(|of| matches!(of, DataType::Duration(_) | DataType::Timestamp(..)))
+        && has(DataType::is_numeric)
+    {
+        return plan_err!(
+            "a time, or a difference of two, cannot be compared or mixed with a number; write a constant such as '2021-01-01 06:00:00' or INTERVAL '1 day'"
         );
     }
     if has(is_date) && has(DataType::is_string) && !has(|of| matches!(of, DataType::Timestamp(..)))
@@ -279,24 +301,33 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
         Expr::BinaryExpr(BinaryExpr { op, right, .. })
             if op.is_numerical_operators()
-                && (right.get_type(schema)?.is_integer()
+                && (right.as_literal().is_some_and(|it| it.data_type().is_integer())
                     || right.get_type(schema)? == DataType::Float64) =>
         {
             Ok(())
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
+            order_in_full((left, *op, right), schema)?;
             compare([&mut **left, right], schema)
         }
-        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => meet([&mut **left, right], schema),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            widen_beside_narrow_floats(&mut [(&mut **left, schema), (right, schema)])?;
+            match op.is_numerical_operators() && right.get_type(schema)?.is_integer() {
+                true => Ok(()),
+                false => meet([&mut **left, right], schema),
+            }
+        }
         Expr::Between(range) => {
             compare([&mut *range.expr, &mut range.low, &mut range.high], schema)
         }
-        Expr::InList(among) => compare(among.list.iter_mut().chain([&mut *among.expr]), schema),
+        Expr::InList(among) => {
+            compare([&mut *among.expr].into_iter().chain(&mut among.list), schema)
+        }
         Expr::Case(case) => {
             let choices = case.when_then_expr.iter_mut().map(|(when, then)| (when, then));
             let (whens, thens): (Vec<_>, Vec<_>) = choices.unzip();
             if let Some(value) = &mut case.expr {
-                compare(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
+                compare([value].into_iter().chain(whens).map(Box::as_mut), schema)?;
             }
             let results = thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut);
             cast_together(results, schema, types_to_mix_in)
@@ -304,6 +335,11 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::ScalarFunction(call) => match call.func.name() {
             "coalesce" | "nanvl" => give_comparable_types(&mut call.args, schema),
             "greatest" | "least" | "nullif" => {
+                if let ("nullif", [value, missing]) = (call.func.name(), &mut call.args[..])
+                    && is_float(value, schema)
+                {
+                    give_columns_precision(&mut [(value, schema), (missing, schema)])?;
+                }
                 respell(&mut call.args, schema)?;
                 give_comparable_types(&mut call.args, schema)
             }
@@ -313,7 +349,7 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         },
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-            compare_with_rows_as_instants(expr, subquery, schema)?;
+            compare_with_rows(expr, subquery, schema)?;
             let theirs = subquery.subquery.schema().field(0).data_type().clone();
             let wanted = types_to_compare_in(&[expr.get_type(schema)?, theirs])?;
             **expr = take(&mut **expr).cast_to(&wanted[0], schema)?;
@@ -324,7 +360,7 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
     }
 }
 
-fn compare_with_rows_as_instants(
+fn compare_with_rows(
     value: &mut Expr,
     Subquery { subquery: rows, .. }: &mut Subquery,
     schema: &DFSchema,
@@ -334,7 +370,7 @@ fn compare_with_rows_as_instants(
         other => (Expr::from(other.schema().qualified_field(0)), rows.clone()),
     };
     let mut theirs = selected.clone();
-    compare_as_instants(&mut [(value, schema), (&mut theirs, input.schema())])?;
+    compare_in_full(&mut [(value, schema), (&mut theirs, input.schema())])?;
     if theirs != selected {
         *rows = Arc::new(LogicalPlan::Projection(Projection::try_new(vec![theirs], input)?));
     }
@@ -388,7 +424,7 @@ fn as_doubles<'a>(
     Ok(())
 }
 
-fn is_comparison(operator: Operator) -> bool {
+pub(crate) fn is_comparison(operator: Operator) -> bool {
     use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
@@ -398,11 +434,12 @@ fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -
 }
 
 /// Prepares `values` that are only compared, so that the type in which they meet is never seen.
+/// The first is compared with each of the others.
 fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     let values = Vec::from_iter(values);
     check_no_text_meets_a_period(&values, schema)?;
     let mut values = Vec::from_iter(values.into_iter().map(|value| (value, schema)));
-    compare_as_instants(&mut values)?;
+    compare_in_full(&mut values)?;
     give_comparable_types(values.into_iter().map(|(value, _)| value), schema)
 }
 
@@ -434,14 +471,14 @@ fn cast_together<'a>(
     Ok(())
 }
 
-/// As in PostgreSQL, a constant text beside a date is a date. `value_at` gives what has each type.
+/// A constant text beside a date is a date, unless it has an hour. `value_at` gives what has each type.
 pub fn take_constants_for_dates<'a>(
     types: &mut [DataType],
     value_at: impl Fn(usize) -> Option<&'a Expr>,
 ) {
     if types.iter().map(unpacked).any(is_date) {
         for (place, own) in types.iter_mut().enumerate() {
-            if value_at(place).and_then(constant_text).is_some() {
+            if value_at(place).and_then(constant_text).is_some_and(is_whole_day) {
                 *own = DataType::Date32;
             }
         }
@@ -453,12 +490,11 @@ pub(crate) fn constant_text(value: &Expr) -> Option<&str> {
 }
 
 /// If `value` is a short constant text, a type with room for all of its digits and no more places.
-fn decimal_that_fits(value: &Expr) -> Option<DataType> {
-    let text = constant_text(value)?.trim().trim_start_matches(['+', '-']);
-    let (whole, places) = text.split_once('.').unwrap_or((text, ""));
-    let digits = u8::try_from(whole.len() + places.len()).ok()?;
+pub(crate) fn decimal_that_fits(value: &Expr) -> Option<DataType> {
+    let (whole, places) = count_digits(constant_text(value)?);
+    let digits = u8::try_from(whole + places).ok()?;
     let fits = (1..=DECIMAL128_MAX_PRECISION).contains(&digits);
-    fits.then_some(DataType::Decimal128(digits, places.len() as i8))
+    fits.then_some(DataType::Decimal128(digits, places as i8))
 }
 
 fn make_room(operation: &mut Expr, schema: &DFSchema) -> Result<()> {

@@ -117,7 +117,7 @@ pub(crate) fn are_texts<'a>(
 }
 
 /// The time in UTC. Its seconds may be left out, and a date stands for its midnight.
-fn read(text: &str) -> Result<Option<NaiveDateTime>, ArrowError> {
+pub(crate) fn read(text: &str) -> Result<Option<NaiveDateTime>, ArrowError> {
     let (text, utc) = (text.trim(), UTC.parse::<Tz>()?);
     if text.is_empty() {
         return Ok(None);

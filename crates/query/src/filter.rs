@@ -26,8 +26,8 @@ use crate::pace::Cost;
 use crate::sieve::Sieve;
 use crate::terms::{Place, Scope};
 use crate::{
-    Condition, Output, Segments, Side, Test, carry, check_orders_no_mixture, exactly, explain,
-    grammar,
+    Condition, Output, Segments, Side, Test, Units, carry, check_orders_no_mixture, exactly,
+    explain, grammar, keep_written_digits,
 };
 
 /// Column names such as `Gmag` keep their case.
@@ -115,9 +115,11 @@ impl Filter {
         scope: &Scope<'_>,
         stop: &CancellationToken,
     ) -> Result<Option<Self>> {
-        let Some((inputs, expr)) = scope.bind(term) else { return Ok(None) };
+        let Some((inputs, mut expr)) = scope.bind(term) else { return Ok(None) };
+        keep_written_digits(&mut expr);
         let sql = term.to_string();
         let unusable = |cause: DataFusionError| unusable(&sql, &cause);
+        let units = Vec::from_iter(inputs.iter().map(|(input, field)| scope.units(*input, field)));
         let (inputs, fields): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(unusable)?;
         let term = ExprWithAlias { expr, alias: None };
@@ -135,6 +137,7 @@ impl Filter {
         }
         let check = |part: &Expr| check_orders_no_mixture(part, &schema).map_err(carry);
         logical.apply(|part| check(part).map(|()| TreeNodeRecursion::Continue)).map_err(explain)?;
+        Units::trace(&logical, &schema, &units)?;
         let test = executable(logical, &schema, stop).map_err(unusable)?;
         if test.data_type(schema.inner()).map_err(unusable)? != DataType::Boolean {
             return Err(invalid!(
@@ -283,8 +286,11 @@ fn executable(
 }
 
 fn unusable(sql: &str, cause: &DataFusionError) -> Error {
-    invalid!(
-        "cannot use the condition '{sql}' ({}); write SQL like 'mag < 20'",
-        cause.strip_backtrace()
-    )
+    let cause = match cause.find_root() {
+        // DataFusion takes some mistakes of types for bugs of its own, and asks for a report.
+        DataFusionError::Internal(cause) => cause.clone(),
+        DataFusionError::External(cause) => cause.to_string(),
+        other => other.strip_backtrace(),
+    };
+    invalid!("cannot use the condition '{sql}' ({cause}); write SQL like 'mag < 20'")
 }

@@ -15,6 +15,11 @@ const KEYWORDS: &str = "and or not in is null true false between like ilike";
 const FUNCTIONS: &str = "abs acos asin atan atan2 ceil cos degrees exp floor isnan ln log log10 \
     pi pow power radians round sin sqrt tan lower upper starts_with ends_with";
 
+/// Each of these is a keyword only before a constant, so a column may still be called `date`.
+const TYPED_CONSTANTS: &str = "date interval timestamp";
+
+const INTERVAL_UNITS: &str = "year month week day hour minute second millisecond microsecond";
+
 const OPERATORS: &str = "+ - * / % = == <> != < <= > >= & | ( ) , .";
 
 /// Room for a list of ten thousand long ids.
@@ -54,13 +59,15 @@ pub(crate) fn check_size(conditions: &[Condition]) -> Result<()> {
 
 /// The same condition with its names quoted, if it uses nothing that is not allowed.
 pub(crate) fn restrict(sql: &str) -> Result<String> {
-    let is_among =
-        |list: &str, word: &str| list.split(' ').any(|item| item.eq_ignore_ascii_case(word));
-    let quoted =
-        |text: &str, mark: &str| format!("{mark}{}{mark}", text.replace(mark, &mark.repeat(2)));
     let (tokens, mut depth) = (tokens(sql)?, 0_usize);
-    let mut restricted = Vec::new();
-    for (place, token) in tokens.iter().enumerate() {
+    let (mut restricted, mut rest) = (Vec::new(), &tokens[..]);
+    while let [token, following @ ..] = rest {
+        if let Some((constant, after)) = typed_constant(rest) {
+            restricted.push(constant);
+            rest = after;
+            continue;
+        }
+        rest = following;
         depth = (depth + usize::from(*token == Token::LParen))
             .saturating_sub((*token == Token::RParen).into());
         if depth > DEEPEST_BRACKETS {
@@ -68,7 +75,7 @@ pub(crate) fn restrict(sql: &str) -> Result<String> {
                 "the condition has brackets over {DEEPEST_BRACKETS} deep; flatten it"
             ));
         }
-        let is_called = tokens.get(place + 1) == Some(&Token::LParen);
+        let is_called = following.first() == Some(&Token::LParen);
         restricted.push(match token {
             Token::Word(word) if word.quote_style.is_none() && is_among(KEYWORDS, &word.value) => word.value.clone(),
             Token::Word(word) if !is_called => quoted(&word.value, "\""),
@@ -77,11 +84,40 @@ pub(crate) fn restrict(sql: &str) -> Result<String> {
             Token::Number(..) => token.to_string(),
             _ if is_among(OPERATORS, &token.to_string()) => token.to_string(),
             _ => {
-                return Err(invalid!("a condition cannot use '{token}'; it may use {OPERATORS} {KEYWORDS}, and the functions {FUNCTIONS}"));
+                return Err(invalid!("a condition cannot use '{token}'; it may use {OPERATORS} {KEYWORDS}, constants such as INTERVAL '1 day', and the functions {FUNCTIONS}"));
             }
         });
     }
     Ok(restricted.join(" "))
+}
+
+/// A constant such as `INTERVAL '1 day'` that `tokens` begin with, and the tokens that follow it.
+fn typed_constant(tokens: &[Token]) -> Option<(String, &[Token])> {
+    fn bare(token: &Token) -> Option<&str> {
+        let Token::Word(word) = token else { return None };
+        word.quote_style.is_none().then_some(&word.value)
+    }
+    let [kind, value, rest @ ..] = tokens else { return None };
+    let kind = bare(kind).filter(|kind| is_among(TYPED_CONSTANTS, kind))?;
+    let is_unit = |word: &&str| is_among(INTERVAL_UNITS, word.trim_end_matches(['s', 'S']));
+    let unit = rest.first().and_then(bare).filter(is_unit);
+    let (text, rest) = match (value, unit.filter(|_| kind.eq_ignore_ascii_case("interval"))) {
+        (Token::SingleQuotedString(amount) | Token::Number(amount, _), Some(unit)) => {
+            (format!("{amount} {unit}"), &rest[1..])
+        }
+        (Token::SingleQuotedString(text), None) => (text.clone(), rest),
+        _ => return None,
+    };
+    // The brackets keep DataFusion from taking a sign or a sum for a part of an interval.
+    Some((format!("({kind} {})", quoted(&text, "'")), rest))
+}
+
+fn is_among(list: &str, word: &str) -> bool {
+    list.split(' ').any(|item| item.eq_ignore_ascii_case(word))
+}
+
+fn quoted(text: &str, mark: &str) -> String {
+    format!("{mark}{}{mark}", text.replace(mark, &mark.repeat(2)))
 }
 
 /// Only a line feed ends a `--` comment, so all that follows a lone carriage return would be lost.

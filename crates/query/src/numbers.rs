@@ -1,16 +1,17 @@
-//! Arithmetic that does not wrap round, and floats that compare as they do in PostgreSQL.
+//! Arithmetic that does not wrap round, and floats in which a NaN is a missing value.
 //!
-//! Arrow orders floats by their bits: a NaN whose sign is set, as that of 0/0 is, comes before every
-//! number, and -0.0 before 0.0. So a float that is to be compared is first made canonical. So is an
-//! interval, for Arrow puts one day above any number of hours.
+//! Arrow orders floats by their bits: a NaN comes before or after every number, by its sign, and -0.0
+//! before 0.0. So a float that is to be compared is first made canonical, which makes a null of a NaN.
+//! So is an interval, for Arrow puts one day above any number of hours.
 
 use std::fmt::Display;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array,
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array, PrimitiveArray,
     TimestampMicrosecondArray, make_array,
 };
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
@@ -32,21 +33,22 @@ use skyweave_store::Lazy;
 
 use crate::calendar::later;
 use crate::carry;
-use crate::coercion::unpacked;
+use crate::coercion::{is_comparison, unpacked};
+use crate::constants::FIRST_ROUNDED;
 use crate::declared_times::{map_times, respell_constant, respelled};
 use crate::fields::FIELD;
-use crate::fractions::nans_as_nulls;
 use crate::intervals::{self, WIDE_INTERVAL};
+use crate::precision::{HALVES, among_integers, doubles_beside};
 use crate::sort_keys::{from_keys, needs_sort_key, to_keys};
-use crate::times::{instants, tick_nanoseconds};
+use crate::times::{check_keeps_hours, instants, tick_nanoseconds};
 use crate::whole::{cut_off, remainders, rounded, shifted};
 
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NumberFunction {
-    /// The same float, but with one NaN, which is above every number, and one zero. An
-    /// interval comes to whole days and a rest, with 30 days to a month. So do those in a
-    /// list or a struct. Any other value stays as it is.
+    /// The same float, but with one zero, and a null for a NaN. An interval comes to whole
+    /// days and a rest, with 30 days to a month. Inside a list or a struct, all NaNs become
+    /// one that is above every number, as a null is there. Any other value stays as it is.
     Canonical,
     /// An integer for a canonical float, such that the two are in the same order.
     Ordinal,
@@ -85,8 +87,13 @@ pub enum NumberFunction {
     Truncate,
     /// The remainder of a long integer by a double. A statement's `mod` is this until it has types.
     Modulo,
-    /// A float, or a null in place of a NaN.
-    NanAsNull,
+    /// The greatest double that is not above a long integer.
+    DoubleBelow,
+    /// The least double that is not below a long integer.
+    DoubleAbove,
+    /// A float as a decimal that compares in the same way with every integer. Any fraction
+    /// becomes a half, and a NaN a null.
+    AmongIntegers,
     /// `<<` of integers.
     ShiftLeft,
     /// `>>` of integers.
@@ -108,7 +115,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 pub(crate) const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 24]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 26]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -129,7 +136,9 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 24]> = Lazy::new(|| {
         (F::Round, "round_whole"),
         (F::Truncate, "truncate_whole"),
         (F::Modulo, "mod"),
-        (F::NanAsNull, "nan_as_null"),
+        (F::DoubleBelow, "double_below"),
+        (F::DoubleAbove, "double_above"),
+        (F::AmongIntegers, "among_integers"),
         (F::ShiftLeft, "shift_left"),
         (F::ShiftRight, "shift_right"),
         (F::Later, "later"),
@@ -186,6 +195,7 @@ pub fn as_written(value: &Expr) -> &Expr {
 /// Its types must have been settled. Its operands' own operations are left as they are.
 pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     use Operator as O;
+    check_keeps_hours(&operation, schema)?;
     if let Some(sum) = in_local_days(&mut operation, schema)? {
         return Ok(sum);
     }
@@ -238,7 +248,13 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Cast(Cast { expr, field }) => {
             respell_constant(expr, field.data_type());
             read_as_utc(expr, field.data_type(), schema)?;
-            Vec::new()
+            // These types have only a null for a missing value.
+            let to = field.data_type();
+            let has_no_nan = to.is_integer() || to.is_decimal() || *to == DataType::Boolean;
+            if has_no_nan && expr.get_type(schema)?.is_floating() { vec![expr] } else { Vec::new() }
+        }
+        Expr::IsNull(value) | Expr::IsNotNull(value) if value.get_type(schema)?.is_floating() => {
+            vec![value]
         }
         // The default is cast to the type of the column only when the window runs.
         Expr::WindowFunction(window) if matches!(window.fun.name(), "lag" | "lead") => {
@@ -341,12 +357,6 @@ fn read_as_utc(time: &mut Expr, wanted: &DataType, schema: &DFSchema) -> Result<
     Ok(())
 }
 
-fn is_comparison(op: Operator) -> bool {
-    use Operator as O;
-    matches!(op, O::Eq | O::NotEq | O::Lt | O::LtEq | O::Gt | O::GtEq)
-        || matches!(op, O::IsDistinctFrom | O::IsNotDistinctFrom)
-}
-
 /// Asking a long sum for its type takes time in the square of its length.
 fn is_integer(value: &Expr, schema: &DFSchema) -> Result<bool> {
     let is_checked = |name| matches!(name, "add" | "subtract" | "multiply");
@@ -373,22 +383,39 @@ fn is_canonical<Float: ArrowNativeTypeOp>(number: Float) -> bool {
 }
 
 fn canonical(values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    fn of<Type: ArrowPrimitiveType>(values: &ArrayRef, nan: Type::Native) -> ArrayRef {
+    canonical_part(values, false)
+}
+
+/// A part that `is_nested` keeps a NaN, for its field may not allow a null.
+fn canonical_part(values: &ArrayRef, is_nested: bool) -> Result<ArrayRef, ArrowError> {
+    fn of<Type: ArrowPrimitiveType>(
+        values: &ArrayRef,
+        nan: Type::Native,
+        is_nested: bool,
+    ) -> ArrayRef {
         let numbers = values.as_primitive::<Type>();
         // With no early exit, the loop is vectorised.
         if numbers.values().iter().fold(true, |all, &number| all & is_canonical(number)) {
             return values.clone();
         }
-        Arc::new(numbers.unary::<_, Type>(|number| match number.partial_cmp(&number) {
-            Some(_) => number.add_wrapping(Type::Native::ZERO),
-            None => nan,
-        }))
+        let is_number = |number: Type::Native| number.partial_cmp(&number).is_some();
+        let plain = numbers.unary::<_, Type>(|number| match is_number(number) {
+            true => number.add_wrapping(Type::Native::ZERO),
+            false => nan,
+        });
+        if is_nested {
+            return Arc::new(plain);
+        }
+        let (_, plain, nulls) = plain.into_parts();
+        let known = BooleanBuffer::collect_bool(plain.len(), |row| is_number(plain[row]));
+        let nulls = NullBuffer::union(nulls.as_ref(), Some(&known.into()));
+        Arc::new(PrimitiveArray::<Type>::new(plain, nulls.filter(|it| it.null_count() > 0)))
     }
     Ok(match values.data_type() {
-        DataType::Float64 => of::<Float64Type>(values, f64::NAN.abs()),
-        DataType::Float32 => of::<Float32Type>(values, f32::NAN.abs()),
+        DataType::Float64 => of::<Float64Type>(values, f64::NAN.abs(), is_nested),
+        DataType::Float32 => of::<Float32Type>(values, f32::NAN.abs(), is_nested),
         DataType::Float16 => {
-            of::<Float16Type>(values, <Float16Type as ArrowPrimitiveType>::Native::NAN)
+            of::<Float16Type>(values, <Float16Type as ArrowPrimitiveType>::Native::NAN, is_nested)
         }
         DataType::Interval(IntervalUnit::MonthDayNano) => {
             let intervals = values.as_primitive::<IntervalMonthDayNanoType>();
@@ -396,12 +423,13 @@ fn canonical(values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         }
         DataType::Dictionary(..) => {
             let dictionary = values.as_any_dictionary();
-            dictionary.with_values(canonical(dictionary.values())?)
+            dictionary.with_values(canonical_part(dictionary.values(), is_nested)?)
         }
         nested if has_canonical_form(nested) => {
             let whole = values.to_data();
             let parts = whole.child_data().iter();
-            let parts = parts.map(|part| Ok(canonical(&make_array(part.clone()))?.to_data()));
+            let parts =
+                parts.map(|part| Ok(canonical_part(&make_array(part.clone()), true)?.to_data()));
             let parts = parts.collect::<Result<_, ArrowError>>()?;
             make_array(whole.into_builder().child_data(parts).build()?)
         }
@@ -443,9 +471,13 @@ fn nearest_doubles(decimals: &ArrayRef) -> Result<ArrayRef, ArrowError> {
 }
 
 fn exact_doubles(whole: &ArrayRef) -> Result<ArrayRef> {
-    const LIMIT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
     let doubles = nearest_doubles(whole)?;
-    if doubles.as_primitive::<Float64Type>().iter().flatten().any(|double| double.abs() >= LIMIT) {
+    if doubles
+        .as_primitive::<Float64Type>()
+        .iter()
+        .flatten()
+        .any(|double| double.abs() >= FIRST_ROUNDED)
+    {
         return exec_err!(
             "an integer that is divided, or shares a column with floats, becomes a double, which cannot hold every digit of so long an integer; for a block of ids, compare 'id - id % 1000' with the first of them; give lag a whole default; in a CASE, a UNION or coalesce, write -1 and not -1.0; or allow rounding with 'id * 1.0'"
         );
@@ -547,6 +579,8 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Ordinal => DataType::Int64,
             NumberFunction::FromOrdinal | NumberFunction::Nearest => DataType::Float64,
             NumberFunction::ExactDouble | NumberFunction::Modulo => DataType::Float64,
+            NumberFunction::DoubleBelow | NumberFunction::DoubleAbove => DataType::Float64,
+            NumberFunction::AmongIntegers => HALVES,
             NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
             NumberFunction::TimeOrDate => TIME_BESIDE_DATE,
             NumberFunction::Widen if given[0].data_type().is_temporal() => WIDE_INTERVAL,
@@ -557,11 +591,17 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
             _ => given[0].data_type().clone(),
         };
-        let is_nullable =
-            matches!(self.function, NumberFunction::NanAsNull | NumberFunction::Respell)
-                || matches!(self.function, NumberFunction::Instant | NumberFunction::TimeOrDate)
-                    && unpacked(given[0].data_type()).is_string()
-                || given.iter().any(|field| field.is_nullable());
+        let makes_nulls = match self.function {
+            NumberFunction::Respell | NumberFunction::Ordinal | NumberFunction::AmongIntegers => {
+                true
+            }
+            NumberFunction::Canonical => unpacked(given[0].data_type()).is_floating(),
+            NumberFunction::Instant | NumberFunction::TimeOrDate => {
+                unpacked(given[0].data_type()).is_string()
+            }
+            _ => false,
+        };
+        let is_nullable = makes_nulls || given.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name, data_type, is_nullable)))
     }
 
@@ -580,7 +620,9 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Modulo => each(&|numbers| remainders(numbers, &second()?)),
             NumberFunction::ShiftLeft => each(&|numbers| shifted(numbers, &second()?, true)),
             NumberFunction::ShiftRight => each(&|numbers| shifted(numbers, &second()?, false)),
-            NumberFunction::NanAsNull => each(&nans_as_nulls),
+            NumberFunction::DoubleBelow => each(&|integers| doubles_beside(integers, false)),
+            NumberFunction::DoubleAbove => each(&|integers| doubles_beside(integers, true)),
+            NumberFunction::AmongIntegers => each(&among_integers),
             NumberFunction::Canonical => match &arguments[0] {
                 // A constant stays one, or each comparison with it would first repeat it for every row.
                 ColumnarValue::Scalar(constant) if wanted.is_floating() => {

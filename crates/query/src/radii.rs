@@ -54,7 +54,7 @@ impl Binding {
                 .evaluate_selection(&inputs.slice(start, count), &selected.slice(start, count));
             let values = values.and_then(|values| values.into_array(count)).map_err(explain)?;
             let values = values.as_primitive_opt::<Float64Type>();
-            // In SQL nothing is below a null, and everything is below NaN.
+            // A missing radius has been made 0. A NaN is what is left of zero times an infinite one.
             radii.extend(
                 values.ok_or_else(|| Error::internal("a radius is no float"))?.iter().map(
                     |value| {

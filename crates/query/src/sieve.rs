@@ -233,10 +233,9 @@ fn input_of(value: &dyn PhysicalExpr, schema: &Schema) -> Option<usize> {
         return Some(column.index());
     }
     let inner = &***value.children().first()?;
-    // Floats are made canonical to be compared, which changes only NaN and minus zero. Outlines
-    // allow for both. A NaN that is made null only passes less.
-    if is_call_of(value, NumberFunction::Canonical) || is_call_of(value, NumberFunction::NanAsNull)
-    {
+    // Floats are made canonical to be compared. Outlines allow for minus zero, and a NaN that is
+    // made null only passes less.
+    if is_call_of(value, NumberFunction::Canonical) {
         return input_of(inner, schema);
     }
     let to = value.downcast_ref::<CastExpr>()?.cast_type();
@@ -268,7 +267,6 @@ fn constant(value: &dyn PhysicalExpr) -> Option<ArrayRef> {
             || value.is::<CastExpr>()
             || value.is::<NegativeExpr>()
             || is_call_of(value, NumberFunction::Canonical)
-            || is_call_of(value, NumberFunction::NanAsNull)
             || is_call_of(value, NumberFunction::Subtract);
         is_cheap && value.children().into_iter().all(|child| is_constant(&**child))
     }

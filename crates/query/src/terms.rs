@@ -13,7 +13,7 @@ use skyweave_ledger::Layout;
 
 use crate::task::{SCORES, separation_field};
 use crate::walk::{visit_expressions, visit_expressions_mut};
-use crate::{Output, Side};
+use crate::{Output, Side, Units};
 
 /// It stands before a pair's own numbers, as a side does before its columns.
 const PAIR: &str = "pair";
@@ -186,6 +186,18 @@ impl Scope<'_> {
             }
             Output::Separation => Some(separation_field()),
             Output::Score(number) => Some(separation_field().with_name(SCORES[number].0)),
+        }
+    }
+
+    /// What is known of the unit of `input`, which has this `field`.
+    pub(crate) fn units(&self, input: Output, field: &Field) -> Units {
+        let is_position = |&(side, layout): &(Side, &Layout)| {
+            [layout.ra, layout.dec].map(|column| Output::Column(side, column)).contains(&input)
+        };
+        match input {
+            Output::Separation => Units::of_separation(),
+            _ if self.sides.iter().any(is_position) => Units::of_position(),
+            _ => Units::declared_by(field),
         }
     }
 

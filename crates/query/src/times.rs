@@ -11,16 +11,18 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use chrono::NaiveTime;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
+use skyweave_error::invalid;
 
 use crate::coercion::constant_text;
-use crate::declared_times::{are_texts, is_declared, is_start, map_times};
-use crate::{NumberFunction, unpacked};
+use crate::declared_times::{are_texts, is_declared, is_start, map_times, read};
+use crate::{NumberFunction, carry, unpacked};
 
 /// Makes [instants](NumberFunction::Instant) of `values`, which are only compared, if they are times
 /// that no one type of time is sure to hold. Each comes with the columns that it can name.
-pub fn compare_as_instants(values: &mut [(&mut Expr, &DFSchema)]) -> Result<()> {
+pub(crate) fn compare_as_instants(values: &mut [(&mut Expr, &DFSchema)]) -> Result<()> {
     if needs_instants(values)? {
         for (value, _) in values {
             **value = NumberFunction::Instant.call([take(*value)]);
@@ -30,11 +32,12 @@ pub fn compare_as_instants(values: &mut [(&mut Expr, &DFSchema)]) -> Result<()> 
 }
 
 /// They do if one is a declared time. So do times that would be compared in nanoseconds, if one of
-/// them may lie beyond the years that those hold.
+/// them may lie beyond the years that those hold, and a date beside a text that has an hour.
 fn needs_instants(values: &[(&mut Expr, &DFSchema)]) -> Result<bool> {
     use DataType::{Date32, Date64, Null, Timestamp};
     let has_declared = values.iter().any(|(value, schema)| is_declared(value, schema));
     let (mut has_fine, mut has_time, mut has_date, mut may_be_far) = (false, false, false, false);
+    let mut has_hour = false;
     // A constant is mostly last, and may spare asking a long sum for its type.
     for (value, schema) in values.iter().rev() {
         match (unpacked(&value.get_type(*schema)?), constant_text(value)) {
@@ -43,12 +46,52 @@ fn needs_instants(values: &[(&mut Expr, &DFSchema)]) -> Result<bool> {
             (Date32 | Date64, _) => has_date = true,
             (Null, _) => {}
             (_, Some(text)) if has_declared && is_start(text) => return Ok(false),
-            (_, Some(text)) => may_be_far |= is_far(text),
+            (_, Some(text)) => {
+                may_be_far |= is_far(text);
+                has_hour |= !is_whole_day(text);
+            }
             (text, None) if has_declared && text.is_string() => {}
             _ => return Ok(false),
         }
     }
-    Ok(has_declared || has_fine && (has_time || has_date || may_be_far) || has_time && has_date)
+    Ok(has_declared
+        || has_fine && (has_time || has_date || may_be_far)
+        || has_date && (has_time || has_hour))
+}
+
+/// Whether a date would lose nothing of `text`. It would not if that is no time at all.
+pub fn is_whole_day(text: &str) -> bool {
+    text.len() <= "2021-01-01".len()
+        || !matches!(read(text), Ok(Some(time)) if time.time() != NaiveTime::MIN)
+}
+
+/// A date and an interval make a date, which has no room for a part of a day.
+pub(crate) fn check_keeps_hours(operation: &Expr, schema: &DFSchema) -> Result<()> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) =
+        operation
+    else {
+        return Ok(());
+    };
+    fn unsigned(step: &Expr) -> &Expr {
+        if let Expr::Negative(size) = step { size } else { step }
+    }
+    let may_have_hours = |step: &Expr| match unsigned(step).as_literal() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => {
+            interval.nanoseconds % NANOSECONDS_IN_DAY != 0
+        }
+        Some(constant) => matches!(constant.data_type(), DataType::Duration(_)),
+        None => matches!(step.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_))),
+    };
+    // The left side may be a long sum, and asking for the type of that is slow.
+    if right.get_type(schema)?.is_temporal()
+        && (may_have_hours(left) || may_have_hours(right))
+        && matches!(operation.get_type(schema)?, DataType::Date32 | DataType::Date64)
+    {
+        return Err(carry(invalid!(
+            "a date can move only by constant whole days; in a statement, CAST it to TIMESTAMP"
+        )));
+    }
+    Ok(())
 }
 
 /// Refuses a text beside a period of pandas. It would be read as the count that the column holds.

@@ -17,7 +17,9 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecu
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, TableType, ident};
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, TableType, ident,
+};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -81,6 +83,29 @@ fn count_copies(
 pub(crate) fn has_part_that_may_vary(plan: &LogicalPlan) -> Result<bool> {
     use TreeNodeRecursion::{Continue, Stop};
     Ok(plan.apply_with_subqueries(|part| Ok(if may_vary(part) { Stop } else { Continue }))? == Stop)
+}
+
+/// Whether `plan` chooses, joins or groups its rows by a part that may vary.
+pub(crate) fn count_may_vary(plan: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan as P;
+    match plan {
+        P::Projection(_)
+        | P::SubqueryAlias(_)
+        | P::Sort(_)
+        | P::Window(_)
+        | P::Union(_)
+        | P::Limit(_) => plan
+            .inputs()
+            .into_iter()
+            .try_fold(false, |any, input| Ok(any || count_may_vary(input)?)),
+        P::Aggregate(groups) if groups.group_expr.is_empty() => Ok(false),
+        // Its own aggregates change no group.
+        P::Aggregate(groups) => {
+            let (input, keys) = (groups.input.clone(), groups.group_expr.clone());
+            has_part_that_may_vary(&P::Aggregate(Aggregate::try_new(input, keys, Vec::new())?))
+        }
+        _ => has_part_that_may_vary(plan),
+    }
 }
 
 /// The columns and filters just above an operator count as part of it, so that less is kept.

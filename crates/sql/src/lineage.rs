@@ -5,18 +5,9 @@ use std::collections::HashSet;
 use arrow::datatypes::Field;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, TableScan};
+use skyweave_query::keeps_unit;
 
 use crate::cells::Scan;
-use crate::exact::NAMED;
-
-/// Besides [`NAMED`], the functions whose results are in the unit of their arguments.
-const KEEPING: &str = "abs avg ceil coalesce first_value floor greatest ifnull lag last_value lead \
-    least max median min nanvl nth_value nullif nvl percentile_cont round round_whole sum trunc \
-    truncate_whole exact_double";
-
-pub(crate) fn keeps_unit(function: &str) -> bool {
-    function == NAMED || KEEPING.split(' ').any(|listed| listed == function)
-}
 
 /// The column that `value` is, whatever type or name it has been given.
 pub(crate) fn bare_column(value: &Expr) -> Option<&Column> {
@@ -29,13 +20,19 @@ pub(crate) fn bare_column(value: &Expr) -> Option<&Column> {
 }
 
 /// Whether a column of `plan` is half of a catalog's own position, and so is in degrees.
-pub(crate) fn is_stored_position(plan: &LogicalPlan, column: &Column) -> bool {
-    comes_from(plan, column, &|table, name| {
-        Scan::of(table).filter(|scan| scan.matching.is_none()).is_some_and(|scan| {
-            let layout = &scan.layouts[0];
-            layout.schema.index_of(name).is_ok_and(|at| at == layout.ra || at == layout.dec)
-        })
-    })
+fn is_stored_position(plan: &LogicalPlan, column: &Column) -> bool {
+    comes_from(plan, column, &|table, name| stored_position(table).iter().any(|it| it == name))
+}
+
+/// The names of the columns of `table` that are a catalog's own position.
+pub(crate) fn stored_position(table: &TableScan) -> Vec<String> {
+    let Some(scan) = Scan::of(table).filter(|scan| scan.matching.is_none()) else {
+        return Vec::new();
+    };
+    let layout = &scan.layouts[0];
+    let fields =
+        [layout.ra, layout.dec].into_iter().filter_map(|at| layout.schema.fields().get(at));
+    fields.map(|field| field.name().clone()).collect()
 }
 
 fn comes_from(

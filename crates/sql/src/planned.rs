@@ -21,13 +21,15 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::FILLS_SKY_IN;
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
-use skyweave_query::{Language, Statement, Task, broke, carry, execute_paced, explain, relabel};
+use skyweave_query::{
+    Language, Statement, Task, broke, carry, execute_paced, explain, keep_written_digits, relabel,
+};
 use skyweave_sky::Key;
 
 use crate::cells::{CellsExec, physical_plan};
 use crate::fractions::keep_fractions;
 use crate::joins::place_joins;
-use crate::kept::{KeptExec, has_part_that_may_vary, optimise_in_parts};
+use crate::kept::{KeptExec, count_may_vary, has_part_that_may_vary, optimise_in_parts};
 use crate::session::session;
 use crate::tables::Tables;
 use crate::{Checkpoint, Context, adql, exact, guard, subqueries};
@@ -48,6 +50,7 @@ pub struct Planned {
     /// Whether the plan has one row, with the number of the statement's rows.
     is_count: bool,
     may_vary: bool,
+    count_may_vary: bool,
     want: Want,
 }
 
@@ -81,6 +84,7 @@ impl Planned {
             hold(PLANNING_BYTES_PER_TERM * guard::count_terms(&syntax).map_err(carry)?)?;
         let (mut plan, mut schema) = analyse(syntax, *language, &tables, &session, &checkpoint)?;
         let may_vary = has_part_that_may_vary(&plan)? && !is_explain;
+        let count_may_vary = may_vary && count_may_vary(&plan)?;
         let is_count = want == Want::Count && !is_explain;
         if is_count {
             plan =
@@ -98,7 +102,7 @@ impl Planned {
             let rows = RecordBatch::try_new(schema.clone(), vec![lines])?;
             plan = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None)?;
         }
-        Ok(Self { context, session, schema, plan, is_count, may_vary, want })
+        Ok(Self { context, session, schema, plan, is_count, may_vary, count_may_vary, want })
     }
 
     /// The columns of the answer. All are nullable, and no two have one name.
@@ -109,6 +113,11 @@ impl Planned {
     /// Whether the rows depend on the order in which the nodes answer.
     pub fn may_vary(&self) -> bool {
         self.may_vary
+    }
+
+    /// Whether even their number does.
+    pub fn count_may_vary(&self) -> bool {
+        self.count_may_vary
     }
 
     /// The task whose pieces are the whole answer, if there is one that reads only catalogs.
@@ -206,6 +215,7 @@ fn as_written(
     exact::name_subqueries_apart(&mut statement);
     exact::name_apart(&mut statement);
     exact::sign_ranks(&mut statement);
+    keep_written_digits(&mut statement);
     if language == Language::Adql {
         adql::compute_in_doubles(&mut statement);
     }

@@ -9,10 +9,12 @@ use datafusion::common::{Result, TableReference};
 use datafusion::config::ConfigOptions;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionStateDefaults as Defaults;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner};
+use datafusion::logical_expr::planner::{
+    ContextProvider, ExprPlanner, RelationPlanner, TypePlanner,
+};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use skyweave_error::invalid;
-use skyweave_query::{NumberFunction, SkyFunction, aggregates, carry};
+use skyweave_query::{FullTypes, NumberFunction, SkyFunction, aggregates, any_abs, carry};
 use skyweave_store::Lazy;
 
 use crate::Context;
@@ -25,7 +27,7 @@ use crate::upload::UploadTable;
 
 /// None of these makes a value much larger than it is given, or depends on the clock. Only ADQL
 /// may call `random`.
-const SCALARS: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees \
+const SCALARS: &str = "acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees \
     exp floor isnan iszero ln log log10 log2 nanvl pi power radians random round signum sin sinh sqrt tan \
     tanh trunc coalesce greatest least nullif btrim character_length contains ends_with left \
     lower ltrim right rtrim split_part starts_with strpos substr upper date_part date_trunc";
@@ -49,7 +51,7 @@ static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
     scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
     scalars
         .extend(SkyFunction::all().chain([Named::function(), NumberFunction::RangeKey.function()]));
-    scalars.push(NumberFunction::Modulo.function());
+    scalars.extend([any_abs(), NumberFunction::Modulo.function()]);
     aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
     let (windows, mut planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());
@@ -178,6 +180,10 @@ impl ContextProvider for Tables<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &FUNCTIONS.planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(FullTypes))
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {

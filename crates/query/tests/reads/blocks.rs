@@ -408,7 +408,7 @@ fn a_filter_that_blocks_cannot_judge_keeps_them_all() {
         ("id NOT IN (1, 2, 3, 4, 5)", 29_995),
         ("NOT (id < 0)", 25_000),
         ("id <> 7", 29_999),
-        ("mjd IS NULL", 1),
+        ("mjd IS NULL", 2),
         ("id + 5000 = 7", 1),
     ] {
         let task = task_of(filtered(Query::search(Source::Upload(0)), sql));

@@ -60,7 +60,9 @@ impl<'a> Arithmetic<'a> {
                 if let Some(number) = call.args.first_mut()
                     && self.language == Language::Adql
                     && call.func.name() != "nanvl"
-                    && !is_long(&number.get_type(schema)?)
+                    && let given = number.get_type(schema)?
+                    && !is_long(&given)
+                    && !given.is_temporal()
                 {
                     make_double(number)?;
                 }

@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::functions::math::expr_fn::{abs, sqrt};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, cast, lit, when};
-use skyweave_query::{SkyFunction, as_written};
+use skyweave_query::{NumberFunction, SkyFunction, as_written};
 use skyweave_sky::Angle;
 
 use super::nearness::{Nearness, measure, number, sky_call};
@@ -40,7 +40,7 @@ pub(super) fn of<'a>(
         }
         _ => return None,
     };
-    let bound = Bound::of(&limit, inputs, DEEPEST, false)
+    let bound = Bound::of(&limit, inputs, DEEPEST)
         .filter(|_| arcsec_per_unit.is_normal() && !limit.is_volatile())?;
     let Bound { mut radii, constant } = bound.times(arcsec_per_unit);
     let first = radii.iter_mut().flatten().next()?;
@@ -67,7 +67,7 @@ fn undivided<'a>(measured: &'a Expr, limit: &Expr) -> Option<(&'a Expr, Expr)> {
 
 fn infinite_if_negative(value: &Expr) -> Result<Expr> {
     let value = cast(value.clone(), DataType::Float64);
-    when(value.clone().lt(lit(0.0)), lit(f64::INFINITY)).otherwise(value)
+    when(is_number(&value).and(value.clone().lt(lit(0.0))), lit(f64::INFINITY)).otherwise(value)
 }
 
 /// What `value` is the square root of, if it is one.
@@ -93,38 +93,22 @@ struct Bound {
 }
 
 impl Bound {
-    /// `power(x, 0.5)` of a negative number is a NaN, which every distance is below. So a `value` that
-    /// `is_under_power` has no bound wherever one of its terms is negative.
-    fn of(
-        value: &Expr,
-        inputs: [&LogicalPlan; 2],
-        depth: usize,
-        is_under_power: bool,
-    ) -> Option<Self> {
+    fn of(value: &Expr, inputs: [&LogicalPlan; 2], depth: usize) -> Option<Self> {
         let value = as_written(value);
         if let Some(constant) = number(value) {
-            let is_bounded = !is_under_power || constant >= 0.0;
-            return is_bounded.then(|| Self { constant: constant.abs(), ..Self::default() });
+            return Some(Self { constant: constant.abs(), ..Self::default() });
         }
         let columns = value.column_refs();
         let has_all =
             |input: &&LogicalPlan| columns.iter().all(|column| input.schema().has_column(column));
         if let Some(input) = inputs.iter().position(has_all) {
-            let value =
-                if is_under_power { infinite_if_negative(value).ok()? } else { value.clone() };
             let mut bound = Self::default();
-            bound.radii[input] = Some(size_of(&value).ok()?);
+            bound.radii[input] = Some(size_of(value).ok()?);
             return Some(bound);
         }
         let depth = depth.checked_sub(1)?;
-        let part = |value: &Expr| Self::of(value, inputs, depth, is_under_power);
-        let factor =
-            |value| signed_factor(value).filter(|it| !is_under_power || *it >= 0.0).map(f64::abs);
-        let sum = |values: &[Expr], is_under_power| {
-            values.iter().try_fold(Self::default(), |sum, value| {
-                Some(sum.plus(Self::of(value, inputs, depth, is_under_power)?))
-            })
-        };
+        let part = |value: &Expr| Self::of(value, inputs, depth);
+        let factor = |value| signed_factor(value).map(f64::abs);
         match value {
             Expr::Alias(alias) => part(&alias.expr),
             Expr::Cast(converted) if converted.field.data_type().is_floating() => {
@@ -132,7 +116,6 @@ impl Bound {
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 match (op, factor(left), factor(right)) {
-                    (Operator::Minus, ..) if is_under_power => None,
                     (Operator::Plus | Operator::Minus, ..) => Some(part(left)?.plus(part(right)?)),
                     (Operator::Multiply, Some(factor), _) => Some(part(right)?.times(factor)),
                     (Operator::Multiply, _, Some(factor)) => Some(part(left)?.times(factor)),
@@ -143,18 +126,19 @@ impl Bound {
                 }
             }
             // The root of a sum is at most the sum of the roots.
-            Expr::ScalarFunction(call) if let Some(square) = under_root(value) => {
-                let Self { radii, constant } =
-                    Self::of(square, inputs, depth, call.name() == "power")?;
+            Expr::ScalarFunction(_) if let Some(square) = under_root(value) => {
+                let Self { radii, constant } = part(square)?;
                 Some(Self {
                     radii: radii.map(|radius| radius.map(sqrt)),
                     constant: constant.sqrt(),
                 })
             }
             Expr::ScalarFunction(call) => match call.name() {
-                "abs" => sum(&call.args, false),
-                "subtract" if is_under_power => None,
-                "add" | "subtract" | "greatest" | "least" => sum(&call.args, is_under_power),
+                "abs" | "add" | "subtract" | "greatest" | "least" | "double_above"
+                | "double_below" => call
+                    .args
+                    .iter()
+                    .try_fold(Self::default(), |sum, value| Some(sum.plus(part(value)?))),
                 _ => None,
             },
             _ => None,
@@ -181,8 +165,13 @@ fn signed_factor(value: &Expr) -> Option<f64> {
     number(&lit(value.as_literal()?.cast_to(&DataType::Float64).ok()?))
 }
 
-/// The absolute value of `value`, or 0 if that is null.
+/// The absolute value of `value`, or 0 if that is missing.
 fn size_of(value: &Expr) -> Result<Expr> {
-    when(value.clone().is_not_null(), abs(cast(value.clone(), DataType::Float64)))
-        .otherwise(lit(0.0))
+    let value = cast(value.clone(), DataType::Float64);
+    when(is_number(&value), abs(value)).otherwise(lit(0.0))
+}
+
+/// Whether a `double` is neither a null nor a NaN.
+fn is_number(double: &Expr) -> Expr {
+    NumberFunction::Canonical.call([double.clone()]).is_not_null()
 }

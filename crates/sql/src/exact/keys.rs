@@ -1,4 +1,4 @@
-//! Sorts, joins, groups and windows that take all NaNs for one, and sums that do not wrap round.
+//! Sorts, joins, groups and windows that take a NaN for a null, and sums that do not wrap round.
 
 use std::mem::{replace, take};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use arrow::datatypes::{
 };
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
+use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Sort, SortExpr, Window,
@@ -117,6 +118,9 @@ fn aggregate(groups: &Aggregate) -> Result<LogicalPlan> {
             let Expr::AggregateFunction(call) = call else { return Ok(()) };
             let (name, given) = (call.func.name(), &mut call.params);
             order(&mut given.order_by, input.schema())?;
+            if given.null_treatment == Some(NullTreatment::IgnoreNulls) {
+                compare(&mut given.args, input.schema())?;
+            }
             prepare(name, &mut given.args, given.distinct, input.schema())
         })?;
     }
@@ -167,7 +171,7 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
     let Some(value) = arguments.first_mut() else { return Ok(()) };
     let given = value.get_type(of)?;
     match name {
-        // In groups, these would forget all that came before a NaN, and never give an infinity.
+        // In groups, these would never give an infinity.
         "min" | "max" if given.is_floating() => {
             *value = NumberFunction::Ordinal.call([take(value)]);
         }
@@ -185,6 +189,9 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
         }
         "min" | "max" | "median" | "percentile_cont" => compare([value], of)?,
         _ if is_distinct => compare(arguments, of)?,
+        // These only pass values on.
+        "array_agg" | "first_value" | "last_value" => {}
+        _ if given.is_floating() => compare(arguments, of)?,
         _ => {}
     }
     Ok(())

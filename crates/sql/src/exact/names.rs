@@ -19,9 +19,8 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr as Sql, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
     Ident, Statement, UnaryOperator, Value,
 };
+pub(crate) use skyweave_query::NAMED;
 use skyweave_query::walk::visit_expressions_mut;
-
-pub(crate) const NAMED: &str = "named";
 
 /// It stands before the name of a subquery that gives a value. No table is given this number, and
 /// [`without_given_names`](super::without_given_names) takes it off again.

@@ -5,13 +5,15 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, NamedWindowExpr,
-    OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TypedString,
-    UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, GroupByExpr, NamedWindowExpr, OrderBy, OrderByKind, Query, Select,
+    SelectItem, SetExpr, Statement, TableFactor, TypedString, UnaryOperator, Value, VisitorMut,
+    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
+use skyweave_query::plain_digits;
 use skyweave_query::walk::{VisitMut, visit_expressions, visit_expressions_mut};
 
 use super::alike::has_own_subquery;
@@ -92,6 +94,7 @@ impl VisitorMut for Rephrasing {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         sort_by_places(query);
+        count_ones(query);
         shield_right_sides(&mut query.body).map_or_else(Break, Continue)
     }
 
@@ -163,6 +166,41 @@ fn sort_by_places(query: &mut Query) {
     }
 }
 
+/// DataFusion gives `count(*) AS n` two names, and a `DISTINCT` then cannot be sorted by it.
+/// `count(1) AS n` has only one.
+fn count_ones(query: &mut Query) {
+    fn replace_star(value: &mut Expr) -> bool {
+        let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = value else {
+            return false;
+        };
+        let [FunctionArg::Unnamed(star @ FunctionArgExpr::Wildcard)] = &mut list.args[..] else {
+            return false;
+        };
+        *star = Expr::value(Value::Number("1".into(), false)).into();
+        true
+    }
+    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&mut *query.body, &mut query.order_by)
+    else {
+        return;
+    };
+    if select.distinct != Some(Distinct::Distinct) {
+        return;
+    }
+    let mut has_count = false;
+    for item in &mut select.projection {
+        if let SelectItem::ExprWithAlias { expr, .. } = item {
+            has_count |= replace_star(expr);
+        }
+    }
+    for key in keys.iter_mut().filter(|key| has_count && !has_subquery(&key.expr)) {
+        let Continue(()) = visit_expressions_mut(&mut key.expr, |part| {
+            replace_star(part);
+            Continue::<Infallible>(())
+        });
+    }
+}
+
 pub(super) fn has_subquery(value: &Expr) -> bool {
     let look = |part: &Expr| if has_own_subquery(part) { Break(()) } else { Continue(()) };
     visit_expressions(value, look).is_break()
@@ -204,24 +242,6 @@ fn places_of_keys(items: &[SelectItem]) -> Option<Vec<Expr>> {
         }
     }
     has_alias.then_some(places)
-}
-
-/// The text of `number`, if it is a constant with no exponent.
-fn plain_digits(number: &Expr) -> Option<String> {
-    match number {
-        Expr::Value(constant) => match &constant.value {
-            Value::Number(digits, _) if !digits.contains(['e', 'E']) => Some(digits.clone()),
-            _ => None,
-        },
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
-            let digits = plain_digits(expr)?;
-            Some(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned))
-        }
-        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => {
-            plain_digits(inner)
-        }
-        _ => None,
-    }
 }
 
 /// DataFusion adds the offsets of a `RANGE` to its key in the key's own type. Where that overflows,

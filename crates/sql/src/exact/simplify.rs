@@ -3,7 +3,6 @@
 //! DataFusion's algebra is not used. Some of it forgets nulls, and some what a cast rounds away.
 
 use arrow::datatypes::DataType;
-use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -15,8 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
-use skyweave_error::invalid;
-use skyweave_query::{NumberFunction, carry, exactly};
+use skyweave_query::{NumberFunction, exactly};
 
 use super::names::NAMED;
 
@@ -70,7 +68,6 @@ pub(super) fn constant_value(value: Expr, schema: &DFSchema) -> Option<ScalarVal
 
 /// The operands of `operation` are simple already.
 fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
-    check_keeps_hours(&operation, context)?;
     let operation = match operation {
         Expr::Between(Between { expr, negated, low, high }) => {
             let from = simplify(expr.clone().gt_eq(*low), context)?;
@@ -89,7 +86,10 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
         // These two exist only as a `CASE`.
         Expr::ScalarFunction(call) if call.name() == "coalesce" => {
             match call.func.simplify(call.args, context)? {
-                ExprSimplifyResult::Simplified(case) => case,
+                ExprSimplifyResult::Simplified(case) => {
+                    let test = |part| exactly(part, context.schema()).map(Transformed::yes);
+                    case.map_children(test)?.data
+                }
                 ExprSimplifyResult::Original(arguments) => call.func.call(arguments),
             }
         }
@@ -166,28 +166,4 @@ fn negate(condition: Expr) -> Expr {
         Expr::IsNotNull(value) => value.is_null(),
         other => Expr::Not(Box::new(other)),
     }
-}
-
-/// A date and an interval make a date, which has no room for a part of a day.
-fn check_keeps_hours(operation: &Expr, context: &SimplifyContext) -> Result<()> {
-    let may_have_hours = |operand: &Expr| match operand.as_literal() {
-        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => {
-            interval.nanoseconds % NANOSECONDS_IN_DAY != 0
-        }
-        Some(_) => false,
-        None => matches!(
-            context.get_data_type(operand),
-            Ok(DataType::Interval(_) | DataType::Duration(_))
-        ),
-    };
-    if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = operation
-        && matches!(op, Operator::Plus | Operator::Minus)
-        && (may_have_hours(left) || may_have_hours(right))
-        && matches!(context.get_data_type(operation)?, DataType::Date32 | DataType::Date64)
-    {
-        return Err(carry(invalid!(
-            "a date can move only by constant whole days; CAST it to TIMESTAMP"
-        )));
-    }
-    Ok(())
 }

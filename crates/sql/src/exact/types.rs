@@ -16,9 +16,9 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
-    Language, coerce, coerce_with, compare_as_instants, give_comparable_types, is_short_constant,
-    keep_declared, needs_sort_key, sort_by_time, take_constants_for_dates, types_to_compare_in,
-    types_to_mix_in, unpacked, with_its_digits, would_be_rounded,
+    Language, coerce, coerce_with, compare_in_full, give_comparable_types, is_short_constant,
+    is_whole_day, keep_declared, needs_sort_key, sort_by_time, take_constants_for_dates,
+    types_to_compare_in, types_to_mix_in, unpacked, with_its_digits, would_be_rounded,
 };
 
 use super::defaults::make_room_for_default;
@@ -148,7 +148,7 @@ fn prepare_keys(Join { left, right, on, join_constraint, .. }: &mut Join) -> Res
     *join_constraint = JoinConstraint::On;
     let (left, right) = (left.schema(), right.schema());
     for (ours, theirs) in on {
-        compare_as_instants(&mut [(&mut *ours, left), (&mut *theirs, right)])?;
+        compare_in_full(&mut [(&mut *ours, left), (&mut *theirs, right)])?;
         let wanted = types_to_compare_in(&[ours.get_type(left)?, theirs.get_type(right)?])?;
         *ours = take(ours).cast_to(&wanted[0], left)?;
         *theirs = take(theirs).cast_to(&wanted[1], right)?;
@@ -216,18 +216,11 @@ fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
     Union::try_new_with_loose_types(inputs.iter().enumerate().map(align).collect::<Result<_>>()?)
 }
 
-/// A constant text that stands for all that `side` has at `place`.
-///
-/// One that the side does not select itself counts only if a date would lose nothing of the column.
+/// A constant text that stands for all that `side` has at `place`, if a date would lose nothing of those.
 fn quoted(side: &LogicalPlan, place: usize) -> Option<&Expr> {
-    if let LogicalPlan::Projection(projection) = side
-        && let constant @ Expr::Literal(..) = unnamed(&projection.expr[place])
-    {
-        return Some(constant);
-    }
     let has_no_time = |value: &&Expr| {
         let text = value.as_literal().and_then(|constant| constant.try_as_str()?);
-        text.is_some_and(|text| text.len() <= "2021-01-01".len())
+        text.is_some_and(is_whole_day)
     };
     let mut values = origins(side, place)?;
     values.retain(|value| !is_null(value));

@@ -19,7 +19,6 @@ mod quotients;
 mod size;
 mod text;
 mod types;
-mod units;
 mod weight;
 mod width;
 

@@ -1,11 +1,11 @@
 //! Refusing a quotient of integers where its author must have meant a fraction.
 //!
 //! Whoever writes a radius of `1/3600` means an arcsecond, and would get an empty table. The
-//! same walk through a statement's angles has their [units](super::units) checked.
+//! same walk through a statement has its [`Units`] checked.
 
 use std::cell::LazyCell;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
@@ -16,11 +16,10 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use skyweave_error::{Error, invalid};
-use skyweave_query::{Language, SkyFunction, carry};
+use skyweave_query::{Language, SkyFunction, Units, carry};
 
-use super::units::{Unit, check_units, units_after};
 use crate::exact::NAMED;
-use crate::lineage::{columns_of, is_stored_position};
+use crate::lineage::{columns_of, stored_position};
 
 /// The types in `plan` must have been settled.
 pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<()> {
@@ -34,8 +33,7 @@ struct Origin {
     is_distance: bool,
     /// Why it cannot be an angle.
     objection: Option<Error>,
-    /// The different units of the angles that it may be, or is a sum of.
-    units: Vec<Unit>,
+    units: Units,
 }
 
 /// The columns of which anything is known.
@@ -48,8 +46,8 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
     let each = each.collect::<Result<Vec<_>>>()?;
     let mut known = each.concat();
     let schema = LazyCell::new(|| merge_schema(&inputs));
-    let type_of = |value: &Expr| value.get_type(&*schema).unwrap_or(DataType::Null);
-    let scope = Scope { known: &known, around, type_of: &type_of, language };
+    let field_of = |value: &Expr| Some(value.to_field(&*schema).ok()?.1);
+    let scope = Scope { known: &known, around, field_of: &field_of, language };
     let mut origins = Vec::new();
     plan.apply_expressions(|whole| {
         origins.push(scope.trace(whole)?);
@@ -84,16 +82,19 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
             });
             by_place.collect()
         }
-        LogicalPlan::TableScan(_) => {
-            let declared = (0..width).filter_map(|place| {
-                let units = vec![Unit::declared_by(made.field(place))?];
-                Some((column(place), Origin { units, ..Origin::default() }))
-            });
-            declared.filter(|(column, _)| !is_stored_position(plan, column)).collect()
+        LogicalPlan::TableScan(table) => {
+            let position = stored_position(table);
+            let declared =
+                made.fields().iter().map(|field| match position.contains(field.name()) {
+                    true => Units::of_position(),
+                    false => Units::declared_by(field),
+                });
+            let origins = declared.map(|units| Origin { units, ..Origin::default() });
+            (0..width).map(column).zip(origins).collect()
         }
         _ => Known::new(),
     };
-    let is_known = |it: &Origin| it.is_distance || it.objection.is_some() || !it.units.is_empty();
+    let is_known = |it: &Origin| it.is_distance || it.objection.is_some() || it.units.are_known();
     known.extend(computed.into_iter().filter(|(_, origin)| is_known(origin)));
     Ok(known)
 }
@@ -102,7 +103,7 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
 struct Scope<'a> {
     known: &'a [(Column, Origin)],
     around: &'a [(Column, Origin)],
-    type_of: &'a dyn Fn(&Expr) -> DataType,
+    field_of: &'a dyn Fn(&Expr) -> Option<FieldRef>,
     language: Language,
 }
 
@@ -128,8 +129,10 @@ impl Scope<'_> {
         }
         let has_distance = operands.iter().any(|operand| operand.is_distance);
         let angles = merge(angles(value, &operands, has_distance));
-        angles.objection.map_or_else(|| check_units(value, &angles.units), Err).map_err(carry)?;
-        let Origin { is_distance, mut objection, units } = match value {
+        angles.objection.map_or(Ok(()), Err).map_err(carry)?;
+        let units = Vec::from_iter(operands.iter().map(|operand| &operand.units));
+        let units = Units::after(value, &units, self.field_of).map_err(carry)?;
+        let Origin { is_distance, mut objection, .. } = match value {
             // What follows the CASE itself or a WHEN only chooses one of the results.
             Expr::Case(case) => {
                 let (choices, otherwise) = operands[usize::from(case.expr.is_some())..].as_chunks();
@@ -138,7 +141,8 @@ impl Scope<'_> {
             _ => merge(ingredients(value, &operands)),
         };
         if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = value {
-            let divisor = (self.type_of)(right);
+            let divisor =
+                (self.field_of)(right).map_or(DataType::Null, |it| it.data_type().clone());
             if divisor.is_integer() {
                 problem(left, right, false, self.language).map_or(Ok(()), |it| Err(carry(it)))?;
                 objection = objection.or_else(|| problem(left, right, true, self.language));
@@ -146,7 +150,6 @@ impl Scope<'_> {
                 objection = objection.or_else(|| Some(cuts_its_fraction()));
             }
         }
-        let units = units_after(value, units);
         Ok(Origin { is_distance: gives_distance(value, is_distance), objection, units })
     }
 }
@@ -160,17 +163,13 @@ fn look_up(column: &Column, known: &[(Column, Origin)]) -> Origin {
 }
 
 fn merge<'a>(origins: impl IntoIterator<Item = &'a Origin>) -> Origin {
-    let mut all = Origin::default();
+    let (mut all, mut units) = (Origin::default(), Vec::new());
     for origin in origins {
         all.is_distance |= origin.is_distance;
         all.objection = all.objection.or_else(|| origin.objection.clone());
-        for unit in &origin.units {
-            if !all.units.contains(unit) {
-                all.units.push(unit.clone());
-            }
-        }
+        units.push(&origin.units);
     }
-    all
+    Origin { units: Units::any_of(units), ..all }
 }
 
 fn problem(left: &Expr, right: &Expr, is_in_angle: bool, language: Language) -> Option<Error> {

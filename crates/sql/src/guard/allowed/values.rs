@@ -146,7 +146,7 @@ fn check_type(wanted: &DataType) -> Result<()> {
         T::BigInt(None) | T::Int2(None) | T::Int4(None) | T::Int8(None) => Ok(()),
         T::TinyIntUnsigned(None) | T::SmallIntUnsigned(None) | T::IntUnsigned(None) => Ok(()),
         T::IntegerUnsigned(None) | T::BigIntUnsigned(None) => Ok(()),
-        T::Real | T::Float4 | T::Float(Digits::None | Digits::Precision(1..=24)) => Ok(()),
+        T::Real | T::Float4 | T::Float(Digits::None | Digits::Precision(1..=53)) => Ok(()),
         T::Double(Digits::None) | T::DoublePrecision | T::Float8 => Ok(()),
         T::Decimal(digits) | T::Numeric(digits)
             if matches!(

@@ -1,0 +1,69 @@
+//! What a column's unit measures, and how large it is, so that two units can be compared.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::Field;
+
+use crate::units::factors;
+use crate::{degrees_per_unit, is_degrees, unit_of};
+
+/// The base in which angles are counted.
+pub const DEGREE: &str = "deg";
+
+const DAY_SECONDS: f64 = 86_400.0;
+const YEAR_SECONDS: f64 = 365.25 * DAY_SECONDS;
+
+/// The units that may have one of the [`PREFIXES`].
+const PREFIXED: &str = "Hz Jy K W eV g m mag pc s yr";
+
+const PREFIXES: [(&str, f64); 9] = [
+    ("n", 1e-9),
+    ("u", 1e-6),
+    ("µ", 1e-6),
+    ("m", 1e-3),
+    ("c", 1e-2),
+    ("k", 1e3),
+    ("M", 1e6),
+    ("G", 1e9),
+    ("T", 1e12),
+];
+
+/// The unit of `field` as a size times some powers of bases. So `mJy` is 0.001 times `Jy` to the
+/// power 1. A name that is not known is a base of its own.
+pub fn dimension_of(field: &Field) -> Option<(f64, BTreeMap<String, i32>)> {
+    let unit = unit_of(field)?;
+    if let Some(degrees) = if is_degrees(unit) { Some(1.0) } else { degrees_per_unit(field) } {
+        return Some((degrees, [(DEGREE.into(), 1)].into()));
+    }
+    let ((mut size, names), mut powers) = (factors(unit)?, BTreeMap::new());
+    for (name, power) in &names {
+        let (own_size, base) = in_base(name);
+        size *= own_size.powi(*power);
+        *powers.entry(base.to_owned()).or_default() += power;
+    }
+    (size.is_normal() && size > 0.0).then_some((size, powers))
+}
+
+fn in_base(name: &str) -> (f64, &str) {
+    match name {
+        "rad" => (1_f64.to_degrees(), DEGREE),
+        "arcmin" => (1.0 / 60.0, DEGREE),
+        "arcsec" => (1.0 / 3600.0, DEGREE),
+        "mas" => (1.0 / 3.6e6, DEGREE),
+        "uas" => (1.0 / 3.6e9, DEGREE),
+        "sec" | "second" | "seconds" => (1.0, "s"),
+        "min" => (60.0, "s"),
+        "h" => (3600.0, "s"),
+        "d" | "day" | "days" => (DAY_SECONDS, "s"),
+        "yr" | "a" => (YEAR_SECONDS, "s"),
+        "Angstrom" | "AA" => (1e-10, "m"),
+        _ => {
+            let split = |(prefix, size): (&str, f64)| {
+                let rest = name.strip_prefix(prefix)?;
+                let (own_size, base) = in_base(PREFIXED.split(' ').find(|it| *it == rest)?);
+                Some((size * own_size, base))
+            };
+            PREFIXES.into_iter().find_map(split).unwrap_or((1.0, name))
+        }
+    }
+}
