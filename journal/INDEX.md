@@ -259,10 +259,16 @@
 - 0711 [A constant has its column's precision, and no comparison rounds](0711-a-constant-has-its-columns-precision.md)
 - 0712 [A unit survives a product](0712-a-unit-survives-a-product.md)
 - 0713 [A sparse catalog is counted in larger pixels](0713-the-density-of-a-sparse-catalog.md)
+- 0720 [A table from another library is whole or refused](0720-input-is-whole-or-refused.md)
+- 0721 [A folder's files are all listed, and are those that its log lists](0721-a-folders-files-are-those-that-its-log-lists.md)
+- 0722 [Rows are the same whatever their types](0722-rows-are-the-same-whatever-their-types.md)
+- 0723 [Only the store says where the Kafka example is](0723-only-the-store-says-where-a-consumer-is.md)
+- 0724 [A dataset's rows carry their files' epochs](0724-a-datasets-rows-carry-their-epochs.md)
 - 0730 [What is made from something private is private](0730-made-from-private-is-private.md)
 - 0731 [No sign-in comes out of the browser's history](0731-no-sign-in-comes-out-of-the-history.md)
 - 0732 [Whatever is read for a receipt is read in one place](0732-reading-for-a-receipt.md)
 - 0733 [Parquet files tell pandas which integers have nulls](0733-long-ids-in-pandas.md)
+- 0750 [Old formats are read once, by a frozen copy of the ledger](0750-old-formats-are-read-once.md)
 - 0760 [One build for all the tests, and a phase for those that time nothing](0760-one-build-for-the-tests.md)
 - 0761 [The figures from before release 0.5](0761-figures-from-before-0-5.md)
 - 0770 [Where the time goes at full size](0770-where-the-time-goes.md)

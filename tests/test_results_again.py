@@ -133,6 +133,32 @@ def test_a_result_that_is_two_tables_of_one_call_has_the_same_rows_in_both(sky, 
     assert both.count() == len(WIDE)
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT id FROM (SELECT id FROM {} LIMIT 7000) WHERE id % 2 = 0",
+        "SELECT id % 5000 FROM (SELECT id FROM {} LIMIT 7000) GROUP BY 1",
+        "SELECT id FROM {0} WHERE id < (SELECT id FROM {0} LIMIT 1) LIMIT 50000",
+    ],
+)
+def test_a_result_that_is_counted_first_is_read_with_as_many_rows(sky, wide, text):
+    for _ in range(10):
+        result = sky.sql(text.format(wide))
+        count = result.count()
+        # Two runs often agree by luck.
+        assert not result._answer.is_undecided()
+        assert len(result.to_arrow()) == count
+
+
+@pytest.mark.parametrize(
+    "text", ["SELECT * FROM {} LIMIT 7000", "SELECT id, avg(mag) FROM {} GROUP BY id LIMIT 7000"]
+)
+def test_a_count_that_cannot_vary_reads_no_rows(sky, wide, text):
+    result = sky.sql(text.format(wide))
+    assert result.count() == 7000
+    assert result._answer.is_undecided()
+
+
 def test_a_reading_that_is_broken_off_is_not_taken_for_the_whole(sky, wide):
     result = sky.sql(f"SELECT id FROM {wide} LIMIT 50000")
     assert len(result.head()) == 5 and len(result.to_arrow()) == 50_000

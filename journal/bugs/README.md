@@ -8,18 +8,13 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
-- [A count can differ from a later reading of its result](count_differs_from_a_later_reading.md)
-- [A dataset with two epochs is refused in SQL](dataset_with_two_epochs_is_refused_in_sql.md)
-- [A DISTINCT with a star cannot be sorted by its count](distinct_star_cannot_sort_by_a_count.md)
 - [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
-- [A later dataset gives all its rows its first file's epoch](later_dataset_lends_its_first_epoch.md)
 - [An old pack that had another's bytes was signed as sound](old_pack_with_anothers_bytes_is_signed.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
-- [A retry over a used DuckDB stream can lose rows](retry_over_a_used_duckdb_stream_loses_rows.md)
 - [A server that is behind cannot mend its ledger](server_that_is_behind_cannot_mend_its_ledger.md)
 
 ## Checked independently
@@ -610,11 +605,14 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A VOTable's frame was ignored if it was defined after the rows](coosys_after_its_table.md)
 - [A copy of a cluster's folder could start members for the original](copy_starts_members_for_the_original.md)
 - [`health` passed though a corrupt file system refused every new file](corrupt_file_system_passes_health.md)
+- [A count could differ from a later reading of its result](count_differs_from_a_later_reading.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](count_distinct_of_a_large_join_is_refused.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](crowded_machine_heals_too_slowly.md)
 - [Two kinds of CSV with no text in their ids were refused](csv_ids_that_are_empty.md)
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](cut_off_steward_stays_after_another_gave_way.md)
+- [A dataset with two epochs is refused in SQL](dataset_with_two_epochs_is_refused_in_sql.md)
 - [A deposed leader kept a backlog that could never be committed](deposed_leader_keeps_a_backlog.md)
+- [A DISTINCT with a star could not be sorted by its count](distinct_star_cannot_sort_by_a_count.md)
 - [`cluster down` left a moved cluster running](down_leaves_a_moved_cluster_running.md)
 - [A drop never succeeded while loads kept beginning](drop_starves_beside_loads_in_parts.md)
 - [An embedded batch was refused beside a drop](embedded_batch_fails_beside_a_drop.md)
@@ -659,6 +657,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A late attempt at a join undid a later drain](late_join_undoes_a_confirmed_drain.md)
 - [A later CSV lost the words of a column of text](later_csv_loses_words_of_a_text_column.md)
 - [A later CSV with the name 1.10 was refused](later_csv_with_name_1_10_is_refused.md)
+- [A later dataset gives all its rows its first file's epoch](later_dataset_lends_its_first_epoch.md)
 - [A later folder of files with different epochs was refused](later_folder_loses_its_files_epochs.md)
 - [A line of both sums and means was read as a row](line_of_sums_and_means_becomes_a_star.md)
 - [A linked copy still ruined an original that had been renamed](linked_copy_still_ruins_a_renamed_store.md)
@@ -722,6 +721,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A restore passed over a damaged back-up in silence](restore_passes_over_damage_in_silence.md)
 - [A repeated restore said "restored" after one of its results had been renamed](restore_says_restored_after_a_rename.md)
 - [A result that was held while an older back-up was restored gave other rows](result_outlives_a_restore.md)
+- [A retry over a used DuckDB stream can lose rows](retry_over_a_used_duckdb_stream_loses_rows.md)
 - [A returning member keeps to a slow source](returning_member_clings_to_a_slow_source.md)
 - [Other senders can wait longer than one attempt of a slow gateway](rivals_wait_past_one_slow_attempt.md)
 - [One back-up by root locked a place's owner out of it](roots_back_up_locks_the_owner_out_of_the_place.md)

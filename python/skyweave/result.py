@@ -91,7 +91,7 @@ class Result:
         return mocpy.MOC.from_depth29_ranges(29, np.array(self.missing, dtype=np.uint64))
 
     def count(self, *, timeout: float | None = None) -> int:
-        """Counts the rows, without building them."""
+        """Counts the rows. It reads them only if their number could differ from run to run."""
         with self._call(timeout) as call:
             return self._answer.count(call)
 

@@ -63,6 +63,7 @@ pub struct Answer {
     /// For a partition, the key under which its whole answer may have been saved.
     key_of_whole: Option<String>,
     held: Held,
+    count_may_vary: bool,
     /// A table that it is made from, and that not everyone may read.
     private_source: Option<String>,
 }
@@ -155,6 +156,7 @@ impl Answer {
             saved_as: Names::default(),
             key_of_whole: None,
             held: Held::new(prepared.may_vary),
+            count_may_vary: prepared.count_may_vary,
             private_source: prepared.private_source,
         })
     }
@@ -221,8 +223,14 @@ impl Answer {
         self.held.awaits_first_reading()
     }
 
-    /// Counts the rows, without building or sending them.
+    /// Counts the rows, without building or sending them. If their number could differ from one run
+    /// to the next, it reads and keeps them instead, so that a later reading has as many.
     pub fn count(&self, mut call: Call) -> Result<u64> {
+        if self.count_may_vary && self.is_undecided() && self.saved_key().is_none() {
+            // Another thread's reading may end first, and then its rows are the answer.
+            let read = self.rows(call).try_for_each(|batch| batch.map(drop));
+            return self.held.count().map_or_else(|| read.map(|()| 0), Ok);
+        }
         self.held.count().map_or_else(|| Ok(self.whole(Want::Count, &mut call)?.rows), Ok)
     }
 

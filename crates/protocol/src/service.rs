@@ -304,6 +304,8 @@ pub struct Prepared {
     pub digest: Option<Digest>,
     /// Whether two runs could give different rows, both right, as those of a bare `LIMIT` can.
     pub may_vary: bool,
+    /// Whether even the number of its rows does.
+    pub count_may_vary: bool,
     /// A table that it reads and that not everyone may, if there is one.
     pub private_source: Option<String>,
 }

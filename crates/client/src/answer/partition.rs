@@ -88,6 +88,7 @@ impl Answer {
             saved_as,
             key_of_whole: saved_key,
             held,
+            count_may_vary: false,
             private_source: None,
         })
     }

@@ -55,6 +55,7 @@ impl Reader {
             upload_columns: Vec::new(),
             cuts: Vec::new(),
             may_vary: false,
+            count_may_vary: false,
             private_source: state.catalogs.first_private(names.iter().map(|of| &**of), version),
         })
     }

@@ -76,6 +76,7 @@ impl Reader {
             origin: state.origin_at(version),
             digest: Some(state.digest_at(version)?),
             may_vary: false,
+            count_may_vary: false,
             private_source,
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),

@@ -92,9 +92,11 @@ impl Reader {
             // A stripe is a partial answer, which lacks the other stripes.
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
-            Ok((planned.schema().clone(), striped, planned.may_vary(), context.private_source()))
+            let variation = (planned.may_vary(), planned.count_may_vary());
+            Ok((planned.schema().clone(), striped, variation, context.private_source()))
         };
-        let (schema, striped, may_vary, private_source) = leaves.aside(plan).await?;
+        let (schema, striped, (may_vary, count_may_vary), private_source) =
+            leaves.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
             .map(|task| self.cuts_for(&task.binding().query, &state, version, partitions));
@@ -109,6 +111,7 @@ impl Reader {
             origin,
             digest,
             may_vary,
+            count_may_vary,
             private_source,
         })
     }
