@@ -83,7 +83,7 @@ def sky(request, tables, tmp_path_factory):
 
 @pytest.mark.parametrize("statement", STATEMENTS)
 def test_a_large_statement_agrees_with_duckdb(sky, tables, statement):
-    oracle = duckdb.connect()
+    oracle = duckdb.connect(config={"default_null_order": "nulls_last_on_asc_first_on_desc"})
     for name, table in tables.items():
         oracle.register(name, with_nulls_for_nans(table))
     found = sky.sql(statement, timeout=300).to_arrow()
