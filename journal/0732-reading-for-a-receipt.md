@@ -6,6 +6,8 @@ without the checks, so `--objects` wrote another batch's rows once the catalog h
 **The rule.** A name and a key are not enough. `Sky::pairs_of` and `Sky::objects_of` in the Rust client give an answer only if it is of the receipt's version, in a store with the receipt's digest. Python, the command and the
 benchmark call those, and their own copies are gone. The gateway asks what had the name at the batch's version.
 
+Seeds 645580, 944256 and 944398 of the release's simulation all fail with that very panic, as their backtraces show. Seed 645580 also fails on the new code if the one line is put back. The other two take other paths there, so their passing proves nothing.
+
 Objects outlive their version, so once that has expired they are read at a later one, and a second look-up shows that the key is still this batch's.
 I first asked for the receipt's version outright. That gives a dropped catalog's objects from an old version, and the manual says that they go with their catalog. A search of a batch picks its own version anyway, so it is enough to check which it picked.
 
