@@ -12,6 +12,5 @@
 
 **Cost.** The first opening reads one column of each old segment once more.
 
-**What remains.** A pack passes if every one of its segments has the right number of rows. A cluster's nodes make no such check, for they do not know the ledger.
-That part is **open**, and `tests/known_issues/old_pack_with_anothers_bytes_is_signed.py` shows it on a real cluster of 5aa71dc, with one node's packs overwritten.
-We looked at sending the counts of rows with each sweep. But queries and repair read old packs before the first sweep, so every read of a node would have to carry them. We did not try that.
+**What remained.** A pack passed if every one of its segments had the right number of rows, and a cluster's nodes made no such check.
+[A later change](../0742-proving-unsigned-packs.md) compares fingerprints and copies. `tests/cluster/test_unsigned_packs.py` tests it.

@@ -1,6 +1,6 @@
 # A server that is behind cannot mend its ledger
 
-**This is open.** **Found by** an independent tester of the operator's tools. The release loses such a store too.
+**Found by** an independent tester of the operator's tools. The release loses such a store too.
 
 **How it shows.** Three short-lived processes wrote to a store that two others served, and one page of its ledger was zeroed. The store was lost in 1 of the tester's 12 runs, and in 4 of our 16. It then had to be restored from a back-up.
 
@@ -11,4 +11,6 @@ If the lost page is of the table of writers, the entries are still there, but no
 **What a fix needs.** A writer could check the ledger as it closes, and a server could read new entries every second. We built neither, for each only narrows the window: a page can as well be lost just after the writer has ended.
 To close it, every entry needs a second copy on the disk, which would cost each commit another sync.
 
-**Test.** [`server_that_is_behind_cannot_mend_its_ledger.py`](../../tests/known_issues/server_that_is_behind_cannot_mend_its_ledger.py), which is expected to fail.
+**Fix.** We gave it [that second copy](../0740-a-spare-of-the-embedded-ledger.md).
+
+**Test.** `test_a_server_mends_the_entries_of_a_process_that_has_ended`, in `tests/embedded/test_spare.py`.

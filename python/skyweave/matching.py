@@ -7,8 +7,11 @@ import shutil
 import weakref
 from typing import Any
 
-from skyweave import _forking, opening
+from skyweave import _forking, _native
+from skyweave._arguments import timeout_seconds
+from skyweave._call import Call
 from skyweave.result import Result
+from skyweave.sky import Sky
 
 
 def match(left: Any, right: Any, radius: Any = None, **options: Any) -> Result:
@@ -37,8 +40,8 @@ class _Scratch:
     def __init__(self, timeout: float | None) -> None:
         folder = _forking.make_temporary_folder()
         weakref.finalize(self, _remove, folder, os.getpid())
-        self.sky = opening.open(folder, timeout=timeout)
-        self.sky._timeout = None
+        with Call("open", timeout_seconds(timeout), progress=False) as call:
+            self.sky = Sky(_native.Sky.open_temporary(folder, call), folder, None, None)
         _scratches[os.getpid()] = self
 
 

@@ -51,7 +51,7 @@ def test_a_ledger_that_loses_a_page_is_as_good_as_new_for_all_its_users(tmp_path
     mended_at = ask(tmp_path, newest := "SELECT position FROM checkpoints WHERE checksum NOT NULL")
     make_a_checkpoint_due(tmp_path)
     assert rows_in(tmp_path) == 300
-    assert ask(tmp_path, newest) > mended_at
+    assert ask(tmp_path, newest) > (mended_at or (0,))
 
 
 @pytest.mark.parametrize("is_opened_meanwhile", [False, True])
@@ -69,14 +69,25 @@ def test_a_ledger_that_is_cut_to_nothing_is_mended(tmp_path, is_opened_meanwhile
     assert rows_in(tmp_path) == 300
 
 
-def test_memory_does_not_answer_for_an_emptied_ledger_unless_it_has_every_entry(tmp_path):
+@pytest.mark.parametrize("damage", ["log", "emptied"])
+@pytest.mark.parametrize("is_spare_whole", [True, False])
+def test_a_process_that_is_behind_never_answers_without_the_last_entry(
+    tmp_path, damage, is_spare_whole
+):
     fill(tmp_path, 2)
     with skyweave.open(tmp_path) as behind, skyweave.open(tmp_path) as writer:
+        older = (tmp_path / "ledger.spare").read_bytes()
         writer.ingest("stars", all_sky(9, 100), key="later")
-        os.truncate(tmp_path / "ledger.sqlite", 0)
-        assert writer.search("stars").count() == 300
-        with pytest.raises(skyweave.Unavailable):
-            behind.search("stars").count()
+        if damage == "emptied":
+            os.truncate(tmp_path / "ledger.sqlite", 0)
+        else:
+            lose_page(tmp_path, damage)
+        if is_spare_whole:
+            assert [sky.search("stars").count() for sky in (behind, writer)] == [300, 300]
+        else:
+            (tmp_path / "ledger.spare").write_bytes(older)
+            with pytest.raises(skyweave.Unavailable, match="cannot be mended"):
+                behind.search("stars").count()
 
 
 def test_a_process_that_is_behind_reads_on_though_the_page_of_checkpoints_is_lost(tmp_path):
@@ -119,7 +130,7 @@ def test_a_sender_that_cannot_mend_the_ledger_is_told_how_to_save_the_store(tmp_
     (store / "ledger.damaged").touch()  # It is in the way of the mending's last step.
     with skyweave.open(store) as sky:
         lose_page(store, "log")
-        with pytest.raises(skyweave.Unavailable, match="keep this process running"):
+        with pytest.raises(skyweave.Unavailable, match=r"can still be read.*take a back-up"):
             sky.ingest("stars", all_sky(9, 100), key="later")
         assert sky.export("stars", tmp_path / "export").rows == 200
         (store / "ledger.damaged").unlink()
@@ -153,16 +164,6 @@ def test_a_mending_that_fails_changes_nothing_and_the_store_is_backed_up(tmp_pat
     assert (store / "ledger.sqlite").read_bytes() == damaged
     subprocess.run([BINARY, "restore", vault, "--store", tmp_path / "new"], check=True)
     assert rows_in(tmp_path / "new") == 200
-
-
-def test_memory_answers_for_a_lost_page_only_if_it_has_every_entry(tmp_path):
-    fill(tmp_path, 2)
-    with skyweave.open(tmp_path) as behind, skyweave.open(tmp_path) as writer:
-        writer.ingest("stars", all_sky(9, 100), key="later")
-        lose_page(tmp_path, "log")
-        assert writer.search("stars").count() == 300
-        with pytest.raises(skyweave.Unavailable, match="malformed"):
-            behind.search("stars").count()
 
 
 def test_a_served_store_mends_the_number_of_its_last_entry(tmp_path):

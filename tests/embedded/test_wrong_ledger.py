@@ -347,6 +347,7 @@ def test_no_batch_is_acknowledged_into_segments_that_have_been_moved_aside(tmp_p
 
 def as_of_an_earlier_build(store):
     shutil.rmtree(store / "segments/last-entry")
+    (store / "ledger.spare").unlink()
     with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
         ledger.execute("DROP TABLE writers")
 
@@ -481,7 +482,7 @@ def test_a_store_is_still_guarded_after_another_user_was_the_first_to_open_it(tm
         skyweave.open(ours)
 
 
-def test_a_checkpoint_under_the_wrong_position_is_refused(tmp_path):
+def test_a_checkpoint_under_the_wrong_position_is_mended_or_else_refused(tmp_path):
     with skyweave.open(tmp_path) as sky:
         sky.ingest("stars", STAR)
         # A megabyte of entries makes the next opening write a checkpoint.
@@ -492,7 +493,14 @@ def test_a_checkpoint_under_the_wrong_position_is_refused(tmp_path):
         for _ in range(3):
             sky.ingest("stars", STAR)
     flip = "UPDATE checkpoints SET position = position + 2"
-    assert_refused_and_unharmed(tmp_path, lambda _: edit(tmp_path, flip), "is filed under")
+    edit(tmp_path, flip)
+    assert count(tmp_path) == 4
+
+    def flip_with_no_spare(_):
+        edit(tmp_path, flip)
+        (tmp_path / "ledger.spare").unlink()
+
+    assert_refused_and_unharmed(tmp_path, flip_with_no_spare, "is filed under")
 
 
 def described(text_bytes):

@@ -24,7 +24,6 @@ BUGS = sorted(
 )
 HEAVY = {
     "gateway_with_a_stale_name_undoes_a_replacement",
-    "old_pack_with_anothers_bytes_is_signed",
     "paused_reader_on_a_slow_line_keeps_its_place",
     "queries_time_out_under_a_flood",
     "replacing_many_batches_holds_up_all_visits",

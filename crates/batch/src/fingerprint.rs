@@ -3,6 +3,7 @@
 //! Each row is hashed with its place as the seed, and the hashes are added up. Fingerprints are
 //! kept in the ledger, so this must never change.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, UInt64Type};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Ids, Layout, Version};
+use skyweave_ledger::{Fingerprint, Ids, Layout, Segment, Version};
 use skyweave_sky::{Cell, rows_in, with_vectors};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
@@ -46,6 +47,24 @@ pub fn stored_fingerprint(
     let columns = take_arrays(&rows.columns()[..layout.key()], &indices, None);
     let places = chosen.iter().map(|&row| place_of[row]).collect();
     Ok(at_places(&columns.map_err(Error::internal)?, layout.id, places))
+}
+
+/// What the home `rows` of `segment` add to the fingerprint of each of their batches, but for the ids.
+pub fn stored_fingerprints(
+    rows: &RecordBatch,
+    segment: &Segment,
+    layout: &Layout,
+) -> BTreeMap<Version, Fingerprint> {
+    let words = |column: usize| rows.column(column).as_primitive::<UInt64Type>().values();
+    let versions = segment.has_version_column().then(|| words(layout.version()));
+    let hashes = each_from(&rows.columns()[..layout.key()], words(layout.place()).to_vec(), 0);
+    let mut sums = BTreeMap::<Version, Fingerprint>::new();
+    for row in rows_in(words(layout.key()), segment.cell.keys()) {
+        let version = versions.map_or(segment.versions.oldest, |all| Version(all[row]));
+        let sum = sums.entry(version).or_default();
+        (sum.rows, sum.hash) = (sum.rows + 1, sum.hash.wrapping_add(hashes[row]));
+    }
+    sums
 }
 
 fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<Ids> {

@@ -56,7 +56,7 @@ pub use doubts::{
     needs_latest_columns, unit_by_range,
 };
 pub use evolve::{Columns, fit};
-pub use fingerprint::{hash_each_row, hash_in_any_order, stored_fingerprint};
+pub use fingerprint::{hash_each_row, hash_in_any_order, stored_fingerprint, stored_fingerprints};
 pub use frames::{OTHER_FRAME, check_frame, check_implied_frame, implied_frame, says_icrs};
 pub use growth::Growth;
 pub use heading::{check_heading, columns_by_name, heading_bytes, without_nul};

@@ -50,14 +50,21 @@ impl Sky {
 
     /// The same, unless the call must stop first. Whoever opens a store alone merges its small
     /// batches, which may take long, and other processes wait for that.
-    pub fn open_within(
-        folder: impl AsRef<Path>,
-        tiling: TilingPolicy,
+    pub fn open_within(folder: impl AsRef<Path>, tiling: TilingPolicy, call: Call) -> Result<Self> {
+        Self::embed(skyweave_embedded::open_embedded(folder.as_ref(), tiling), call)
+    }
+
+    /// A store in an empty `folder` that the caller will delete, for matching files. Nothing is synced.
+    pub fn open_temporary(folder: impl AsRef<Path>, call: Call) -> Result<Self> {
+        Self::embed(skyweave_embedded::open_temporary(folder.as_ref()), call)
+    }
+
+    fn embed<G: Service + 'static>(
+        opening: impl Future<Output = Result<(Arc<G>, Arc<StoreLock>)>>,
         mut call: Call,
     ) -> Result<Self> {
         let runtime = Runtime::new()?;
-        let (gateway, lock) =
-            runtime.wait(&mut call, skyweave_embedded::open_embedded(folder.as_ref(), tiling))?;
+        let (gateway, lock) = runtime.wait(&mut call, opening)?;
         let gateways = Gateways::Embedded(Peer::new("embedded", gateway));
         Ok(Self::new(Session::new(gateways), runtime, Some(lock)))
     }

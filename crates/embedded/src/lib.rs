@@ -7,7 +7,10 @@
 mod closing;
 mod collector;
 mod home;
+mod ledger_check;
 mod old_digests;
+mod old_packs;
+mod presence;
 mod purged;
 mod store_lock;
 mod tidying;
@@ -19,8 +22,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_gateway::{Gateway, LedgerCheck, Limits, Settings, Upkeep};
-use skyweave_ledger::{EmbeddedLog, Ledger, Position, State, Version};
+use skyweave_gateway::{Gateway, Limits, Settings, Upkeep};
+use skyweave_ledger::{EmbeddedLog, Guard, Ledger, Position, State, Version};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{Connect, Health, Service};
 use skyweave_runtime::Workers;
@@ -33,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::collector::Collector;
 use self::home::Standing;
+use self::ledger_check::LedgerCheck;
 pub use self::store_lock::StoreLock;
 use self::tidying::Tidying;
 
@@ -42,7 +46,11 @@ const SEGMENTS_FOLDER: &str = "segments";
 
 /// Fails if `folder` certainly holds no store.
 pub fn require_embedded(folder: &Path) -> Result<()> {
-    if matches!(folder.join(LEDGER_FILE).try_exists(), Ok(false)) {
+    let ledger = folder.join(LEDGER_FILE);
+    if [EmbeddedLog::spare_of(&ledger), ledger]
+        .iter()
+        .all(|file| matches!(file.try_exists(), Ok(false)))
+    {
         return Err(Error::NotFound(format!(
             "there is no store in {}; check the path, or ingest a catalog to make one",
             folder.display()
@@ -58,6 +66,18 @@ pub async fn open_embedded(
     tiling: TilingPolicy,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
     let Opened { gateway, lock, .. } = open(folder, tiling, Limits::EMBEDDED, Purpose::Use).await?;
+    Ok((gateway, lock))
+}
+
+/// Makes a store in an empty `folder`, which no other process will open, and which will be deleted
+/// when this one is done with it. Nothing is synced, so a slow disk holds nothing up.
+pub async fn open_temporary(folder: &Path) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
+    let make = |folder: &Path| {
+        std::fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))
+    };
+    on_disk(&folder.join(SEGMENTS_FOLDER), make).await?;
+    let Opened { gateway, lock, .. } =
+        open(folder, TilingPolicy::default(), Limits::EMBEDDED, Purpose::Temporary).await?;
     Ok((gateway, lock))
 }
 
@@ -89,11 +109,12 @@ pub async fn examine_embedded(folder: &Path) -> Result<Health> {
     Ok(health)
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Use,
     /// The store may be damaged, so it is not tidied.
     Examine,
+    Temporary,
 }
 
 struct Opened {
@@ -114,28 +135,32 @@ async fn open(
     let segments = folder.join(SEGMENTS_FOLDER);
     check_has_its_segments(&folder).await?;
     let (anchor, access, lock, is_alone) = lock_store(&folder).await?;
-    let is_home = on_disk(&folder, home::enter).await? == Standing::Home;
+    let is_temporary = purpose == Purpose::Temporary;
+    let is_home = is_temporary || on_disk(&folder, home::enter).await? == Standing::Home;
 
     let workers = Workers::default();
-    let store =
-        on_disk(&segments, move |path| Store::open_embedded(path, access).map(Arc::new)).await?;
+    let open_store = move |path: &Path| match purpose {
+        Purpose::Temporary => Store::open_temporary(path),
+        _ => Store::open_embedded(path, access),
+    };
+    let store = Arc::new(on_disk(&segments, open_store).await?);
     let no_other: Connect =
         Arc::new(|_| Err(Error::Unavailable("an embedded store has no other copy".into())));
     let spill = Scratch::new(&segments, 0);
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
-    let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
-    let (log, its_folder) = (log.witnessed_by(store.clone(), anchor), folder.clone());
     let strays = Arc::new(OnceLock::<Vec<String>>::new());
-    let log = Arc::new(if is_home {
-        log
-    } else {
-        // A store that may be a linked copy becomes the home of its segments only by being written to.
-        let strays = strays.clone();
-        log.guarded_by(move || {
-            home::claim(&its_folder)?;
-            strays.get().map_or(Ok(()), |files| unclaimed::set_aside(&its_folder, files, access))
-        })
+    let (its_folder, its_strays) = (folder.clone(), strays.clone());
+    // A store that may be a linked copy becomes the home of its segments only by being written to.
+    let claim: Guard = Arc::new(move || {
+        home::claim(&its_folder)?;
+        its_strays.get().map_or(Ok(()), |files| unclaimed::set_aside(&its_folder, files, access))
     });
+    let (witness, its_lock) = ((store.clone(), anchor), lock.clone());
+    let open_log = move |path: &Path| match purpose {
+        Purpose::Temporary => EmbeddedLog::open_temporary(path),
+        _ => EmbeddedLog::open_for_store(path, witness, &its_lock, (!is_home).then_some(claim)),
+    };
+    let log = Arc::new(on_disk(&folder.join(LEDGER_FILE), open_log).await?);
     let only = node.clone();
     let connect: Connect = Arc::new(move |_| Ok(only.clone()));
     let is_doubted = is_alone && !recognise(&folder, &log, &store, connect.clone()).await?;
@@ -172,7 +197,8 @@ async fn open(
     let (its_lock, version) = (lock.clone(), state.version());
     let opening = on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?;
     let shown_in = Arc::downgrade(&lock);
-    let ledger_check = gateway.embed(opening, log.clone(), move |epoch, is_held| {
+    let ledger_check = Arc::new(LedgerCheck::new(log.clone()));
+    gateway.embed(opening, move |epoch, is_held| {
         if let Some(lock) = shown_in.upgrade() {
             lock.show_lease(epoch, is_held);
         }
@@ -245,6 +271,7 @@ async fn lock_store(folder: &Path) -> Result<(Anchor, Access, Arc<StoreLock>, bo
         let lock = Arc::new(StoreLock::open(&segments, &folder.join("lock"), access)?);
         let is_alone = lock.try_alone();
         if is_alone {
+            lock.announce(folder, access, true)?;
             lock.end_opening()?;
             // Locks that a snapshot shares only put off tidying, so a store on a full disk goes on.
             let locks = ["lock.users", "lock"].map(|name| folder.join(name));
@@ -260,6 +287,8 @@ async fn lock_store(folder: &Path) -> Result<(Anchor, Access, Arc<StoreLock>, bo
         let (anchor, access, lock, is_alone) = on_disk(folder, take).await?;
         if !is_alone {
             lock.share().await?;
+            let shared = lock.clone();
+            on_disk(folder, move |folder| shared.announce(folder, access, false)).await?;
         }
         // Whoever parts a store from its snapshots holds the locks of them all, and then replaces its own.
         let held = lock.clone();

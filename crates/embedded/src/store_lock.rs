@@ -4,7 +4,7 @@ use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
@@ -12,6 +12,8 @@ use skyweave_gateway::Opening;
 use skyweave_ledger::Version;
 use skyweave_store::{Access, Epoch, byte_locks, fresh_id};
 use tokio::time::sleep;
+
+use crate::presence::Presence;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
@@ -26,6 +28,7 @@ pub struct StoreLock {
     files: [(PathBuf, File); 2],
     /// Each user locks the byte of this file for every epoch in which some work of its own began.
     users: (PathBuf, File),
+    presence: OnceLock<Presence>,
     process: u32,
 }
 
@@ -39,7 +42,13 @@ impl StoreLock {
         };
         let folder = File::open(segments).map_err(|cause| Error::writing(segments, &cause))?;
         let files = [(segments.to_owned(), folder), open(file.to_owned())?];
-        Ok(Self { files, users: open(file.with_extension("users"))?, process: std::process::id() })
+        let users = open(file.with_extension("users"))?;
+        Ok(Self { files, users, presence: OnceLock::new(), process: std::process::id() })
+    }
+
+    /// As [`Presence::announce`], for as long as this lives.
+    pub(crate) fn announce(&self, folder: &Path, access: Access, is_alone: bool) -> Result<()> {
+        Presence::announce(folder, access, is_alone).map(|ours| _ = self.presence.set(ours))
     }
 
     /// Whether nobody else uses the store. Either way, others may wait until it is shared.

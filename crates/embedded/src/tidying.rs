@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
-use skyweave_gateway::{Gateway, Host, Keeper, LedgerCheck};
+use skyweave_gateway::{Gateway, Host, Keeper};
 use skyweave_ledger::{Catalog, OwnerId, Position, companion_name};
 use skyweave_protocol::{Health, Ingest};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::collector::Collector;
+use crate::ledger_check::LedgerCheck;
 use crate::{closing, on_disk};
 
 /// The store sees whether a catalog needs tidying after so many entries.
@@ -81,6 +82,22 @@ impl Tidying {
             tracing::warn!(%error, "cannot delete replaced files");
         }
     }
+
+    /// The gateway's look finds the files that other processes have added, so this reads those at once.
+    async fn assess(&self, gateway: &Gateway) -> Result<Health> {
+        let health = gateway.assess().await?;
+        let found_bytes = health.nodes.iter().map(|node| node.usage.unchecked_bytes).sum();
+        if !(1..=MOST_BYTES_CHECKED_FOR_HEALTH).contains(&found_bytes) {
+            return Ok(health);
+        }
+        let store = self.collector.store();
+        let unchecked_bytes =
+            spawn_blocking(move || store.check_unchecked()).await.map_err(Error::internal)?;
+        // This may find further files, but those were written after the call began.
+        let mut health = gateway.assess().await?;
+        health.nodes.iter_mut().for_each(|node| node.usage.unchecked_bytes = unchecked_bytes);
+        Ok(health)
+    }
 }
 
 #[async_trait]
@@ -97,19 +114,10 @@ impl Host for Tidying {
         on_disk(&self.folder, closing::close_to_others).await
     }
 
-    /// The gateway's look finds the files that other processes have added, so this reads those at once.
     async fn health(&self, gateway: &Gateway) -> Result<Health> {
-        let health = gateway.assess().await?;
-        let found_bytes = health.nodes.iter().map(|node| node.usage.unchecked_bytes).sum();
-        if !(1..=MOST_BYTES_CHECKED_FOR_HEALTH).contains(&found_bytes) {
-            return Ok(health);
-        }
-        let store = self.collector.store();
-        let unchecked_bytes =
-            spawn_blocking(move || store.check_unchecked()).await.map_err(Error::internal)?;
-        // This may find further files, but those were written after the call began.
-        let mut health = gateway.assess().await?;
-        health.nodes.iter_mut().for_each(|node| node.usage.unchecked_bytes = unchecked_bytes);
+        let fault = self.ledger_check.run().await.err();
+        let mut health = self.assess(gateway).await?;
+        health.faulty_disks.extend(fault.map(|error| format!("ledger: {error}")));
         Ok(health)
     }
 }

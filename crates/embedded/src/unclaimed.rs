@@ -3,14 +3,14 @@
 //! Commit 5aa71dc did not record who wrote an entry. So in one of its stores, the batches that the
 //! ledger of an older copy lacks look just like those of an ingest that was killed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::State;
-use skyweave_store::{Access, PackFile, Store};
+use skyweave_store::{Access, Store};
 
-use super::{SEGMENTS_FOLDER, kept_by};
+use super::{SEGMENTS_FOLDER, kept_by, old_packs};
 
 const FOLDER: &str = "unclaimed";
 
@@ -24,17 +24,8 @@ pub(super) fn find(store: &Store, state: &State, is_doubted: bool) -> Vec<String
         return Vec::new();
     }
     let known = BTreeSet::from_iter(kept_by(state).into_iter().map(|segment| segment.staging));
-    let rows =
-        BTreeMap::from_iter(state.catalogs.segments().map(|(_, it)| (it.id, it.rows() as usize)));
-    // Only its name says which pack an unsigned one is, and a sweep is about to sign it as that.
-    let has_other_rows = |file: &PackFile| {
-        rows.range(file.span.clone()).any(|(&segment, &expected)| {
-            store.copy(segment, Some(&[0])).is_ok_and(|columns| columns[0].len() != expected)
-        })
-    };
-    files.retain(|file| {
-        !known.contains(&file.span.start().staging) || (!file.is_signed && has_other_rows(file))
-    });
+    let wrong = old_packs::with_other_rows(store, state);
+    files.retain(|file| !known.contains(&file.span.start().staging) || wrong.contains(&file.name));
     files.into_iter().map(|file| file.name).collect()
 }
 

@@ -31,4 +31,4 @@ pub use limits::Limits;
 pub use service::{CatalogOverview, Density, Gateway, Guarded, Host, NodeOverview, Overview};
 pub use settings::{DirectRoute, Settings, Upkeep};
 pub use upkeep::Keeper;
-pub use view::{LedgerCheck, Opening, digests_at};
+pub use view::{Opening, digests_at};

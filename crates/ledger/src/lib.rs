@@ -74,7 +74,7 @@ pub use codec::unseal;
 pub use commits::{columns_changed, key_taken_meanwhile};
 pub use contents::{Contents, Origin};
 pub use digest::Digest;
-pub use embedded::EmbeddedLog;
+pub use embedded::{EmbeddedLog, Guard};
 pub use endings::Endings;
 pub use entry::{Change, Decision, Entry, Move, Replacement};
 pub use fill::Fill;

@@ -100,12 +100,6 @@ impl Witness {
         Self { store, folder, segments: Arc::new(segments), access, last_head }
     }
 
-    /// The same, for a reading that may meet damage. What that finds must not pass for what this
-    /// process has followed.
-    pub(crate) fn for_a_check(&self) -> Self {
-        Self { last_head: Arc::new(Mutex::new(*self.last_head.lock())), ..self.clone() }
-    }
-
     /// Fails if it cannot be read, for any ledger at all would pass a witness that had seen nothing.
     pub(crate) fn seen(&self) -> Result<Seen> {
         let files: Vec<fs::DirEntry> = match fs::read_dir(&self.folder).and_then(Iterator::collect)

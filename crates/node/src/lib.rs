@@ -30,13 +30,14 @@ use std::time::Duration;
 use arrow::array::ArrayRef;
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
-use skyweave_batch::Recipe;
+use skyweave_batch::{Recipe, hash_in_any_order};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment, disk_in_calls};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, Made, Node,
-    Ping, Priority, Seal, SegmentList, SkyRows, Stage, Stock, Sweep, User, Wanted, Work,
+    Ping, Priority, RowsDigest, Seal, SegmentList, SkyRows, Stage, Stock, Sweep, User, Wanted,
+    Work,
 };
 use skyweave_query::{Binding, Piece, Task, Unit, units_in_a_turn};
 use skyweave_runtime::lane::Lane;
@@ -435,13 +436,43 @@ impl Node for StorageNode {
         Ok(held)
     }
 
+    async fn prove(
+        &self,
+        disk: DiskId,
+        segments: Vec<(SegmentId, Option<RowsDigest>)>,
+    ) -> Result<Vec<Vec<RowsDigest>>> {
+        self.check_disk(disk)?;
+        let prove = move |store: &Store| {
+            let digests_of = |(segment, right): (SegmentId, Option<RowsDigest>)| {
+                let mut digests = Vec::new();
+                store.prove(segment, |columns| {
+                    let rows = columns.first().map_or(0, |column| column.len() as u64);
+                    digests.push(RowsDigest { rows, hash: hash_in_any_order(columns) });
+                    digests.last() == right.as_ref()
+                });
+                digests
+            };
+            Ok(segments.into_iter().map(digests_of).collect())
+        };
+        self.on_disk(0, prove).await
+    }
+
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
         let (traffic, store) = (self.traffic.busiest(), self.store.clone());
         let (unmergeable, incarnation) = (self.unmergeable.segments(), self.incarnation.clone());
         let look = move |expected: &[SegmentId]| {
             let (lacking, usage) = incarnation.take_stock(&store, expected);
             let incarnation = incarnation.number();
-            Stock { disk: store.disk(), incarnation, lacking, unmergeable, usage, traffic }
+            let has_unsigned_packs = !lacking.is_empty() && store.has_unsigned_packs();
+            Stock {
+                disk: store.disk(),
+                incarnation,
+                lacking,
+                unmergeable,
+                has_unsigned_packs,
+                usage,
+                traffic,
+            }
         };
         self.stocktaking.join(&self.workers, expected, look).await
     }

@@ -90,9 +90,17 @@ mod tests {
     use super::*;
 
     fn all_lacking(segments: &[SegmentId]) -> Stock {
-        let (incarnation, unmergeable, usage, traffic) = Default::default();
+        let (incarnation, unmergeable, has_unsigned_packs, usage, traffic) = Default::default();
         let lacking = segments.to_vec();
-        Stock { disk: DiskId(fresh_id()), incarnation, lacking, unmergeable, usage, traffic }
+        Stock {
+            disk: DiskId(fresh_id()),
+            incarnation,
+            lacking,
+            unmergeable,
+            has_unsigned_packs,
+            usage,
+            traffic,
+        }
     }
 
     #[tokio::test]

@@ -21,10 +21,21 @@ pub struct Stock {
     pub lacking: Vec<SegmentId>,
     /// The expected segments that it has lately read, and then failed to merge or divide.
     pub unmergeable: Vec<SegmentId>,
+    /// Whether some of what it lacks may only be waiting to be [proven](crate::Node::prove).
+    pub has_unsigned_packs: bool,
     /// How full it is.
     pub usage: Usage,
     /// The cells that the node has lately read most rows for, and how many a second.
     pub traffic: Vec<(Cell, u64)>,
+}
+
+/// What two copies of a segment share if they have the same rows, however those are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowsDigest {
+    /// How many rows there are.
+    pub rows: u64,
+    /// A hash of their values.
+    pub hash: u64,
 }
 
 /// Segments to write, by copying or by recutting.

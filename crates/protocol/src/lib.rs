@@ -27,7 +27,7 @@ mod timings;
 mod user;
 
 pub use backup::{SegmentRows, Shipment};
-pub use chores::{Errand, Made, SegmentList, Stock, Sweep, WRITES_AT_ONCE};
+pub use chores::{Errand, Made, RowsDigest, SegmentList, Stock, Sweep, WRITES_AT_ONCE};
 pub use direct::{
     Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Stop,
     Visit, Voucher,

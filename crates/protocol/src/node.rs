@@ -18,7 +18,8 @@ use skyweave_store::{
 };
 
 use crate::{
-    Delivered, Delivery, Errand, Made, Ping, Sealable, Sealed, SegmentList, Stock, Sweep, User,
+    Delivered, Delivery, Errand, Made, Ping, RowsDigest, Sealable, Sealed, SegmentList, Stock,
+    Sweep, User,
 };
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
@@ -121,6 +122,14 @@ pub trait Node: Ping {
         epoch: Epoch,
         segments: Vec<SegmentId>,
     ) -> Result<Vec<bool>>;
+
+    /// The digests of this node's copies of each segment. A copy in an unsigned pack, which it does
+    /// not serve at first, is served from now on if it has the digest that is given.
+    async fn prove(
+        &self,
+        disk: DiskId,
+        segments: Vec<(SegmentId, Option<RowsDigest>)>,
+    ) -> Result<Vec<Vec<RowsDigest>>>;
 
     /// How the node's disk is, given the segments that should be on it.
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock>;

@@ -17,6 +17,12 @@ pub(crate) struct Folder {
     /// A shared folder goes with its ledger, so it is held on to. A node uses whatever is at its path.
     anchor: Option<Anchor>,
     access: Access,
+    syncs: bool,
+}
+
+pub(crate) struct OpenFile {
+    pub(crate) file: File,
+    pub(crate) syncs: bool,
 }
 
 impl Folder {
@@ -27,7 +33,16 @@ impl Folder {
             path: path.to_owned(),
             anchor: is_shared.then(|| Anchor::open(path)).transpose()?,
             access,
+            syncs: true,
         })
+    }
+
+    pub(crate) fn without_syncs(self) -> Self {
+        Self { syncs: false, ..self }
+    }
+
+    fn own(&self, file: File) -> Box<dyn DiskFile> {
+        Box::new(OpenFile { file, syncs: self.syncs })
     }
 
     fn way_in(&self) -> &Path {
@@ -66,14 +81,14 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(using(|| File::open(self.way_in().join(name)))?))
+        Ok(self.own(using(|| File::open(self.way_in().join(name)))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         if self.is_shared() {
             crate::hard_links::part(&self.way_in().join(name))?;
         }
-        Ok(Box::new(self.writable(name)?))
+        Ok(self.own(self.writable(name)?))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -81,7 +96,7 @@ impl Disk for Folder {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        syncing(|| File::open(self.way_in())?.sync_all())
+        syncing(self.syncs, || File::open(self.way_in())?.sync_all())
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -119,13 +134,13 @@ impl Drop for Locked {
     }
 }
 
-impl DiskFile for File {
+impl DiskFile for OpenFile {
     fn stamp(&self) -> io::Result<Stamp> {
-        using(|| self.metadata()).map(stamp)
+        using(|| self.file.metadata()).map(stamp)
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        using(|| self.read_exact_at(buffer, offset))
+        using(|| self.file.read_exact_at(buffer, offset))
     }
 
     #[cfg(target_os = "linux")]
@@ -140,10 +155,10 @@ impl DiskFile for File {
         let mut memory = vec![0; length + BLOCK_BYTES];
         let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         let blocks = &mut memory[start..][..length];
-        let read = fcntl_setfl(self, OFlags::DIRECT)
+        let read = fcntl_setfl(&self.file, OFlags::DIRECT)
             .map_err(io::Error::from)
-            .and_then(|()| using(|| FileExt::read_at(self, blocks, offset - lead as u64)));
-        fcntl_setfl(self, OFlags::empty())?;
+            .and_then(|()| using(|| self.file.read_at(blocks, offset - lead as u64)));
+        fcntl_setfl(&self.file, OFlags::empty())?;
         match read {
             Ok(bytes) if bytes >= wanted.end => {
                 buffer.copy_from_slice(&blocks[wanted]);
@@ -151,24 +166,27 @@ impl DiskFile for File {
             }
             Err(cause) if cause.kind() != ErrorKind::InvalidInput => Err(cause),
             // The read was short, or this file system has no direct reads.
-            _ => using(|| self.read_exact_at(buffer, offset)),
+            _ => using(|| self.file.read_exact_at(buffer, offset)),
         }
     }
 
     fn map(&self) -> io::Result<Mapping> {
-        Mapping::of(self)
+        Mapping::of(&self.file)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        writing(|| self.write_all_at(bytes, offset))
+        writing(|| self.file.write_all_at(bytes, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
-        syncing(|| self.sync_data())
+        syncing(self.syncs, || self.file.sync_data())
     }
 }
 
-fn syncing(sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+fn syncing(is_wanted: bool, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    if !is_wanted {
+        return Ok(());
+    }
     metrics::counter!("skyweave_syncs_total").increment(1);
     note_sync();
     writing(sync)

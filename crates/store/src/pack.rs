@@ -284,6 +284,7 @@ mod tests {
 
     use super::*;
     use crate::Packing;
+    use crate::folder::OpenFile;
 
     const SPAN: Span = SegmentId::LOWEST..=SegmentId::LOWEST;
 
@@ -296,7 +297,8 @@ mod tests {
 
     fn packed() -> Vec<u8> {
         let (mut file, mut bytes) = (tempfile::tempfile().unwrap(), Vec::new());
-        let mut writer = Writer::new(&file);
+        let open = OpenFile { file: file.try_clone().unwrap(), syncs: false };
+        let mut writer = Writer::new(&open);
         segments()
             .iter()
             .try_for_each(|(number, rows)| {
@@ -312,7 +314,9 @@ mod tests {
     fn is_readable(bytes: &[u8]) -> bool {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(bytes).unwrap();
-        let Ok(pack) = Pack::open(Box::new(file), Some(SPAN)) else { return false };
+        let Ok(pack) = Pack::open(Box::new(OpenFile { file, syncs: false }), Some(SPAN)) else {
+            return false;
+        };
         assert!(pack.column_count(5).is_none());
         let mut is_whole = true;
         for (number, rows) in segments() {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::RwLock;
 
@@ -110,6 +110,8 @@ pub(crate) struct Notes {
     pub(crate) is_being_scrubbed: bool,
     /// It has an earlier format.
     pub(crate) is_outdated: bool,
+    /// The numbers of the segments of an unsigned pack that have been [shown](crate::Store::prove) to be its own.
+    pub(crate) proven: BTreeSet<u32>,
     /// This process has neither written nor synced the file as it now is.
     may_be_unsynced: bool,
     /// Its writer may yet fail and remove it, so nothing may rely on it.
@@ -133,6 +135,8 @@ pub(crate) struct Packs {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) label: Label,
     pub(crate) distrust: Distrust,
+    /// Whether a segment of an unsigned pack counts only once it is [proven](Notes::proven).
+    pub(crate) demands_proof: AtomicBool,
     notes: RwLock<BTreeMap<PackName, Notes>>,
     open: OpenPacks,
     /// How many packs this process has created or found, and how many of their names are durable.
@@ -146,7 +150,18 @@ impl Packs {
     pub(crate) fn on(disk: Arc<dyn Disk>, label: Label) -> io::Result<Self> {
         let (distrust, notes, created, named_durably, last_found) = Default::default();
         let open = OpenPacks::new()?;
-        let packs = Self { disk, label, distrust, notes, open, created, named_durably, last_found };
+        let demands_proof = AtomicBool::default();
+        let packs = Self {
+            disk,
+            label,
+            distrust,
+            demands_proof,
+            notes,
+            open,
+            created,
+            named_durably,
+            last_found,
+        };
         packs.list_where(|_| true)?;
         Ok(packs)
     }
@@ -238,6 +253,11 @@ impl Packs {
             .sum()
     }
 
+    /// Whether a pack's copy of the segment with this `number` is known not to be another pack's.
+    pub(crate) fn counts(&self, name: PackName, notes: &Notes, number: u32) -> bool {
+        name.is_signed || !self.demands_proof.load(SeqCst) || notes.proven.contains(&number)
+    }
+
     /// The best pack to look in next for `segment`, and whether its copy is known to be damaged.
     ///
     /// A pack's successor is here before the pack goes, so asking afresh each time misses nothing.
@@ -248,7 +268,11 @@ impl Packs {
     ) -> Option<(PackName, bool)> {
         let (all, mut suspect) = (self.notes.read(), None);
         for (name, notes) in all.range(PackName::up_to(segment.staging, segment.number)).rev() {
-            if name.highest < segment.number || notes.is_draft || tried.contains(name) {
+            if name.highest < segment.number
+                || notes.is_draft
+                || tried.contains(name)
+                || !self.counts(*name, notes, segment.number)
+            {
                 continue;
             }
             match &notes.contents {

@@ -10,7 +10,7 @@ use skyweave_error::{Error, Result};
 use crate::bus_error::Guarded;
 use crate::column::Column;
 use crate::pack::Pack;
-use crate::packs::{Contents, PackName, Packs};
+use crate::packs::{Contents, Notes, PackName, Packs};
 use crate::reader::Reader;
 use crate::small_segments::OpenColumn;
 use crate::stored::{Form, StoredColumn};
@@ -252,6 +252,26 @@ impl Store {
         self.find(segment, columns, |source| source.each(StoredColumn::copy))
     }
 
+    /// Shows `is_right` each sound copy of a segment. One that passes is served from now on, even if
+    /// its pack is unsigned and so could have had another's bytes.
+    pub fn prove(&self, segment: SegmentId, mut is_right: impl FnMut(&[ArrayRef]) -> bool) {
+        for name in self.packs.names_of(segment.staging) {
+            if name.span().contains(&segment)
+                && let Ok(Some(source)) = self.source(name, segment.number, None, false)
+                && source.each(StoredColumn::copy).is_ok_and(|columns| is_right(&columns))
+            {
+                let is_same = |notes: &Notes| notes.stamp == source.pack.stamp;
+                self.packs
+                    .note(name, |notes| is_same(notes) && notes.proven.insert(segment.number));
+            }
+        }
+    }
+
+    /// Whether any pack here is of release 0.2, which signed none.
+    pub fn has_unsigned_packs(&self) -> bool {
+        self.packs.names().into_iter().any(|name| name.signer().is_none())
+    }
+
     /// About how much memory [`Store::copy`] would take. Reads no column of a sound file.
     pub fn bytes_of(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<u64> {
         self.find(segment, columns, |source| {
@@ -304,7 +324,8 @@ impl Store {
                     _ => {}
                 }
                 let place = |number| wanted.binary_search_by_key(&number, |of| of.number).ok();
-                notes.sound().filter_map(place).for_each(|place| is_held[place] = true);
+                let held = notes.sound().filter(|&number| self.packs.counts(name, &notes, number));
+                held.filter_map(place).for_each(|place| is_held[place] = true);
             }
             let is_settled = listings >= LISTINGS_AT_A_MISS && surveyed.len() == known;
             if is_settled || !is_held.contains(&false) {

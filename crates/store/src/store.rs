@@ -70,6 +70,11 @@ impl Store {
         Self::on(Arc::new(Folder::open(folder, true, access)?))
     }
 
+    /// The same for a store that will not outlive this process. Nothing in it is ever synced.
+    pub fn open_temporary(folder: &Path) -> Result<Self> {
+        Self::on(Arc::new(Folder::open(folder, true, Access::default())?.without_syncs()))
+    }
+
     /// Whether `folder` is absent, or shows no sign of having been used. This changes nothing.
     pub fn is_blank(folder: &Path) -> io::Result<bool> {
         let files = match std::fs::read_dir(folder) {
@@ -92,10 +97,11 @@ impl Store {
 
     /// Opens the store of a node, which has `folder` to itself. Until a cluster has claimed the disk,
     /// it gets a new id each time, so that machines which were made from one image share none.
+    /// It serves no unsigned pack's segments until they are [proven](Self::prove).
     pub fn open_for_node(folder: &Path) -> Result<Self> {
         let disk = Folder::open(folder, false, Access::default())?;
         forget_unclaimed_id(&disk).map_err(|cause| unwritable(folder, &cause))?;
-        Self::on(Arc::new(disk))
+        Self::on(Arc::new(disk)).inspect(|store| store.packs.demands_proof.store(true, Relaxed))
     }
 
     /// Opens the store on `disk`.

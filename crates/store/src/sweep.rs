@@ -55,7 +55,7 @@ impl Store {
         let mut old = Vec::new();
         for name in self.packs.names() {
             let Some(notes) = self.packs.survey(name) else { continue };
-            for number in notes.sound() {
+            for number in notes.sound().filter(|&number| self.packs.counts(name, &notes, number)) {
                 sweep.copies.entry(name.staging.segment(number)).or_default().push(name);
             }
             if name.epoch < fence {
@@ -132,6 +132,8 @@ impl Sweep<'_> {
         if live.is_empty() {
             Verdict::Delete
         } else if !has_damage(&live)
+            // To rewrite a pack is to sign it.
+            && live.iter().all(|(number, _)| self.packs.counts(name, notes, *number))
             && (is_purged
                 || notes.is_outdated
                 || has_damage(&dead)

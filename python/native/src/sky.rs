@@ -91,6 +91,11 @@ impl Sky {
     }
 
     #[staticmethod]
+    fn open_temporary(python: Python<'_>, folder: PathBuf, waiter: Waiter) -> PyResult<Self> {
+        waiter.wait(python, || client::Sky::open_temporary(folder, waiter.call())).map(Self)
+    }
+
+    #[staticmethod]
     fn connect(
         python: Python<'_>,
         url: &str,

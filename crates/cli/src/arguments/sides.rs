@@ -242,5 +242,5 @@ pub(crate) fn temporary_store(output: Option<&Path>) -> Result<(Sky, TemporaryFo
     let chosen = env::var_os("TMPDIR").filter(|folder| !folder.is_empty()).map(PathBuf::from);
     let beside = output.and_then(Path::parent).map(|folder| Path::new(".").join(folder));
     let parent = chosen.or(beside).unwrap_or_else(env::temp_dir);
-    TemporaryFolder::create(&parent, |folder| Sky::open(folder))
+    TemporaryFolder::create(&parent, |folder| Sky::open_temporary(folder, Default::default()))
 }

@@ -161,7 +161,9 @@ fn a_timeout_is_unavailable() {
 fn a_key_that_could_not_be_looked_up_is_left_in_doubt() {
     let folder = Folder::new();
     folder.succeed("ingest left left.csv --store sky --key night-1");
-    folder.write("sky/ledger.sqlite", &"damaged".repeat(1000));
+    for file in ["sky/ledger.sqlite", "sky/ledger.spare"] {
+        folder.write(file, &"damaged".repeat(1000));
+    }
     // These fail at the file, at the store, and at the first call to a gateway.
     for place in
         ["--store sky --timeout 0", "--store sky", "--url grpc://127.0.0.1:1 --timeout 0.5"]

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use skyweave_error::Result;
-use skyweave_ledger::{EmbeddedLog, split_name};
+use skyweave_ledger::split_name;
 use skyweave_protocol::{Health, Ingest};
 use skyweave_store::Epoch;
 
-use crate::{Gateway, Keeper, LedgerCheck, Opening};
+use crate::{Gateway, Keeper, Opening};
 
 /// The store that a gateway is embedded in.
 #[async_trait]
@@ -24,19 +24,11 @@ pub trait Host: Send + Sync {
 }
 
 impl Gateway {
-    /// Makes this the gateway of an embedded store, which has been open since `opening`, and gives the
-    /// check of its `log`. `show_lease` tells the store's other users whether this one holds an epoch.
-    pub fn embed(
-        &self,
-        opening: Opening,
-        log: Arc<EmbeddedLog>,
-        show_lease: impl Fn(Epoch, bool) + Send + 'static,
-    ) -> Arc<LedgerCheck> {
-        let roster = &self.view.roster;
+    /// Makes this the gateway of an embedded store, which has been open since `opening`.
+    /// `show_lease` tells the store's other users whether this one holds an epoch.
+    pub fn embed(&self, opening: Opening, show_lease: impl Fn(Epoch, bool) + Send + 'static) {
         self.view.belong_to(opening);
-        roster.leases.show_by(show_lease);
-        let check = || Arc::new(LedgerCheck::new(log, roster.ledger.clone()));
-        roster.ledger_check.get_or_init(check).clone()
+        self.view.roster.leases.show_by(show_lease);
     }
 
     /// Gives the gateway its `host`, once the store is ready for calls.

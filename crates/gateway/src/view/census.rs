@@ -35,6 +35,8 @@ pub(crate) struct Finding {
     pub(crate) absence: Option<(Error, Instant)>,
     /// Segments that the ledger takes it to have, and that it has not.
     pub(crate) lacking: BTreeSet<SegmentId>,
+    /// As [`Stock::has_unsigned_packs`].
+    pub(crate) has_unsigned_packs: bool,
     /// Segments that it has lately failed to merge or divide.
     pub(crate) unmergeable: BTreeSet<SegmentId>,
     /// Those of them that it rewrote, but not as the other nodes did, and when.
@@ -93,7 +95,15 @@ impl Census {
         for (node, stock) in due.into_iter().zip(staggered_by_size(stocks).await) {
             let finding = self.of_mut(node);
             match stock {
-                Ok(Stock { disk, incarnation, lacking, unmergeable, usage, traffic }) => {
+                Ok(Stock {
+                    disk,
+                    incarnation,
+                    lacking,
+                    unmergeable,
+                    has_unsigned_packs,
+                    usage,
+                    traffic,
+                }) => {
                     let process = (incarnation, disk);
                     // Errands that failed because it died are not held against it when it is back.
                     finding
@@ -101,6 +111,7 @@ impl Census {
                         .take_if(|_| finding.stocked.is_some_and(|(of, _)| of != process));
                     (finding.absence, finding.stocked) = (None, Some((process, Instant::now())));
                     (finding.usage, finding.traffic) = (usage, traffic);
+                    finding.has_unsigned_packs = has_unsigned_packs;
                     finding.lacking = lacking.into_iter().collect();
                     finding.set_aside.retain(|_, at| at.elapsed() < SET_ASIDE_FOR);
                     finding.unmergeable = finding.set_aside.keys().copied().collect();

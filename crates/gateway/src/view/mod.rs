@@ -11,7 +11,6 @@ pub(crate) mod keys;
 mod lateness;
 pub(crate) mod latest;
 pub(crate) mod leases;
-pub(crate) mod ledger_check;
 pub(crate) mod names;
 pub(crate) mod room;
 pub(crate) mod roster;
@@ -30,7 +29,6 @@ use tokio::sync::OnceCell;
 
 pub use self::eras::Opening;
 use self::keys::Keys;
-pub use self::ledger_check::LedgerCheck;
 use self::roster::Roster;
 use crate::Settings;
 

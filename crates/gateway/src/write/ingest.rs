@@ -26,11 +26,7 @@ impl Writer {
     ) -> Result<Acknowledgement> {
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
-        let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal));
-        let stored = stored.map_err(|error| match self.view.roster.ledger_check.get() {
-            Some(check) => check.explain(error),
-            None => error,
-        })?;
+        let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
         self.receipts.acknowledge(ingest, stored, &[], arrival).await
     }
 

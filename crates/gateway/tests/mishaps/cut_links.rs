@@ -16,7 +16,7 @@ use skyweave_ledger::{Holder, NodeId, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
-    SegmentList, Service, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    RowsDigest, SegmentList, Service, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_runtime::Workers;
@@ -259,6 +259,14 @@ impl Node for Unheard {
     }
 
     async fn confirm(&self, _: DiskId, _: Epoch, _: Vec<SegmentId>) -> Result<Vec<bool>> {
+        pending().await
+    }
+
+    async fn prove(
+        &self,
+        _: DiskId,
+        _: Vec<(SegmentId, Option<RowsDigest>)>,
+    ) -> Result<Vec<Vec<RowsDigest>>> {
         pending().await
     }
 

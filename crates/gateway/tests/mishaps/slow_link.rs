@@ -11,8 +11,8 @@ use skyweave_gateway::Gateway;
 use skyweave_ledger::{Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, SegmentList, SkyRows,
-    Stage, Stock, Sweep, Wanted, Work,
+    Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, RowsDigest,
+    SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
@@ -110,6 +110,14 @@ impl Node for SlowLink {
 
     async fn confirm(&self, disk: DiskId, epoch: Epoch, ids: Vec<SegmentId>) -> Result<Vec<bool>> {
         self.reach("confirm").await.confirm(disk, epoch, ids).await
+    }
+
+    async fn prove(
+        &self,
+        disk: DiskId,
+        segments: Vec<(SegmentId, Option<RowsDigest>)>,
+    ) -> Result<Vec<Vec<RowsDigest>>> {
+        self.reach("prove").await.prove(disk, segments).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

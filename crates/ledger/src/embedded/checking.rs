@@ -1,64 +1,57 @@
-//! Reading the embedded log as its next opening will have to. A follower reads each entry only once.
+//! Reading the whole of an embedded ledger and its spare. A follower reads each entry only once.
 
-use std::sync::atomic::Ordering;
+use rusqlite::Connection;
+use rusqlite::TransactionBehavior::Immediate;
+use skyweave_error::Result;
 
-use skyweave_error::{Error, Result};
-use tokio::task::spawn_blocking;
-
-use super::EmbeddedLog;
+use super::contents::Contents;
+use super::failure::{Failure, Outcome};
+use super::files::Files;
+use super::tables::{damaged, entries_between, newest};
 use crate::codec::{FORMAT, check_whole};
-use crate::witness::Witness;
-use crate::{Checkpoint, Log, Position, Stretch};
+use crate::{Checkpoint, Position};
 
-/// Commits wait while so many are read.
-const ENTRIES_PER_READ: u64 = 1024;
-
-impl EmbeddedLog {
-    /// Succeeds if all that an opening needs is on the disk and sound. If it is damaged, this log
-    /// takes no entry until a later check has passed, for nobody could ever read that entry.
-    pub async fn check(&self) -> Result<()> {
-        // The file must still be the store's own, or its damage would be none of this log's business.
-        let head = self.pin().await?;
-        let checked = self.read_afresh(head).await;
-        *self.damage.lock() = checked.clone().err();
-        checked
-    }
-
-    /// Whether the last check found damage.
-    pub fn is_damaged(&self) -> bool {
-        self.damage.lock().is_some()
-    }
-
-    /// How many appends have been refused for damage so far. A check should follow each.
-    pub fn spoilt_appends(&self) -> u64 {
-        self.spoilt.load(Ordering::Relaxed)
-    }
-
-    async fn read_afresh(&self, head: Position) -> Result<()> {
-        let path = self.path.clone();
-        let open = move || {
-            #[cfg(target_os = "linux")]
-            if let Ok(file) = std::fs::File::open(&path) {
-                // The kernel's cache may hide what has become of the disk.
-                let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+impl Files {
+    /// Fails if the ledger is damaged, or is not the store's own. Otherwise the spare is put right,
+    /// and the inner error says why it could not be.
+    pub(super) fn examine(&self, connection: &mut Connection) -> Outcome<Result<()>> {
+        let reading = connection.transaction()?;
+        let is_spare_right = self.compare_with_spare(&reading)?;
+        self.head(&reading)?;
+        drop(reading);
+        let mut kept = Ok(());
+        if !is_spare_right && let Some(spare) = &self.spare {
+            let unchanging = connection.transaction_with_behavior(Immediate)?;
+            // Another process may only have been about to add its entry.
+            if !self.compare_with_spare(&unchanging)? {
+                kept = spare.write_anew(&unchanging, self.head(&unchanging)?.0)?;
             }
-            Self::open(&path)
-        };
-        let fresh = spawn_blocking(open).await.map_err(Error::internal)??;
-        let fresh = Self { witness: self.witness.as_ref().map(Witness::for_a_check), ..fresh };
-        fresh.pin().await?;
-        let mut reached = Position(0);
-        while reached < head {
-            let through = head.min(Position(reached.0 + ENTRIES_PER_READ));
-            let stretch = fresh.read(reached, through).await?;
-            reached = stretch.checkpoint.as_ref().map_or(through, |of| of.position.max(through));
-            spawn_blocking(move || check_stretch(&stretch)).await.map_err(Error::internal)??;
         }
-        // An opening skips the older entries and the free pages, but a fold has to use them.
-        let structure = "PRAGMA quick_check(1)";
-        let verdict: String =
-            fresh.with(|connection| connection.query_row(structure, [], |row| row.get(0))).await?;
-        if verdict == "ok" { Ok(()) } else { Err(self.damaged("a damaged page")) }
+        // The spare needs neither the older entries nor the free pages, so it can mend their damage
+        // even if it has only just been made.
+        let reading = connection.transaction()?;
+        let stored = newest(&reading)?;
+        check_entries(&entries_between(&reading, stored.trimmed, stored.position)?)?;
+        let verdict: String = reading.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+        if verdict == "ok" { Ok(kept) } else { Err(damaged("a damaged page")) }
+    }
+
+    /// Whether the spare has just what the `ledger` has. It fails if the ledger is what is wrong.
+    fn compare_with_spare(&self, ledger: &Connection) -> Outcome<bool> {
+        let contents = Contents::of(ledger)?;
+        if contents.last_position() == Position(0) {
+            // SQLite takes a file that has been cut to nothing for a new database.
+            return match self.head(ledger) {
+                Err(Failure::Disowned(refusal)) => Err(Failure::Damage(refusal)),
+                head => head.map(|_| true),
+            };
+        }
+        let spare = self.spare.as_ref().and_then(|spare| spare.read().ok());
+        let (copy, is_whole) = spare.unwrap_or_default();
+        if contents.has_other_writers_than(&copy) && self.can_load_spare() {
+            return Err(damaged("lost the names of its entries' writers"));
+        }
+        Ok(is_whole && copy == contents)
     }
 }
 
@@ -69,9 +62,9 @@ pub(super) fn check_checkpoint(checkpoint: &Checkpoint) -> Result<()> {
     }
 }
 
-fn check_stretch(Stretch { checkpoint, entries }: &Stretch) -> Result<()> {
-    checkpoint.iter().try_for_each(check_checkpoint)?;
+pub(super) fn check_entries(entries: &[(Position, Vec<u8>)]) -> Outcome<()> {
     entries.iter().try_for_each(|(position, bytes)| {
-        check_whole(bytes, format_args!("entry {position} of the ledger")).map(drop)
+        let whole = check_whole(bytes, format_args!("entry {position} of the ledger"));
+        whole.map(drop).map_err(Failure::Damage)
     })
 }

@@ -14,12 +14,23 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
 use rusqlite::{Connection, Transaction};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_store::hard_links::{self, is_linked};
 use skyweave_store::{NoFork, byte_locks};
 
-use super::tail::is_damage;
-use super::{SETTINGS, replaced, unavailable};
+use super::failure::{Failure, Outcome, replaced, unavailable};
+use super::tables::{FORMAT, format_of, set_up};
+
+/// A rollback journal holds no lock between transactions. A write-ahead log would save two syncs a
+/// commit, but its standing locks do not survive `fork`, which Python's users call freely.
+pub(super) const DURABLE: &str = "
+    PRAGMA journal_mode = TRUNCATE;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+";
+
+/// The settings for a file that nobody will read once its process has ended.
+pub(super) const TEMPORARY: &str = "PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY";
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(1);
@@ -35,6 +46,7 @@ const GATE_OFFSET: u64 = 1 << 40;
 /// record of a file's locks for the whole process, so a child would wait for ever on those it copied.
 pub(super) struct Database {
     path: PathBuf,
+    settings: &'static str,
     opened: Mutex<Opened>,
     /// Fields are dropped in order, so this outlasts the connection.
     closing: Option<NoFork>,
@@ -46,6 +58,8 @@ struct Opened {
     _locks: super::locks::LastingLocks,
     /// No other file can take this number while the connection is open.
     inode: Option<u64>,
+    /// Whether the connection has its settings, which a damaged file does not let it take.
+    is_ready: bool,
 }
 
 impl Opened {
@@ -60,31 +74,71 @@ impl Opened {
                 _locks: super::locks::LastingLocks::on(path)
                     .map_err(|cause| Error::writing(path, &cause))?,
                 inode,
+                is_ready: false,
             };
             if inode_at(path) == inode {
                 return Ok(opened);
             }
         }
     }
+
+    /// The connection, once it has its `settings`. A new file at `path` gets its tables.
+    fn ready(&mut self, path: &Path, settings: &str) -> Outcome<&mut Connection> {
+        if !self.is_ready {
+            if format_of(&self.connection)?.is_none_or(|format| format == FORMAT) {
+                self.connection.execute_batch(settings)?;
+                set_up(&mut self.connection)?;
+            }
+            let format = format_of(&self.connection)?.unwrap_or_default();
+            if format != FORMAT {
+                let remedy = if format > FORMAT { "upgrade Skyweave" } else { "make a new store" };
+                let path = path.display();
+                let refusal =
+                    invalid!("the ledger {path} is in format {format}, not {FORMAT}; {remedy}");
+                return Err(refusal.into());
+            }
+            self.is_ready = true;
+        }
+        Ok(&mut self.connection)
+    }
 }
 
 impl Database {
     /// Takes no lock yet.
-    pub(super) fn open(path: &Path) -> Result<Self> {
+    pub(super) fn open(path: &Path, settings: &'static str) -> Result<Self> {
         let _no_fork = NoFork::begin();
-        Ok(Self { path: path.to_owned(), opened: Mutex::new(Opened::at(path)?), closing: None })
+        let opened = Mutex::new(Opened::at(path)?);
+        Ok(Self { path: path.to_owned(), settings, opened, closing: None })
     }
 
     /// Fails, without having begun `work`, if the file has been deleted or replaced.
-    pub(super) fn with<T>(&self, work: impl FnOnce(&mut Connection) -> T) -> Result<T> {
+    pub(super) fn with<T>(&self, work: impl FnOnce(&mut Connection) -> Outcome<T>) -> Outcome<T> {
         let _no_fork = NoFork::begin();
         let mut opened = self.opened.lock();
         let _gate = self.enter(&mut opened, false)?;
-        Ok(work(&mut opened.connection))
+        work(opened.ready(&self.path, self.settings)?)
+    }
+
+    /// The same, without the pages that SQLite has cached. It also says which file that was.
+    pub(super) fn with_new_connection<T>(
+        &self,
+        work: impl FnOnce(&mut Connection) -> Outcome<T>,
+    ) -> (Option<u64>, Outcome<T>) {
+        let _no_fork = NoFork::begin();
+        let mut opened = self.opened.lock();
+        let done = self.enter(&mut opened, false).map_err(Failure::from).and_then(|_gate| {
+            let new = Opened::at(&self.path)?;
+            if new.inode != opened.inode {
+                return Err(replaced(&self.path).into());
+            }
+            *opened = new;
+            work(opened.ready(&self.path, self.settings)?)
+        });
+        (opened.inode, done)
     }
 
     /// Gives the store its own ledger and journal, if a snapshot shares them. Every write comes after this.
-    pub(super) fn part(&self) -> Result<()> {
+    pub(super) fn part(&self) -> Outcome<()> {
         let [ledger, journal] = real_paths(&self.path);
         if !is_linked(&ledger) && !is_linked(&journal) {
             return Ok(());
@@ -93,35 +147,42 @@ impl Database {
         let mut opened = self.opened.lock();
         let _gate = self.enter(&mut opened, true)?;
         // This undoes any commit that was cut short, while the journal still goes with the ledger.
-        let unchanging = opened.connection.transaction_with_behavior(Immediate);
-        let _unchanging = unchanging.map_err(|cause| unavailable(&self.path, &cause))?;
+        let connection = opened.ready(&self.path, self.settings)?;
+        let _unchanging = connection.transaction_with_behavior(Immediate)?;
         hard_links::part(&journal).map_err(|cause| Error::writing(&journal, &cause))?;
         if !is_linked(&ledger) {
             return Ok(());
         }
         let copy = |copy: &mut File, _: &Path| io::copy(&mut File::open(&ledger)?, copy).map(drop);
-        put_successor(&ledger, copy)
-            .map_err(|cause| Error::writing(&ledger, &cause).within("a snapshot shares the ledger"))
+        let failed = |cause| Error::writing(&ledger, &cause).within("a snapshot shares the ledger");
+        Ok(put_successor(&ledger, copy).map_err(failed)?)
     }
 
     /// Has `write` make a new ledger at the path that it is given, while nobody uses the damaged one.
+    /// That is the file with this `inode`. If another process has replaced it already, this does nothing.
     pub(super) fn replace_damaged(
         &self,
-        write: impl FnOnce(&Connection, &Path) -> Result<(), Box<dyn std::error::Error + Send + Sync>>,
-    ) -> Result<()> {
+        inode: Option<u64>,
+        write: impl FnOnce(&Path) -> Outcome<()>,
+    ) -> Outcome<()> {
         let [ledger, journal] = real_paths(&self.path);
         let _no_fork = NoFork::begin();
         let mut opened = self.opened.lock();
         let _gate = self.enter(&mut opened, true)?;
+        if opened.inode != inode {
+            return Ok(());
+        }
         // The journal of a commit that was cut short must never be played back into the new file.
         let has_journal = || journal.metadata().is_ok_and(|file| file.len() > 0);
-        let _unchanging = match Transaction::new_unchecked(&opened.connection, Immediate) {
-            Err(cause) if is_damage(&cause) && !has_journal() => None,
-            begun => Some(begun.map_err(|cause| unavailable(&self.path, &cause))?),
+        let begun = Transaction::new_unchecked(&opened.connection, Immediate);
+        let _unchanging = match begun.map_err(Failure::from) {
+            Err(failure) if failure.is_damage() && !has_journal() => None,
+            begun => Some(begun?),
         };
-        let fill =
-            |_: &mut File, draft: &Path| write(&opened.connection, draft).map_err(io::Error::other);
-        put_successor(&ledger, fill).map_err(Error::unavailable)
+        let fill = |_: &mut File, draft: &Path| {
+            write(draft).map_err(|failure| io::Error::other(failure.of(draft)))
+        };
+        Ok(put_successor(&ledger, fill).map_err(Error::unavailable)?)
     }
 
     /// Connects to the file that is now the ledger. Nobody parts it until the result is dropped.
@@ -143,9 +204,6 @@ impl Database {
             let new = Opened::at(path)?;
             let _gate = take_gate(path, false).map_err(failed)?;
             if inode_at(path) == new.inode {
-                new.connection
-                    .execute_batch(SETTINGS)
-                    .map_err(|cause| unavailable(path, &cause))?;
                 *opened = new;
             }
         }

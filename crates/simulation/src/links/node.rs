@@ -10,8 +10,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Record, Segment, Versions};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, SegmentList,
-    SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, RowsDigest,
+    SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
@@ -230,6 +230,16 @@ impl Node for Link {
             node.confirm(disk, epoch, all).await
         };
         self.call("holds", (disk, epoch, segments), serve).await
+    }
+
+    async fn prove(
+        &self,
+        disk: DiskId,
+        segments: Vec<(SegmentId, Option<RowsDigest>)>,
+    ) -> Result<Vec<Vec<RowsDigest>>> {
+        let serve =
+            |node: Arc<StorageNode>, (disk, all)| async move { node.prove(disk, all).await };
+        self.call("holds", (disk, segments), serve).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

@@ -14,7 +14,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
     Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
-    Priority, SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    Priority, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_security::{Credentials, GatewaySecrets, PassRules, sender_tls};
@@ -261,6 +261,14 @@ impl Node for RemoteNode {
         segments: Vec<SegmentId>,
     ) -> Result<Vec<bool>> {
         self.note(Request::Confirm(disk, epoch, segments), &[]).await
+    }
+
+    async fn prove(
+        &self,
+        disk: DiskId,
+        segments: Vec<(SegmentId, Option<RowsDigest>)>,
+    ) -> Result<Vec<Vec<RowsDigest>>> {
+        self.note(Request::Prove(disk, segments), &[]).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{
-    Delivery, Errand, Excerpt, Hello, Relay, Sealed, SegmentList, SkyRows, Sweep, Wanted,
+    Delivery, Errand, Excerpt, Hello, Relay, RowsDigest, Sealed, SegmentList, SkyRows, Sweep,
+    Wanted,
 };
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
@@ -57,6 +58,7 @@ enum Request {
     /// The reply is like that to `ReadAll`.
     ReadRows(Vec<SkyRows>),
     UntilFree,
+    Prove(DiskId, Vec<(SegmentId, Option<RowsDigest>)>),
 }
 
 impl Request {

@@ -110,6 +110,7 @@ impl Handler for Port {
             Request::Confirm(disk, epoch, all) => {
                 single(&self.0.confirm(disk, epoch, all).await?, &[])
             }
+            Request::Prove(disk, all) => single(&self.0.prove(disk, all).await?, &[]),
             Request::TakeStock(expected) => single(&self.0.take_stock(expected).await?, &[]),
             Request::Copy(errand) => single(&self.0.copy(errand).await?, &[]),
             Request::Recut(errand) => single(&self.0.recut(errand).await?, &[]),

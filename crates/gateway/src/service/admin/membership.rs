@@ -8,12 +8,17 @@ use skyweave_ledger::{Change, Entry, Member, NodeId, Position, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 use skyweave_runtime::Workers;
 use skyweave_runtime::stagger::staggered;
+use tokio::time::timeout;
 
 use crate::Gateway;
 use crate::Upkeep;
+use crate::upkeep::steward::prove_old_packs;
 use crate::view::census::{Census, sighted};
 use crate::view::debt::Debt;
 use crate::view::roster::{Roster, Sightings};
+
+/// What is left after this long is left to the steward.
+const LONGEST_PROVING: Duration = Duration::from_secs(3);
 
 impl Gateway {
     /// Puts the node at `address` in service, whether it is new or had been drained.
@@ -54,9 +59,6 @@ impl Gateway {
         // Nodes may have been restarted in other racks.
         let too_few_racks = state.members.check_racks(self.view.racks_needed()).err();
         faulty_disks.extend(too_few_racks.map(|error| format!("racks: {error}")));
-        if let Some(check) = self.view.roster.ledger_check.get() {
-            faulty_disks.extend(check.run().await.err().map(|error| format!("ledger: {error}")));
-        }
         let (roster, workers) = (self.view.roster.clone(), self.view.workers.clone());
         let upkeep = self.view.settings.upkeep;
         let assessment =
@@ -83,6 +85,8 @@ pub(crate) async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) 
     loop {
         let mut census = Census::default();
         census.update(roster, workers, &sightings, &state, Duration::ZERO).await?;
+        // Just after an upgrade there is no steward yet, so whoever waits for health would wait for one.
+        let _ = timeout(LONGEST_PROVING, prove_old_packs(roster, &state, &mut census)).await;
         let mut doubts = Vec::new();
         for (node, member) in state.members.iter() {
             doubts.extend(census.doubt(&state, node).filter(|_| doubted.insert(node)));

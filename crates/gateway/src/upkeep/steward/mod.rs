@@ -11,6 +11,7 @@ mod deciding;
 mod errands;
 mod office;
 mod plan;
+mod proving;
 mod purging;
 mod recutting;
 mod repairing;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::errands::errand;
 use self::plan::{Mood, Scene, Urgency};
+pub(crate) use self::proving::prove_old_packs;
 use self::purging::Purging;
 use self::recutting::Recutting;
 use self::repairing::Repairs;
@@ -196,6 +198,7 @@ impl<'a> Shift<'a> {
         *self.listing.lock() = took.unwrap_or(listing);
         self.is_thwarted.store(errands::are_thwarted(&state.members, &census, &sightings), Relaxed);
         self.write_off(&mut census, &state).await?;
+        prove_old_packs(roster, &state, &mut census).await;
         Ok(state)
     }
 

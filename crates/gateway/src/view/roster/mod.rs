@@ -8,8 +8,8 @@ mod tests;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{TryFutureExt, join_all};
@@ -27,7 +27,6 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::rounds::ROUND;
 use super::leases::{Lease, Leases};
-use super::ledger_check::LedgerCheck;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
@@ -53,8 +52,6 @@ pub(crate) struct Roster {
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
     pub(crate) leases: Leases,
-    /// Only an embedded store has this.
-    pub(crate) ledger_check: OnceLock<Arc<LedgerCheck>>,
     sightings: Mutex<Sightings>,
     /// The highest position that any node has been told of.
     highest_position: Mutex<Position>,
@@ -78,7 +75,6 @@ impl Roster {
             peers,
             founders,
             leases,
-            ledger_check: OnceLock::new(),
             sightings,
             highest_position,
             has_heard_enough: AtomicBool::default(),
@@ -193,22 +189,8 @@ impl Roster {
         if self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
-        let propose = || {
-            let entry = entry.clone();
-            self.with_ledger(|ledger| async move { Ok(ledger.propose(&entry).await) })
-        };
-        let Some(check) = self.ledger_check.get() else { return propose().await? };
-        // A steady writer meets damage to an embedded ledger before any check does.
-        let (began, failures) = (Instant::now(), check.spoilt_appends());
-        match propose().await? {
-            Err(WriteError::Refused(refusal)) if check.spoilt_appends() > failures => {
-                if Box::pin(check.mend_after_failure(began)).await {
-                    return propose().await?;
-                }
-                Err(WriteError::Refused(check.explain(refusal)))
-            }
-            proposed => proposed,
-        }
+        let entry = entry.clone();
+        self.with_ledger(|ledger| async move { Ok(ledger.propose(&entry).await) }).await?
     }
 
     /// Calls to the ledger wait for one another, so one on a low thread would hold up visits.
