@@ -30,8 +30,11 @@ def visit(number, field=(10, 20), rows=40, spread_arcsec=8):
     return pa.table({"id": number * 10**6 + np.arange(rows), "ra": ra, "dec": dec})
 
 
-def replay(tables, radius_arcsec):
-    """The object of each row of each table. Objects are numbered from 1, oldest first."""
+def replay(tables, radius_arcsec, leap=0):
+    """The object of each row of each table. Objects are numbered from 1, oldest first.
+
+    If a restore came just before the last table, its new objects' ids are higher by the `leap`.
+    """
     objects, chord = np.empty((0, 3)), 2 * np.sin(np.radians(radius_arcsec / 3600) / 2)
     for table in tables:
         rows = vectors(table["ra"].to_numpy(), table["dec"].to_numpy())
@@ -43,14 +46,15 @@ def replay(tables, radius_arcsec):
                 taken.add(old)
         is_new = found == 0
         found[is_new] = len(objects) + 1 + np.arange(is_new.sum())
+        found[is_new] += leap if table is tables[-1] else 0
         objects = np.concatenate([objects, rows[is_new]])
         yield pa.table({"id": table["id"], "object_id": found})
 
 
-def check(sky, name, tables, receipts, radius=1.0):
+def check(sky, name, tables, receipts, radius=1.0, leap=0):
     """Compares the receipts and the catalog with the replay, and returns that."""
     in_order = sorted(zip(tables, receipts, strict=True), key=lambda sent: sent[1].version)
-    expected = list(replay([table for table, _ in in_order], radius))
+    expected = list(replay([table for table, _ in in_order], radius, leap))
     for objects, (_, receipt) in zip(expected, in_order, strict=True):
         assert receipt.objects == objects
     stored = sky.search(name, columns=["id", "object_id"]).to_arrow().sort_by("id")
@@ -190,6 +194,39 @@ def test_a_restore_has_each_batch_in_one_version_with_its_objects(tmp_path):
         assert history(sky, "night", [1, 2, last]) == [(40, 40), (80, 80), (120, 120)]
 
 
+@pytest.mark.parametrize("is_in_back_up", [True, False])
+def test_no_id_names_two_stars_however_often_a_back_up_is_restored(tmp_path, is_in_back_up):
+    def run(*words):
+        subprocess.run([BINARY, *words], cwd=tmp_path, check=True)
+
+    def found(store, ra):
+        with skyweave.open(tmp_path / store) as sky:
+            star = {"id": [ra], "ra": [float(ra)], "dec": [0.0]}
+            id_ = sky.ingest("night", star, associate=1).objects["object_id"][0].as_py()
+        with skyweave.open(tmp_path / store) as sky:
+            for table in "night", "night@objects":
+                rows = sky.search(table, where=f"object_id = {id_}").to_arrow()
+                assert set(rows["ra"].to_pylist()) == {ra}
+        return id_
+
+    with skyweave.open(tmp_path / "lost") as sky:
+        sky.ingest("other", visit(0))
+    ids = [found("lost", 10)] if is_in_back_up else []
+    run("backup", "vault", "--store", "lost")
+    ids.append(found("lost", 20))
+    for store, ra in ("second", 30), ("third", 40):
+        run("restore", "vault", "--store", store)
+        ids += [found(store, ra), found(store, 20)]
+    run("backup", "later", "--store", "third")
+    ids.append(found("third", 50))
+    run("restore", "later", "--store", "fourth")
+    ids.append(found("fourth", 60))
+    assert ids == sorted(set(ids))
+    assert ids[0] == 1
+    assert ids[-1] < 2**53
+    assert found("fourth", 40) == ids[-4]
+
+
 def test_a_store_is_backed_up_again_once_it_has_forgotten_a_catalog_with_objects(tmp_path):
     back_up = [BINARY, "backup", "vault", "--store", "sky"]
     with skyweave.open(tmp_path / "sky") as sky:
@@ -253,7 +290,6 @@ def test_objects_last_through_flushes_expiry_and_a_restore(tmp_path):
         subprocess.run([BINARY, *words], cwd=tmp_path, check=True)
 
     tables = [visit(number, spread_arcsec=20) for number in range(71)]
-    expected = list(replay(tables, 1.0))
     with skyweave.open(tmp_path / "first") as sky:
         sent = [sky.ingest("night", table, associate=1) for table in tables[:-1]]
         check(sky, "night", tables[:-1], sent)
@@ -264,9 +300,10 @@ def test_objects_last_through_flushes_expiry_and_a_restore(tmp_path):
     run("restore", "vault", "--store", "second")
     pq.write_table(tables[-1], tmp_path / "in.parquet")
     run("ingest", "night", "in.parquet", "--store=second", "--associate=1", "--objects=out.parquet")
-    assert pq.read_table(tmp_path / "out.parquet").sort_by("id").columns == expected[-1].columns
     with skyweave.open(tmp_path / "second") as sky:
-        stored = sky.sql("SELECT id, object_id FROM night ORDER BY id").to_arrow()
+        stored = (result := sky.sql("SELECT id, object_id FROM night ORDER BY id")).to_arrow()
+        expected = list(replay(tables, 1.0, leap=result.version - 1))
+    assert pq.read_table(tmp_path / "out.parquet").sort_by("id").columns == expected[-1].columns
     assert stored.columns == pa.concat_tables(expected[1:]).columns
 
 

@@ -62,4 +62,5 @@ def test_objects_equal_a_replay_through_restarts_and_a_restore(cluster, sky, tmp
     options = "--nodes=5", "--gateways=1"
     with Cluster(tmp_path_factory.mktemp("restored"), *options) as new, new.connect() as restored:
         new.operate("restore", vault)
-        check(restored, "night", tables, [*receipts, send_until_stored(restored, tables, 120)])
+        last = send_until_stored(restored, tables, 120)
+        check(restored, "night", tables, [*receipts, last], leap=last.version - 1)

@@ -52,6 +52,11 @@ impl Leaps {
         Version(self.landing(latest).0 + 1)
     }
 
+    /// The number that the latest restore went on from, or 0 if there has been none.
+    pub(crate) fn last_landing(&self) -> Version {
+        self.0.values().copied().max().unwrap_or_default()
+    }
+
     /// Refuses a `version` that has been leapt over.
     pub fn check_not_lost(&self, version: Version) -> Result<()> {
         let gap = self.0.range(..version).next_back().filter(|(_, landing)| version < **landing);

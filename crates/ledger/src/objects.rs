@@ -111,7 +111,7 @@ impl Foundings {
 pub struct ObjectNumbers {
     /// Which column of the log segment has the objects.
     pub column: usize,
-    /// How many objects there were before. Ids count from 1.
+    /// One less than the id of the first that it founded.
     pub earlier: i64,
 }
 
@@ -143,6 +143,13 @@ impl Catalogs {
     pub fn companion(&self, name: &str, version: Version) -> Option<&Catalog> {
         let is_named = |other: &Catalog| other.name.strip_suffix(COMPANION_SUFFIX) == Some(name);
         self.kept().find(|other| is_named(other) && other.is_in(version))
+    }
+
+    /// The id of the next object of the catalog `name`. Ids count from 1, and leap at a restore as
+    /// versions do, because the lost store went on giving ids after its back-up.
+    fn next_object_id(&self, name: &str) -> i64 {
+        let given = self.companion(name, self.version).map_or(0, |objects| objects.totals().rows);
+        (self.leaps.last_landing().0 + given + 1) as i64
     }
 
     /// Succeeds if `name` can take new rows that do or do not have objects. It never has both kinds.
@@ -177,8 +184,8 @@ impl Catalogs {
                 self.by_creation.entry(objects.id()).or_insert(objects).id()
             }
         };
+        let earlier = self.next_object_id(name) - 1;
         let objects = &mut self.by_creation[&id];
-        let earlier = objects.totals().rows as i64;
         let ids = Ids::only(earlier + 1).spanning(Ids::only(earlier + i64::from(count)));
         let fingerprint = Fingerprint { rows: count.into(), hash, ids };
         let (key, (parts, shapes, matches)) = (format!("from-{}", earlier + 1), Default::default());
@@ -227,7 +234,7 @@ impl State {
             return Err(objects_changed());
         }
 
-        let earlier = companion.map_or(0, |objects| objects.totals().rows as i64);
+        let earlier = self.catalogs.next_object_id(name) - 1;
         self.check_safe(entry.segments(), entry.since)?;
         let [mut of_objects, mut of_batches] =
             [0, new.column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
