@@ -27,7 +27,9 @@ Two rows are the same if they have the same values under the same names. A numbe
 | a sample against the catalog | the same, but a 32-bit number is what it prints as | a refusal, so only the samples pay for printing |
 | racing runs | numbers alone, to 32 bits | one more look |
 
-The guessing is gone, and a table is hashed in one reading. Stores have keys that were made the old way, and their spelling does not show it. So if a catalog has keys of rows, that reading also takes the old sums, in the file's types and in the catalog's.
+The guessing is gone, and a table is hashed in one reading. Stores have keys that were made the old way, and their spelling does not show it. So that reading also takes the old sums, in the file's types and in the catalog's.
+
+At first we compared those only with the catalog's latest keys. A test that pins the key showed what that missed: a batch that is retracted, or older than the last thousand. So the old key is looked up too, and a file that is stored under it keeps it.
 
 ## Words are no nulls
 

@@ -10,6 +10,8 @@ from astropy.table import Table
 
 import skyweave
 
+KEY_OF_0_5 = "2-rows-9a1841f0a242ecf3"
+
 
 def write(path, ids, redshift="0.5"):
     path.write_text(
@@ -149,9 +151,7 @@ def test_so_is_one_with_wider_types_and_another_column(sky, name, tmp_path):
 
 @pytest.mark.parametrize("redshift", ["10", "12.5"])
 def test_so_is_one_whose_key_release_0_5_made(sky, name, tmp_path, redshift):
-    key = sky.ingest(
-        name, path := write(tmp_path / "a.csv", [1, 2], "10"), key="2-rows-9a1841f0a242ecf3"
-    ).key
+    key = sky.ingest(name, path := write(tmp_path / "a.csv", [1, 2], "10"), key=KEY_OF_0_5).key
     path.write_text(path.read_text() + f"3,1.0,1.0,{redshift}\n")
     assert check_is_refused(sky, name, path) == key
 
@@ -161,3 +161,12 @@ def test_the_same_values_in_other_rows_are_new(sky, name, tmp_path):
         pq.write_table(table_of([1, 2], z=[first, second]), tmp_path / "a.parquet")
         sky.ingest(name, tmp_path / "a.parquet")
     assert sky.search(name).count() == 4
+
+
+def test_a_file_keeps_the_key_that_release_0_5_gave_it(sky, name, tmp_path):
+    key = sky.ingest(name, write(tmp_path / "a.csv", [1, 2], "10"), key=KEY_OF_0_5).key
+    backward = write(tmp_path / "b.csv", [2, 1], "10")
+    assert check_is_refused(sky, name, backward) == key
+    sky.retract(name, key)
+    with pytest.raises(skyweave.Conflict, match=f"retracted as batch '{key}'"):
+        sky.ingest(name, backward)

@@ -13,6 +13,7 @@ use skyweave_ledger::{Look, rows_came_meanwhile};
 use skyweave_protocol::{KeyOfRows, Receipt};
 
 use crate::export::Shared;
+use crate::overlap::as_part_of_a_write;
 use crate::rereading::without_signs;
 use crate::sums::{Earlier, Sums};
 use crate::{Batch, Call, Input, Sky};
@@ -61,21 +62,25 @@ impl Sky {
             return Ok((batch, call));
         }
         let replaced = StringArray::from_iter_values(BTreeSet::from_iter(&batch.replaces));
-        let key = match batch.replaces.is_empty() {
-            true => whole.to_string(),
-            false => whole.instead_of(hash_in_any_order(&[Arc::new(replaced)])),
+        let replaced = hash_in_any_order(&[Arc::new(replaced)]);
+        let spelt = |key: KeyOfRows| match batch.replaces.is_empty() {
+            true => key.to_string(),
+            false => key.instead_of(replaced),
         };
+        let (call, mut key) = (Shared::new(call), spelt(whole));
+        // Rows that are stored under their former key keep it, and so are a repeat as they always were.
+        if let Some((former, known)) = sums.former_key_of_all().map(spelt).zip(known.as_ref()) {
+            let look_up = || self.receipt(&batch.catalog, &former, call.part()?);
+            let is_stored = known.latest_keys.contains(&former)
+                || if_allowed(as_part_of_a_write(&call, look_up))?.is_some();
+            key = if is_stored { former } else { key };
+        }
         // If the whole batch is there, the gateway says so.
         let known = known.filter(|known| !known.latest_keys.contains(&key));
         batch.key_of_rows = Some((key, Arc::new(Look::new(version, sums.samples.clone()))));
-        let Some(known) = known else { return Ok((batch, call)) };
-        let call = Shared::new(call);
+        let Some(known) = known else { return Ok((batch, call.rest())) };
         let mut included = keys.iter().copied().find(|&key| sums.include(key));
-        let stored = match self.stored_rows_of(&batch, &known, &call) {
-            // A token may have the right to ingest and not to read.
-            Err(Error::Denied(_) | Error::NotFound(_)) => None,
-            stored => stored?,
-        };
+        let stored = if_allowed(self.stored_rows_of(&batch, &known, &call))?;
         match (&stored, included) {
             (None, None) => included = self.key_as_misread(&batch.input, &sums, earlier, &call)?,
             (Some(_), None) => self.check_is_no_rerun(&batch, call.part()?)?,
@@ -137,6 +142,14 @@ impl Batch {
     /// [looked for](Sky::keyed_by_rows) again.
     pub(crate) fn needs_another_look(&self, sent: &Result<Receipt>) -> bool {
         sent.as_ref().is_err_and(|refusal| *refusal == rows_came_meanwhile(&self.catalog))
+    }
+}
+
+/// A token may have the right to ingest and not to read. It then finds nothing.
+fn if_allowed<T>(found: Result<Option<T>>) -> Result<Option<T>> {
+    match found {
+        Err(Error::Denied(_) | Error::NotFound(_)) => Ok(None),
+        found => found,
     }
 }
 

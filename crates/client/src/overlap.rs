@@ -77,15 +77,7 @@ impl Sky {
         known: &Recipient,
         call: &Shared,
     ) -> Result<Option<String>> {
-        // A query soon gives up, but these are part of a write, which waits for its timeout.
-        loop {
-            match self.look_for(batch, known, call) {
-                Err(Error::Unavailable(_)) if call.part()?.time_left() > Some(PAUSE) => {
-                    std::thread::sleep(PAUSE)
-                }
-                found => return found,
-            }
-        }
+        as_part_of_a_write(call, || self.look_for(batch, known, call))
     }
 
     fn look_for(&self, batch: &Batch, known: &Recipient, call: &Shared) -> Result<Option<String>> {
@@ -185,6 +177,18 @@ impl Sky {
             let replies = stream::once(gateway.far.clone().run(run, Vec::new())).try_flatten();
             replies.try_fold(HashMap::new(), move |copies, reply| ready(add(copies, reply)))
         })
+    }
+}
+
+/// A query soon gives up, but this one is part of a write, which waits for its timeout.
+pub(crate) fn as_part_of_a_write<T>(call: &Shared, read: impl Fn() -> Result<T>) -> Result<T> {
+    loop {
+        match read() {
+            Err(Error::Unavailable(_)) if call.part()?.time_left() > Some(PAUSE) => {
+                std::thread::sleep(PAUSE)
+            }
+            found => return found,
+        }
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) struct Earlier<'a> {
     pub(crate) layout: Option<&'a Layout>,
 }
 
-/// How rows are hashed. Up to 1bbd0934 a key depended on their types, and such keys are in stores.
+/// How rows are hashed. Up to release 0.5 a key depended on their types, and such keys are in stores.
 #[derive(Clone)]
 enum Hashing {
     ByValue,
@@ -103,17 +103,18 @@ impl Sky {
 }
 
 impl Earlier<'_> {
-    /// The first makes the key of a table that has this `schema`.
+    /// The first makes the key of a table that has this `schema`, and any second made it in release 0.5.
     fn ways_to_hash(self, schema: &SchemaRef) -> Vec<Hashing> {
         let mut ways = vec![Hashing::ByValue];
-        if let Some(Layout { schema: stored, .. }) = self.layout.filter(|_| !self.keys.is_empty()) {
+        if let Some(Layout { schema: stored, .. }) = self.layout {
             let has_other_types = stored.fields().iter().any(|field| {
                 schema
                     .field_with_name(field.name())
                     .is_ok_and(|it| it.data_type() != field.data_type())
             });
             ways.push(Hashing::InOwnTypes);
-            ways.extend(has_other_types.then(|| Hashing::InTypesOf(stored.clone())));
+            let may_have_grown = has_other_types && !self.keys.is_empty();
+            ways.extend(may_have_grown.then(|| Hashing::InTypesOf(stored.clone())));
         }
         ways
     }
@@ -136,8 +137,16 @@ impl Sums {
     }
 
     pub(crate) fn key_of_all(&self) -> KeyOfRows {
-        let hash = self.before[0][&self.rows].wrapping_add(self.declared);
-        KeyOfRows { rows: self.rows, hash }
+        self.key_from(&self.before[0])
+    }
+
+    /// The key that release 0.5 gave these rows, if they were hashed for a catalog that may have it.
+    pub(crate) fn former_key_of_all(&self) -> Option<KeyOfRows> {
+        Some(self.key_from(self.before.get(1)?))
+    }
+
+    fn key_from(&self, before: &BTreeMap<u64, u64>) -> KeyOfRows {
+        KeyOfRows { rows: self.rows, hash: before[&self.rows].wrapping_add(self.declared) }
     }
 
     /// Whether `key` was made from all these rows, with or without what is declared.
