@@ -8,7 +8,7 @@ use skyweave_client::{Batch, Call, Radius, Sky, Table};
 use skyweave_error::{Error, Result, invalid};
 
 use super::plan::{Part, Plan, rows_of};
-use super::shape::{DETECTIONS, Reference};
+use super::shape::{DETECTIONS, Reference, Sender};
 use super::shares::Share;
 use super::tables::{input_of, spots_of, table_of};
 use crate::bench::VISIT_RADIUS_ARCSEC;
@@ -18,6 +18,9 @@ use crate::threads::several_at_once;
 /// A dense field is stored in pieces of about this many values, which a gateway holds in memory.
 const VALUES_PER_PIECE: u64 = 30_000_000;
 const PIECES_AT_ONCE: usize = 6;
+
+/// An array has thousands of patches, nearly all of which are small.
+const PATCHES_AT_ONCE: usize = 32;
 
 impl Plan {
     /// Loads a share of the reference catalogs and the earlier visits, and tells of each catalog.
@@ -40,7 +43,9 @@ impl Plan {
             timed(reference.table, &|| self.load_reference(sky, reference, sender))?;
         }
         let store = |part| Ok(sky.ingest(self.batch_of(part)?, Call::default())?.rows);
-        timed(DETECTIONS, &|| several_at_once(PIECES_AT_ONCE, share(&self.earlier, sender), store))
+        timed(DETECTIONS, &|| {
+            several_at_once(self.pieces_at_once(), share(&self.earlier, sender), store)
+        })
     }
 
     /// A key that is sent again stores nothing, and so would be timed as a very quick batch.
@@ -63,6 +68,10 @@ impl Plan {
         Ok(own.map(|catalog| catalog.rows).sum())
     }
 
+    fn pieces_at_once(&self) -> usize {
+        if self.pipeline.sender == Sender::Array { PATCHES_AT_ONCE } else { PIECES_AT_ONCE }
+    }
+
     fn load_reference(
         &self,
         sky: &Sky,
@@ -77,14 +86,19 @@ impl Plan {
             (0..count)
                 .map(move |index| (format!("field-{number}/{index}"), rows.clone(), index, count))
         });
-        several_at_once(PIECES_AT_ONCE, share(pieces, sender), |(key, rows, index, count)| {
-            let widen = |narrow| table_of(&spots_of(&narrow)?, table, measurements);
-            let batches = rows.part(index, count)?.map(widen).collect::<Result<_>>()?;
-            let rows = Table::from_batches(table_of(&[], table, measurements)?.schema(), batches);
-            let catalog = self.pipeline.catalog(table, 0);
-            let batch = Batch { key: Some(key), ..Batch::new(&catalog, rows) };
-            Ok(sky.ingest(batch, Call::default())?.rows)
-        })
+        several_at_once(
+            self.pieces_at_once(),
+            share(pieces, sender),
+            |(key, rows, index, count)| {
+                let widen = |narrow| table_of(&spots_of(&narrow)?, table, measurements);
+                let batches = rows.part(index, count)?.map(widen).collect::<Result<_>>()?;
+                let rows =
+                    Table::from_batches(table_of(&[], table, measurements)?.schema(), batches);
+                let catalog = self.pipeline.catalog(table, 0);
+                let batch = Batch { key: Some(key), ..Batch::new(&catalog, rows) };
+                Ok(sky.ingest(batch, Call::default())?.rows)
+            },
+        )
     }
 
     /// A part with all its columns, which asks for no matches.

@@ -96,7 +96,7 @@ impl<'a> Recovery<'a> {
                 back - end,
                 (back - gone).max(0.0),
             ),
-            None => "  the usual waits did not come back".into(),
+            None => "  the usual waits did not come back in time to be seen to stay".into(),
         });
         lines
     }

@@ -96,3 +96,17 @@ fn what_could_not_be_checked_is_named_and_is_neither_wrong_nor_a_success() {
     }
     assert!(!report.contains("WRONG") && !report.contains("correct") && !outcome.is_success());
 }
+
+#[test]
+fn a_visit_that_a_stall_catches_on_its_way_is_no_part_of_what_is_usual() {
+    let (plan, mut played) = play(Pipeline { cameras: 1, ..troubled(TroubleKind::Fault) });
+    // The visit of second 0.4 is caught, and those that follow are slow until second 1.25.
+    for answered in &mut played.parts {
+        let is_slow = (0.35..1.25).contains(&answered.due_seconds);
+        answered.ended_ms = if is_slow { 600.0 } else { 10.0 };
+        answered.wait_ms = Some(answered.ended_ms);
+    }
+    let report = plan.judge(vec![played]).unwrap().to_string();
+    assert!(report.contains("before: 2, p50 10.0 ms, p99 10.0,"), "{report}");
+    assert!(report.contains("back_after_s=0.30 "), "{report}");
+}
