@@ -60,7 +60,7 @@ def play(options: argparse.Namespace, multiple: float, seed: int, report: Path) 
 def plot(runs: list[Figures], path: Path) -> None:
     from matplotlib.figure import Figure
 
-    figure = Figure(figsize=(10, 4), layout="constrained")
+    figure = Figure(figsize=(13, 4), layout="constrained")
     offered = [run["offered_per_second"] for run in runs]
     labels = {
         "goodput_per_second": "batches answered a second",
@@ -68,6 +68,7 @@ def plot(runs: list[Figures], path: Path) -> None:
     }
     for axes, (name, label) in zip(figure.subplots(1, 2), labels.items(), strict=True):
         axes.plot(offered, [run[name] for run in runs], marker="o")
+        axes.margins(y=0.2)
         axes.set(xscale="log", xlabel="batches offered a second", ylabel=label, ylim=(0, None))
         ticks = [f"{run['offered_per_second']:,.0f}\n{run['multiple']:g}x" for run in runs]
         axes.set_xticks(offered, ticks)

@@ -21,6 +21,7 @@ The check did not have to learn of any of these, because it already went field b
 - **A connection holds 640 unanswered batches.** Eight times the capacity for a minute is 860,000 batches of about 30 kB, which no sender can hold. The client sends 512 at once, so the cluster sees the same calls. If that limit of the client's is raised or removed, this one must follow.
 - **Each camera has a catalog of its own, but a flood goes to its user's live catalog.** Limits such as that on log segments are for a catalog. A flood that had its own would never meet its user's live visits there.
 - **The usual waits must stay.** The first quick visit after a stall proves nothing, for the flush that was put off comes later. Demanding that every later visit be quick would fail a healthy cluster, whose p99 is a visit to the galactic plane. So nine in ten must be usual for 10 s, and the report also gives all the waits afterwards.
+- **A visit that the trouble catches is not usual.** At first a visit counted as before the trouble if it was due before it. But the one that is under way when a stall begins waits 15 s, and would be the usual p99. Every cluster would then have recovered at once.
 - **The night could not be the load of large visits.** Its visits are made beforehand, and a minute at eight times capacity would be tens of gigabytes. `visits` makes each half a second before it is due, and again for the check.
 
 ## When the cluster goes away

@@ -54,6 +54,18 @@ def test_only_a_local_cluster_is_stalled(tmp_path):
     assert refused.returncode == 2 and "--local-nodes" in refused.stderr
 
 
+def test_a_cluster_is_kept_to_its_cores_and_the_load_to_the_rest(tmp_path):
+    line = [BINARY, "bench", *f"visits --seconds 2 {SMALL} {LOCAL} --server-cores 1".split()]
+    first, *rest = sorted(os.sched_getaffinity(0))
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(line, env=environment, stderr=subprocess.PIPE, text=True) as load:
+        next(note for note in load.stderr if note.startswith("started"))
+        pids = [json.loads(life.read_text())["pid"] for life in tmp_path.glob("*/pids/*.json")]
+        assert {core for pid in pids for core in os.sched_getaffinity(pid)} == {first}
+        assert sorted(os.sched_getaffinity(load.pid)) == rest
+        load.communicate()
+
+
 def test_a_camera_catches_up_beside_another_user(tmp_path):
     load = "camera --batches-per-second 100 --seconds 5 --columns 5 --trouble catch-up"
     played = bench(tmp_path, f"{load} --trouble-at 1 --trouble-for 3 {LOCAL} --timeout 600")
@@ -63,10 +75,13 @@ def test_a_camera_catches_up_beside_another_user(tmp_path):
 
 
 def test_a_record_is_kept_and_says_what_failed_when_the_cluster_goes_away(tmp_path):
-    load, record = "visits --batches-per-second 5 --seconds 6 --timeout 5", tmp_path / "record.json"
+    load, record = (
+        "visits --batches-per-second 5 --seconds 15 --timeout 5",
+        tmp_path / "record.json",
+    )
     with Cluster(tmp_path / "cluster", "--nodes=3", "--accept-weaker-promise") as cluster:
         assert bench(tmp_path, f"{load} {at_cluster(cluster)} --load").returncode == 0
-        options = f"{load} {SMALL} {at_cluster(cluster)} --start-at {time.time() + 8}"
+        options = f"{load} {SMALL} {at_cluster(cluster)} --start-at {time.time() + 10}"
         line = [BINARY, "bench", *options.split(), "--json", record]
         with cluster.connect() as sky, subprocess.Popen(line, stderr=subprocess.PIPE) as sender:
             loaded = rows_in(sky)

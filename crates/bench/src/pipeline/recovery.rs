@@ -7,7 +7,7 @@ use super::periods::{Visit, figure};
 use super::plan::Plan;
 use super::record::Played;
 use super::trouble::{Trouble, TroubleKind};
-use crate::waits::Waits;
+use crate::waits::{Waits, or_forever};
 
 /// This share of the time before a trouble is the cluster's warming up. The rest shows what is usual.
 const WARMING_SHARE: f64 = 0.25;
@@ -125,7 +125,7 @@ impl<'a> Recovery<'a> {
     fn streams(&self) -> [(&'static str, Vec<Timed>); 6] {
         let visits = |is_wanted: &dyn Fn(&Visit) -> bool| {
             let wanted = self.visits.iter().filter(|visit| is_wanted(visit));
-            wanted.map(|visit| (visit.due_seconds, visit.wait_ms)).collect()
+            wanted.map(|visit| self.placed((visit.due_seconds, visit.wait_ms))).collect()
         };
         let asked = self.plan.questions.iter().zip(&self.played.questions);
         let small = asked.filter(|(question, _)| question.subject.is_small());
@@ -135,8 +135,18 @@ impl<'a> Recovery<'a> {
             ("the visits of the surge or flood", visits(&|it| it.stream == Stream::Excess)),
             ("the visits of the backlog", visits(&|it| it.stream == Stream::Backlog)),
             ("the visits that were sent again", visits(&|it| it.stream == Stream::Again)),
-            ("small queries", small.map(|(_, it)| (it.due_seconds, it.wait_ms)).collect()),
+            (
+                "small queries",
+                small.map(|(_, it)| self.placed((it.due_seconds, it.wait_ms))).collect(),
+            ),
         ]
+    }
+
+    /// A call that the trouble caught on its way counts as due when that began. Otherwise one
+    /// such call would be the usual p99, and any wait afterwards would pass for usual.
+    fn placed(&self, (due, wait_ms): Timed) -> Timed {
+        let is_unanswered = due + or_forever(wait_ms) / 1e3 > self.during.start;
+        (if is_unanswered { due.max(self.during.start) } else { due }, wait_ms)
     }
 
     fn answered_in(&self, span: &Range<f64>) -> usize {
@@ -156,7 +166,8 @@ impl<'a> Recovery<'a> {
     fn back_at(&self) -> Option<f64> {
         let live = self.visits.iter().filter(|visit| visit.stream.is_live());
         let live = Vec::from_iter(live.map(|visit| (visit.due_seconds, visit.wait_ms)));
-        back_at(&live, &self.before, self.trouble.end)
+        let placed = Vec::from_iter(live.iter().map(|visit| self.placed(*visit)));
+        back_at(&live, waits_in(&placed, &self.before).percentile(99), self.trouble.end)
     }
 }
 
@@ -165,8 +176,8 @@ fn waits_in(calls: &[Timed], span: &Range<f64>) -> Waits {
 }
 
 /// When the first of the `visits` after the trouble's `end` was due from which their waits were usual.
-fn back_at(visits: &[Timed], before: &Range<f64>, end: f64) -> Option<f64> {
-    let most_ms = USUAL_WAIT_FACTOR * waits_in(visits, before).percentile(99);
+fn back_at(visits: &[Timed], usual_p99_ms: f64, end: f64) -> Option<f64> {
+    let most_ms = USUAL_WAIT_FACTOR * usual_p99_ms;
     let is_usual = |visit: &Timed| visit.1.is_some_and(|wait_ms| wait_ms <= most_ms);
     let later = &visits[visits.partition_point(|(due, _)| *due < end)..];
     let last_due = later.last()?.0;
@@ -188,7 +199,7 @@ mod tests {
     /// Ten visits a second for 100 s, with trouble from second 20 to 35.
     fn back_with(wait_ms: fn(f64) -> Option<f64>) -> Option<f64> {
         let dues = (0..1000).map(|number| f64::from(number) / 10.0);
-        back_at(&Vec::from_iter(dues.map(|due| (due, wait_ms(due)))), &(5.0..20.0), 35.0)
+        back_at(&Vec::from_iter(dues.map(|due| (due, wait_ms(due)))), 100.0, 35.0)
     }
 
     #[test]
