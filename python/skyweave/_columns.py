@@ -33,7 +33,8 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
     # A keyword may come with its comment.
     keywords = {key: v[0] if isinstance(v, tuple) and v else v for key, v in keywords.items()}
     keywords = {key: str(v).strip() for key, v in keywords.items() if isinstance(v, str | Real)}
-    marks = _native.frame_marks(table.colnames, {key: v for key, v in keywords.items() if v})
+    keywords = {key: v for key, v in keywords.items() if v}
+    marks = _native.frame_marks(table.colnames, keywords, "\n".join(_remarks_in("", table.meta)))
     plain = [not _arguments.is_coordinate(column) for column in table.itercols()]
     marks = dict(compress(zip(table.colnames, marks, strict=True), plain))
     rows = table_of(dict(table.columns), names, known_names)
@@ -44,6 +45,19 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
         for field in rows.schema
     ]
     return pa.Table.from_arrays(rows.columns, schema=pa.schema(fields, _FROM_ASTROPY))
+
+
+def _remarks_in(key: object, value: object) -> Iterator[str]:
+    """Each text in a table's `meta`, however deep, after its key."""
+    if isinstance(value, Mapping):
+        for inner, item in value.items():
+            # The keyword of an IPAC table has its value one level down.
+            yield from _remarks_in(key if inner == "value" else inner, item)
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from _remarks_in(key, item)
+    elif isinstance(value, str | Real):
+        yield f"{key}: {value}"
 
 
 def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names]) -> pa.Table:

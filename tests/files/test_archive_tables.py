@@ -84,9 +84,11 @@ def test_rows_above_a_rule_are_not_taken_for_notes(read):
         read("a.txt", (SAMPLES / "cds.dat").read_text() + "-" * 80 + "\n")
 
 
-def test_units_under_a_commented_header_are_heeded(tmp_path):
+def test_units_under_a_commented_header_must_be_confirmed(tmp_path):
     np.savetxt(tmp_path / "a.dat", np.radians([*STARS.values()]).T, header="ra dec\nrad rad")
-    assert len(skyweave.match(tmp_path / "a.dat", STARS, 1)) == 3
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'rad'"):
+        len(skyweave.match(tmp_path / "a.dat", STARS, 1))
+    assert len(skyweave.match(tmp_path / "a.dat", STARS, 1, unit="rad")) == 3
 
 
 def test_one_column_of_names_with_spaces_is_not_split(read):

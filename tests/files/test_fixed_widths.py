@@ -33,7 +33,7 @@ def test_a_row_may_line_up_by_its_bytes_or_by_its_letters(read, name):
     [
         (ROW + ROW.lstrip(), "line 2 of .* has `1` outside the columns"),
         (ROW + ROW.replace("34\n", "345\n"), "line 2 of .* has `5` outside the columns"),
-        ((ROW * 2).replace("\n", "\r"), "CR alone"),
+        (ROW + (ROW * 2).replace("\n", "\r"), "CR alone"),
     ],
 )
 def test_nothing_outside_the_columns_is_dropped(read, text, refusal):

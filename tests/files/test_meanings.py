@@ -241,7 +241,7 @@ def test_a_row_under_a_header_that_is_a_comment_is_not_taken_for_the_header(read
 def test_a_comment_may_have_as_many_commas_as_the_header(read, comment):
     assert read("a.csv", f"# {comment}\n2MASS,ra,dec\nx,1,2\n") == {
         "2MASS": ["x"],
-        "ra": [15 if comment == "no,h,deg" else 1],
+        "ra": [1],
         "dec": [2],
     }
 

@@ -280,7 +280,7 @@ def test_a_position_needs_no_seconds(tmp_path, last):
 @pytest.mark.parametrize(("units", "unit"), [("", "deg"), ("", "rad"), (",deg,,,,deg,,\n", None)])
 def test_a_unit_that_contradicts_the_parts_is_not_ignored(tmp_path, units, unit):
     text = f"{PARTS}\n{units}1,12,30,0,-,10,30,0\n"
-    with pytest.raises(InvalidInput, match=r"'RAh' is named as the hours.* set unit to 'hour'"):
+    with pytest.raises(InvalidInput, match=r"'RAh' is named as .* set unit to 'hour'"):
         position_in(tmp_path / "a.csv", text, unit=unit)
     assert position_in(tmp_path / "a.csv", text, unit="hour") == 1
 

@@ -1,22 +1,226 @@
-"""A remark gives a column its unit only where that is plain, and a line of totals is no star."""
+"""Free text never supplies a unit or a frame. It only casts a doubt, which must be settled."""
 
+import fastavro
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from astropy.io import fits, votable
+from astropy.table import Table
 
 import skyweave
 
 
+def saved_with(remark, form, folder, ra):
+    """A table of one star that has this remark, in the place that its format has for one."""
+    star, path = {"id": [1], "ra": [ra], "dec": [0.5]}, folder / f"a.{form.split()[0]}"
+    table = Table(star, meta={"comments": [remark]})
+    if form == "astropy":
+        return table
+    if form == "csv":
+        path.write_text(f"# {remark}\nid,ra,dec\n1,{ra},0.5\n")
+    elif form == "csv footer":
+        path.write_text(f"id,ra,dec\n1,{ra},0.5\n# {remark}\n")
+    elif form == "tbl":
+        table.write(path, format="ipac")
+    elif form in ("ecsv", "fits", "parquet"):
+        table.write(path)
+    elif form in ("fits card", "fits primary"):
+        both = fits.HDUList([fits.PrimaryHDU(), fits.table_to_hdu(Table(star))])
+        if form == "fits card":
+            both[1].header.comments["TTYPE2"] = remark
+        else:
+            both[0].header["HISTORY"] = remark
+        both.writeto(path)
+    elif form == "parquet note":
+        pq.write_table(pa.table(star, metadata={"comment": remark}), path)
+    elif form == "vot":
+        document = votable.from_table(Table(star))
+        document.get_first_table().description = remark
+        document.to_xml(str(path))
+    elif form == "avro":
+        fields = [{"name": name, "type": "double", "doc": remark} for name in ("ra", "dec")]
+        inner = {"type": "record", "name": "detection", "fields": fields}
+        schema = {"type": "record", "name": "a", "fields": [{"name": "candidate", "type": inner}]}
+        with path.open("wb") as file:
+            fastavro.writer(file, schema, [{"candidate": {"ra": ra, "dec": 0.5}}])
+    return path
+
+
+FORMS = ["astropy", "csv", "csv footer", "tbl", "ecsv", "fits", "fits card", "fits primary"]
+FORMS += ["parquet", "parquet note", "vot", "avro"]
+
+
+def count(table, ra, dec=0.5, **options):
+    return skyweave.match(table, {"ra": [ra], "dec": [dec]}, 1, **options).count()
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_hours_in_any_format_need_an_option(tmp_path, form):
+    table = saved_with("RA in hours", form, tmp_path, 12.5)
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+        count(table, 12.5)
+    assert count(table, 187.5, unit="hour") == count(table, 12.5, unit="deg") == 1
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_frame_in_any_format_needs_an_option(tmp_path, form):
+    table = saved_with("Positions are B1950", form, tmp_path, 187.5)
+    with pytest.raises(skyweave.InvalidInput, match="set frame to 'icrs'"):
+        count(table, 187.5)
+    assert count(table, 187.5, frame="icrs") == 1
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_values_that_rule_a_unit_out_are_read(tmp_path, form):
+    assert count(saved_with("hours and radians", form, tmp_path, 359.0), 359.0) == 1
+
+
+def test_radians_may_be_negative_and_a_declination_may_rule_them_out(tmp_path):
+    (path := tmp_path / "a.csv").write_text("# in radians\nra,dec\n-1.0,0.5\n")
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'rad'"):
+        count(path, 359.0)
+    path.write_text("# in radians\nra,dec\n-1.0,30.5\n")
+    assert count(path, 359.0, 30.5) == 1
+
+
+def test_each_file_of_a_folder_is_judged_by_its_own_values(tmp_path):
+    (tmp_path / "a.csv").write_text("ra,dec\n1.5,0.5\n")
+    (tmp_path / "b.csv").write_text("# exposures in hours\nra,dec\n187.5,0.5\n")
+    assert count(tmp_path, 1.5) == 1
+    (tmp_path / "c.csv").write_text("# RA in hours\nra,dec\n12.5,0.5\n")
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+        count(tmp_path, 1.5)
+
+
+def test_a_later_batch_and_a_statement_are_judged_too(sky, name, tmp_path):
+    cone = "SELECT id FROM t WHERE separation_arcsec({}, 187.5, 0.5) < 1"
+    harmless = saved_with("exposures in hours", "csv", tmp_path, 187.5)
+    sky.ingest(name, harmless)
+    assert sky.sql(cone.format("ra, dec"), tables={"t": harmless}).count() == 1
+    assert not sky.search(name).schema.field("ra").metadata
+    for remark, ra, settled in [("hours", 12.5, "15 * ra, dec"), ("FK4", 187.5, "1 * ra, 1 * dec")]:
+        path = saved_with(remark, "csv", tmp_path, ra)
+        with pytest.raises(skyweave.InvalidInput, match=f"speaks of {remark}"):
+            sky.ingest(name, path, key=remark)
+        with pytest.raises(skyweave.InvalidInput, match=f"speaks of {remark}"):
+            sky.sql(cone.format("ra, dec"), tables={"t": path}).count()
+        assert sky.sql(cone.format(settled), tables={"t": path}).count() == 1
+
+
 @pytest.mark.parametrize(
-    "remark",
+    ("remark", "remedy"),
     [
-        "ra, dec, err (deg, deg, arcsec)",
-        "units of ra, dec, err: deg, deg, arcsec",
-        "err in arcsec (the original has err in mas)",
+        ("RA/Dec in radians", "unit"),
+        ("R.A. and Dec. in radians", "unit"),
+        ("RA, Dec. (rad)", "unit"),
+        ("coords. in radians", "unit"),
+        ("ra [h], dec [deg]", "unit"),
+        ("ra, dec [h, deg]", "unit"),
+        ("ra [hour]", "unit"),
+        ("RA in hours, Per OB2 members", "unit"),
+        ("Positions are B1950 and must be precessed to FK5", "frame"),
+        ("Positions were not precessed from B1950 to FK5", "frame"),
+        ("Units: hours for ra, degrees for dec", "unit"),
+        ("radians for the positions", "unit"),
+        ("deg deg h deg", "unit"),
+        ("RA (HR) of HR 8799", "unit"),
+        ("Positions of HR 8799 in hours", "unit"),
+        ("RA and LST in hours", "unit"),
+        ("Coordinates precessed from FK5 to FK4", "frame"),
+        ("ra [hourangle]", "unit"),
+        ("Right ascension in hours", "unit"),
+        ("RA of each star, in hours", "unit"),
+        ("ra, dec: FK4 B1950", "frame"),
+        ("Coordinates are for B1950.0", "frame"),
+        ("RA in hours / Dec in degrees", "unit"),
+        ("RA in hours; multiply by 15 to convert to degrees", "unit"),
+        ("ra and dec from Gaia; exposure in hours", "unit"),
+        ("RA (hh.hhh)", "unit"),
+        ("ra, dec: J2000, precessed from B1950", "frame"),
+        ("Equinox : 1950.0", "frame"),
+        ("equinox=1975", "frame"),
+        ("mean equinox of date", "frame"),
+        ("RA(1950) Dec(1950)", "frame"),
+        ("coordinates: galactic", "frame"),
+        ("galactic", "frame"),
+        ("These are Galactic longitudes and latitudes", "frame"),
+        ("frame = ecliptic", "frame"),
     ],
 )
-def test_an_error_does_not_take_a_unit_that_is_meant_for_something_else(tmp_path, remark):
-    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec,err\n1,10.5,0.5,0.2\n")
-    right = {"ra": [10.5, 10.5], "dec": [0.5001, 0.51]}
-    assert skyweave.match(path, right, sigma=3, error="err", right_error=0.001).count() == 1
+def test_positions_that_a_remark_may_be_about_need_an_option(tmp_path, remark, remedy):
+    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec\n1,1.5,0.5\n")
+    star, settled = {"ra": [1.5], "dec": [0.5]}, {"unit": "deg", "frame": "icrs"}[remedy]
+    with pytest.raises(skyweave.InvalidInput, match=remedy):
+        skyweave.match(path, star, 1).count()
+    assert skyweave.match(path, star, 1, **{remedy: settled}).count() == 1
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "# ra, dec and H of each star\nid,ra,dec,t",
+        "# RA Dec of HR 8799 comparison stars\nid,ra,dec,t",
+        "# Galactic globular clusters, 1950 of them\nid,ra,dec,t",
+        "# Positions from plates taken 1950-1958\nid,ra,dec,t",
+        "# Equinox: 2000.0\nid,ra,dec,t",
+        "# ID,RA,DEC,RAD\nid,ra,dec,rad",
+        "# with galactic coordinates\nid,ra,dec,GLON",
+        "# precessed from B1950\nid,RAJ2000,DEJ2000,t",
+        "# exposures in hours\nid,ra,dec,t\n,deg,deg,h",
+    ],
+)
+def test_other_words_and_what_a_table_declares_leave_no_doubt(tmp_path, head):
+    (path := tmp_path / "a.csv").write_text(f"{head}\n1,1.5,0.5,2\n")
+    assert count(path, 1.5) == 1
+
+
+@pytest.mark.parametrize(
+    ("column", "other", "usual"),
+    [
+        ("Equinox", 1950, 2000),
+        ("equinox", "B1950", "J2000"),
+        ("epoch", 1950.0, 1991.25),
+        ("frame", "galactic", "icrs"),
+    ],
+)
+def test_a_column_may_give_each_row_another_frame(tmp_path, column, other, usual):
+    (path := tmp_path / "a.csv").write_text(f"ra,dec,{column}\n187.5,0.5,{other}\n")
+    in_memory = pa.table({"ra": [187.5], "dec": [0.5], column: [other]})
+    for table in [path] if column == "epoch" else [path, in_memory, in_memory.to_reader()]:
+        with pytest.raises(skyweave.InvalidInput, match="set frame to 'icrs'"):
+            count(table, 187.5)
+    assert count(path, 187.5, frame="icrs") == 1
+    path.write_text(f"ra,dec,{column}\n187.5,0.5,{usual}\n")
+    assert count(path, 187.5) == 1
+
+
+@pytest.mark.parametrize("ra", ["01:00:00", "1h00m00s"])
+def test_sexagesimal_text_may_be_said_to_be_in_hours(tmp_path, ra):
+    (path := tmp_path / "a.csv").write_text(
+        f"# ra, dec (h m s, d m s)\nid,ra,dec\n1,{ra},00:30:00\n"
+    )
+    assert skyweave.match(path, {"ra": [15.0], "dec": [0.5]}, 1).count() == 1
+
+
+@pytest.mark.parametrize(
+    ("head", "remedy", "ra"),
+    [
+        ("# RA and Dec in dd:mm:ss\nid,ra,dec", {"unit": "deg"}, 10.5),
+        ("id,RA_deg,Dec_deg", {"unit": "deg"}, 10.5),
+        ("id,ra,dec,V\n,(B1950),(B1950),(mag)", {"frame": "icrs"}, 157.5),
+    ],
+)
+def test_sexagesimal_text_is_doubted_too(tmp_path, head, remedy, ra):
+    row = "1,10:30:00,00:30:00" + ",9.5" * head.count("(mag)")
+    (path := tmp_path / "a.csv").write_text(f"{head}\n{row}\n")
+    with pytest.raises(skyweave.InvalidInput, match=f"set {next(iter(remedy))} to"):
+        count(path, ra)
+    assert count(path, ra, **remedy) == 1
+
+
+def test_the_name_of_a_sexagesimal_ra_may_give_it_degrees(tmp_path):
+    (path := tmp_path / "a.csv").write_text("RA (dd:mm:ss),Dec (dd:mm:ss)\n10:30:00,00:30:00\n")
+    assert count(path, 10.5) == 1
 
 
 def errors_under(folder, remark, name="a.csv"):
@@ -36,33 +240,10 @@ def pairs_of(path, error=("ra_err", "dec_err")):
     "remark",
     [
         "ra_err, dec_err in mas",
-        "pos. ra_err, dec_err. [mas]",
-        "ra_err and dec_err are in mas",
-    ],
-)
-def test_a_remark_gives_its_unit_to_each_error_that_it_names(tmp_path, remark):
-    assert pairs_of(errors_under(tmp_path, remark)) == 1
-
-
-@pytest.mark.parametrize(
-    "remark",
-    [
-        "pmra and pmdec in arcsec/yr",
-        "pmra, pmdec [arcsec / yr]",
-        ",deg,deg,arcsec / yr,arcsec / yr,yr",
-        "- deg deg arcsec.yr-1 arcsec.yr-1 yr",
-        "pmra (arcsec yr-1), pmdec (arcsec per year)",
-    ],
-)
-def test_a_remark_gives_its_unit_to_both_motions(tmp_path, remark):
-    text = f"# {remark}\nid,ra,dec,pmra,pmdec,ref_epoch\n1,10.0,0.0,3.6,3.6,2000.0\n"
-    (path := tmp_path / "a.csv").write_text(text)
-    assert skyweave.match(path, {"ra": [10.01], "dec": [0.01]}, 1, at_epoch=2010).count() == 1
-
-
-@pytest.mark.parametrize(
-    "remark",
-    [
+        ",deg,deg,milliarcsec,milliarcsec,",
+        "ra_err, dec_err in mas per axis",
+        "uncertainties are in degrees",
+        "deg deg deg deg",
         "ra_err, dec_err, plx [mas]",
         "ra_err and dec_err are the formal errors, in mas",
         "All errors are in milliarcseconds",
@@ -97,116 +278,48 @@ def test_a_later_batch_is_doubted_by_its_own_remark_alone(sky, name, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "remark",
-    [
-        "radius 5 arcmin",
-        "errors in arcsec, plx in mas",
-        "Units: degrees for ra and dec, arcsec for ra_err and dec_err, mas for plx",
-        "ra_err is rough; plx in mas",
-        "ra_err is rough. The plx is in mas",
-        "errors of the motions in mas / yr",
-        "id, ra [deg], dec [deg], ra_err, dec_err",
-    ],
+    "remark", ["ra and dec in degrees", "errors in arcsec", "errors of the motions in mas / yr"]
 )
-def test_a_remark_on_something_else_leaves_the_errors_alone(tmp_path, remark):
+def test_the_usual_units_leave_the_errors_alone(tmp_path, remark):
     assert pairs_of(errors_under(tmp_path, remark)) == 2
 
 
 @pytest.mark.parametrize(
-    ("names", "last"),
-    [
-        ("id,x,y,n", "Total,1.5,1.5,5"),
-        ("id,ra,dec,n", "Total,1.5,1.5,5"),
-        ("id,ra,dec,n", "Sum,1,2,2"),
-    ],
-)
-def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, names, last):
-    (path := tmp_path / "a.csv").write_text(f"{names}\na,1,1,2\nb,2,2,3\n{last}\n")
-    with pytest.raises(skyweave.InvalidInput, match="totals"):
-        select(path).count()
-
-
-@pytest.mark.parametrize(
-    ("remark", "remedy"),
-    [
-        ("RA/Dec in radians", "unit"),
-        ("R.A. and Dec. in radians", "unit"),
-        ("RA, Dec. (rad)", "unit"),
-        ("coords. in radians", "unit"),
-        ("ra [h], dec [deg]", "unit"),
-        ("ra, dec [h, deg]", "unit"),
-        ("ra [hour]", "unit"),
-        ("RA in hours, Per OB2 members", "unit"),
-        ("Positions are B1950 and must be precessed to FK5", "frame"),
-        ("Positions were not precessed from B1950 to FK5", "frame"),
-        ("Units: hours for ra, degrees for dec", "unit"),
-        ("radians for the positions", "unit"),
-        ("deg deg h deg", "unit"),
-        ("RA (HR) of HR 8799", "unit"),
-        ("Positions of HR 8799 in hours", "unit"),
-        ("RA and LST in hours", "unit"),
-        ("Coordinates precessed from FK5 to FK4", "frame"),
-        ("ra [hourangle]", "unit"),
-        ("Right ascension in hours", "unit"),
-        ("RA of each star, in hours", "unit"),
-        ("ra, dec: FK4 B1950", "frame"),
-        ("Coordinates are for B1950.0", "frame"),
-    ],
-)
-def test_positions_that_a_remark_may_be_about_need_an_option(tmp_path, remark, remedy):
-    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec\n1,1.5,0.5\n")
-    star, settled = {"ra": [1.5], "dec": [0.5]}, {"unit": "deg", "frame": "icrs"}[remedy]
-    with pytest.raises(skyweave.InvalidInput, match=remedy):
-        skyweave.match(path, star, 1).count()
-    assert skyweave.match(path, star, 1, **{remedy: settled}).count() == 1
-
-
-@pytest.mark.parametrize(
     "remark",
     [
-        "RA/Dec in degrees, exposure in hours",
-        "ra, dec, t [hours]",
-        "positions measured for 2 hours",
-        "ra, dec and H of each star",
-        "ra and dec from Gaia; exposure in hours",
-        "ra, dec: J2000, precessed from B1950",
-        "ra, dec: ICRS (the names are B1950)",
-        "RA Dec of HR 8799 comparison stars",
-        "Positions from the HR catalogue",
-        "Coordinates of stars in h Per",
-        "RA, Dec (J2000), HA (hours), airmass",
-        "Coordinates transformed from FK4 to FK5",
+        "pmra and pmdec in arcsec/yr",
+        ",deg,deg,arcsec / yr,arcsec / yr,yr",
+        "- deg deg arcsec.yr-1 arcsec.yr-1 yr",
+        "motions are in arcseconds per century",
+        'pm in "/yr',
     ],
 )
-def test_a_remark_on_something_else_leaves_the_positions_alone(tmp_path, remark):
-    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec,t\n1,1.5,0.5,2\n")
-    assert skyweave.match(path, {"ra": [1.5], "dec": [0.5]}, 1).count() == 1
+def test_motions_that_a_remark_may_be_about_must_be_named_with_their_unit(tmp_path, remark):
+    text = f"# {remark}\nid,ra,dec,pmra,pmdec,ref_epoch\n1,10.0,0.0,3.6,3.6,2000.0\n"
+    (path := tmp_path / "a.csv").write_text(text)
+    with pytest.raises(skyweave.InvalidInput, match="'pmra:mas/yr'"):
+        count(path, 10.01, 0.01, at_epoch=2010)
+    assert count(path, 10.01, 0.01, at_epoch=2010, pm=("pmra:arcsec/yr", "pmdec:arcsec/yr")) == 1
+    assert count(path, 10.0, 0.0) == 1
 
 
-@pytest.mark.parametrize("ra", ["01:00:00", "1h00m00s"])
-def test_sexagesimal_text_may_be_said_to_be_in_hours(tmp_path, ra):
-    (path := tmp_path / "a.csv").write_text(
-        f"# ra, dec (h m s, d m s)\nid,ra,dec\n1,{ra},00:30:00\n"
-    )
-    assert skyweave.match(path, {"ra": [15.0], "dec": [0.5]}, 1).count() == 1
+@pytest.mark.parametrize(("column", "error"), [("err_mas", 200), ("sigma (deg)", 0.2 / 3600)])
+def test_the_end_of_an_errors_name_gives_its_unit(sky, name, column, error):
+    star = {"id": [1], "ra": [10.5], "dec": [0.5], column: [error]}
+    assert pairs_of(star, column) == 1
+    sky.ingest(name, star, error=column, key="first")
+    sky.ingest(name, star, key="second")
+    sky.ingest(name, star, error=column, key="first")
+    right = {"ra": [10.5, 10.51], "dec": [0.5001, 0.5]}
+    assert sky.match(name, right, sigma=3, right_error=0.001).count() == 2
 
 
-def test_a_listed_unit_that_is_spelt_out_is_not_passed_over(tmp_path):
-    assert pairs_of(errors_under(tmp_path, ",deg,deg,milliarcsec,milliarcsec,")) == 1
-
-
-@pytest.mark.parametrize("remark", ["RA in hours / Dec in degrees", "RA / Dec in radians"])
-def test_a_slash_between_remarks_does_not_hide_a_unit(tmp_path, remark):
-    (path := tmp_path / "a.csv").write_text(f"# {remark}\nid,ra,dec\n1,1.5,0.5\n")
-    with pytest.raises(skyweave.InvalidInput, match="set unit"):
-        skyweave.match(path, path, 1).count()
-
-
-@pytest.mark.parametrize(
-    "remark", ["position / ra_err, dec_err [mas]", "ra_err, dec_err in mas per axis"]
-)
-def test_only_a_time_makes_a_rate_of_a_unit(tmp_path, remark):
-    assert pairs_of(errors_under(tmp_path, remark)) == 1
+@pytest.mark.parametrize("column", ["errmas", "mas_error", "err_rad", "e_RAdeg"])
+def test_a_name_that_only_hints_at_a_unit_casts_a_doubt(column):
+    star = {"ra": [10.5], "dec": [0.5], column: [200]}
+    with pytest.raises(skyweave.InvalidInput, match=f"'{column}:arcsec'"):
+        pairs_of(star, column)
+    assert pairs_of(star, f"{column}:mas") == 1
 
 
 @pytest.mark.parametrize(
@@ -225,32 +338,15 @@ def test_a_list_of_units_is_not_handed_out_for_its_length_alone(read, header):
     assert not any(b"unit" in (field.metadata or {}) for field in found.schema)
 
 
-def test_a_list_of_the_units_that_occur_only_casts_doubts(tmp_path):
-    path = errors_under(tmp_path, "units: deg, mas, mas/yr, mag")
-    star = {"ra": [10.5], "dec": [0.5]}
-    assert skyweave.match(path, star, 1).count() == 1
-    with pytest.raises(skyweave.InvalidInput, match=r"comment.* 'ra_err:arcsec'"):
-        pairs_of(path)
-    assert pairs_of(path, ("ra_err:mas", "dec_err:mas")) == 1
-    path = errors_under(tmp_path, "units: deg, hours, mag")
-    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
-        skyweave.match(path, star, 1).count()
-    assert skyweave.match(path, star, 1, unit="deg").count() == 1
-
-
-@pytest.mark.parametrize("comment", ["ID,RA,DEC,RAD,MAG", "   deg deg h mag", "deg,deg,hr"])
-def test_a_copy_of_the_header_or_the_hours_of_a_time_leave_the_positions_alone(tmp_path, comment):
-    (path := tmp_path / "a.csv").write_text(f"# {comment}\nid,ra,dec,rad,mag\n1,1.5,0.5,2,9\n")
-    assert skyweave.match(path, {"ra": [1.5], "dec": [0.5]}, 1).count() == 1
-
-
-def test_the_units_under_a_commented_header_hold_if_they_fit_its_position(tmp_path):
-    names, row = "# star ra dec kT nH flux rate", "a 1.5 0.5 1 2 3 4"
-    star = {"ra": [22.5], "dec": [0.5]}
-    (path := tmp_path / "a.txt").write_text(
-        f"{names}\n# -  hours  deg  keV cm-2  erg/s  ct/s\n{row}\n"
-    )
-    assert skyweave.match(path, star, 1).count() == 1
-    path.write_text(f"{names}\n# hours deg keV cm-2 erg/s ct s-1\n{row}\n")
-    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
-        skyweave.match(path, star, 1).count()
+@pytest.mark.parametrize(
+    ("names", "last"),
+    [
+        ("id,x,y,n", "Total,1.5,1.5,5"),
+        ("id,ra,dec,n", "Total,1.5,1.5,5"),
+        ("id,ra,dec,n", "Sum,1,2,2"),
+    ],
+)
+def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, names, last):
+    (path := tmp_path / "a.csv").write_text(f"{names}\na,1,1,2\nb,2,2,3\n{last}\n")
+    with pytest.raises(skyweave.InvalidInput, match="totals"):
+        select(path).count()

@@ -102,8 +102,8 @@ def test_the_files_of_a_folder_must_agree_on_their_units(select, tmp_path):
         {"n": 6, "d": 119.1}
     ]
     (tmp_path / "b.tsv").write_text(vizier().replace("kpc", "pc"))
-    with pytest.raises(InvalidInput, match=r"`Dist` is kpc in .* but pc in"):
-        select(tmp_path)
+    with pytest.raises(InvalidInput, match=r"`Dist` of .*b.tsv is pc there but kpc in"):
+        select(tmp_path).to_arrow()
 
 
 @pytest.mark.parametrize("comment", ["#name|mag", "#a note", '# 5|"wide'])

@@ -14,8 +14,9 @@ use skyweave_ledger::Layout;
 
 use crate::frames::{STATED_FRAME, check_frame, check_implied_frame, implied_frame};
 use crate::ids::{IdSurvey, may_name_a_group};
-use crate::labels::{minutes_beside, minutes_between, unit_in_name};
+use crate::labels::{minutes_after, minutes_beside, minutes_between, unit_in_name};
 use crate::motion_units::{check_errors_are_not_gaias, unsure_columns};
+use crate::remarks::{RemarkedUnits, check_noted_unit, check_remarked_frame};
 use crate::stated::{CONVERTED_FROM, PositionUnit, SEXAGESIMAL_IN};
 use crate::units::{degrees_per_unit, unit_of};
 use crate::{ColumnNames, EPOCH_OF_FILE, Purpose, column_of_epochs};
@@ -77,9 +78,10 @@ pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
         let (name, unit) = (field.name(), unit_of(field).unwrap_or_default());
         return Err(invalid!("column '{name}' is in '{unit}'; convert it to degrees"));
     }
+    check_noted_unit(position[0])?;
     let Some((field, unit)) = unit_in_name(position) else { return Ok(()) };
     Err(invalid!(
-        "column '{}' has no unit, and is named or described as if it were in {}; {}",
+        "column '{}' has no unit, and is named as if it were in {}; {}",
         field.name(),
         unit.plural(),
         unit.remedy()
@@ -91,9 +93,17 @@ pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
 pub fn check_position(schema: &Schema, position: [&Field; 2]) -> Result<()> {
     position.into_iter().try_for_each(check_frame)?;
     position.into_iter().try_for_each(check_implied_frame)?;
+    position.into_iter().try_for_each(check_remarked_frame)?;
+    check_is_whole(schema, position)?;
+    check_degrees(position)
+}
+
+/// Refuses a position that is only the first of its sexagesimal parts.
+fn check_is_whole(schema: &Schema, position: [&Field; 2]) -> Result<()> {
     for half in position {
-        if let Some(minutes) =
-            minutes_beside(half, schema).or_else(|| minutes_between(position, schema))
+        if let Some(minutes) = minutes_beside(half, schema)
+            .or_else(|| minutes_between(position, schema))
+            .or_else(|| minutes_after(position, schema))
         {
             return Err(invalid!(
                 "column '{}' has only the hours or the degrees of a sexagesimal angle, and '{}' its \
@@ -104,7 +114,7 @@ pub fn check_position(schema: &Schema, position: [&Field; 2]) -> Result<()> {
             ));
         }
     }
-    check_degrees(position)
+    Ok(())
 }
 
 /// What only a table's rows can show, or what matters only if they are new.
@@ -117,6 +127,8 @@ pub(crate) struct Doubts {
     has_weak_id: bool,
     /// How far the rows reach so far, if nothing else says what unit they are in.
     extent: Option<Mutex<Extent>>,
+    /// The units that remarks speak of and that the rows allow so far, once there are any rows.
+    remarked: Mutex<(RemarkedUnits, bool)>,
 }
 
 impl Doubts {
@@ -131,24 +143,41 @@ impl Doubts {
         let [ra, dec] = stored.map(|field| given.field_with_name(field.name()));
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
         let extent = unit_of(position[0]).is_none().then(Mutex::default);
+        let remarked = Mutex::new((RemarkedUnits::of(position), false));
         let unsure = unsure_columns(given, layout);
         if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
             let refusal = check_later_position(position, stored)
                 .and_then(|()| check_epochs_are_kept(given, position[0], layout))
                 .err();
-            return Ok(Self { refusal, unsure, has_weak_id: false, extent });
+            return Ok(Self { refusal, unsure, has_weak_id: false, extent, remarked });
         }
         check_position(given, position)?;
         check_errors_are_not_gaias(layout)?;
         let has_weak_id = matches!(purpose, Purpose::Create(_))
             && names.id.is_none()
             && may_name_a_group(layout.schema.field(layout.id).name());
-        Ok(Self { refusal: None, unsure, has_weak_id, extent })
+        Ok(Self { refusal: None, unsure, has_weak_id, extent, remarked })
+    }
+
+    /// A load may be cut into slices of RA, so a part's range says little. It is not judged if its
+    /// catalog's `layout` declares degrees. Otherwise nothing tells a slice from a part in hours.
+    pub(crate) fn allow_a_slice(&mut self, layout: &Layout) {
+        if unit_of(layout.schema.field(layout.ra)).is_some() {
+            self.extent = None;
+        }
     }
 
     /// Refuses a heading that may be used to repeat a batch, but not to add one.
     pub(crate) fn check_may_add(&self) -> Result<()> {
         self.refusal.clone().map_or(Ok(()), Err)
+    }
+
+    /// Looks at a chunk's positions as they were given, before any RA is taken modulo 360.
+    pub(crate) fn see_positions(&self, ra: &[f64], dec: &[f64]) -> Result<()> {
+        let (units, has_rows) = &mut *self.remarked.lock().map_err(Error::internal)?;
+        units.see(ra.iter().copied().zip(dec.iter().copied()));
+        *has_rows |= !ra.is_empty();
+        Ok(())
     }
 
     /// Looks at a chunk's checked `columns`, which start at a row of one of the call's tables.
@@ -178,8 +207,12 @@ impl Doubts {
         Ok(())
     }
 
-    /// Refuses a table whose rows fill just the range of the sky in hours or in radians.
+    /// Refuses a table whose rows fill just the range of the sky in hours or in radians, or that
+    /// only lie within it, if a remark speaks of that unit.
     pub(crate) fn check_ranges(&self, layout: &Layout) -> Result<()> {
+        if let (units, true) = *self.remarked.lock().map_err(Error::internal)? {
+            units.check(layout.schema.field(layout.ra).name())?;
+        }
         let Some(extent) = &self.extent else { return Ok(()) };
         let extent = extent.lock().map_err(Error::internal)?;
         let Some(unit) = extent.likely_unit() else { return Ok(()) };
@@ -219,6 +252,7 @@ pub fn needs_latest_columns(given: &Schema) -> bool {
 fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
     for (given, stored) in given.into_iter().zip(stored) {
         check_frame(given)?;
+        check_remarked_frame(given)?;
         check_is_not_unsure(given)?;
         // A frame that the first batch implied too was settled then.
         let unstated = Field::clone(stored).with_metadata(
@@ -248,7 +282,7 @@ fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
             ));
         }
     }
-    if unit_in_name(stored).is_none() { check_degrees(given) } else { Ok(()) }
+    if unit_in_name(stored).is_none() { check_degrees(given) } else { check_noted_unit(given[0]) }
 }
 
 /// The least and the greatest RA and declination of some rows, with RA from -180 to 180.

@@ -7,6 +7,7 @@ use arrow::datatypes::Field;
 use skyweave_error::{Result, invalid};
 
 use crate::labels::{ucd_of, words_in};
+use crate::topics::{OLD_EQUINOXES, Topic, topics_in};
 
 /// The key of a field's metadata that names its frame, if that cannot be taken for ICRS.
 pub const OTHER_FRAME: &str = "other_frame";
@@ -33,13 +34,6 @@ const FRAMES: [(&str, [&str; 2], &str); 4] = [
     ("horizontal", ["pos.az", "pos_az"], "azimuth"),
 ];
 
-/// The equinoxes of older catalogs. Other years in a name, such as 1991 or 2016, are epochs.
-const OLD_EQUINOXES: [&str; 5] = ["1855", "1875", "1900", "1950", "1975"];
-
-/// The words of a description after which such a year is an equinox, and not a date or a frequency.
-const BEFORE_AN_EQUINOX: &str =
-    "b eq equinox ascension declination ra dec de position coordinates hours degrees deg";
-
 /// Refuses a column that is to serve as RA or declination, if its file has declared another frame.
 pub fn check_frame(field: &Field) -> Result<()> {
     let Some(frame) = field.metadata().get(OTHER_FRAME) else { return Ok(()) };
@@ -57,6 +51,24 @@ pub fn implied_frame(field: &Field) -> Option<String> {
     if field.metadata().contains_key(STATED_FRAME) {
         return None;
     }
+    labelled_frame(field).or_else(|| described_frame(field))
+}
+
+/// The frame that a column's description speaks of, unless its name or its UCD says otherwise.
+fn described_frame(field: &Field) -> Option<String> {
+    let text = field.metadata().get("description").filter(|_| !says_icrs(field.name()))?;
+    let is_equatorial = ["pos.eq", "pos_eq"].iter().any(|start| ucd_of(field).starts_with(start));
+    let year = OLD_EQUINOXES.into_iter().find(|year| text.contains(year));
+    topics_in(text).into_iter().find_map(|topic| match topic {
+        Topic::Equinox => Some(year.map_or("FK4".into(), |year| format!("of equinox {year}"))),
+        Topic::Galactic if !is_equatorial => Some("galactic".into()),
+        Topic::Ecliptic if !is_equatorial => Some("ecliptic".into()),
+        _ => None,
+    })
+}
+
+/// The frame other than ICRS that a column's UCD shows, or else its name.
+pub(crate) fn labelled_frame(field: &Field) -> Option<String> {
     let ucd = ucd_of(field);
     let has_ucd = |starts: &[&str]| starts.iter().any(|start| ucd.starts_with(start));
     if let Some((frame, ..)) = FRAMES.iter().find(|(_, starts, _)| has_ucd(starts)) {
@@ -94,41 +106,20 @@ fn old_equinox(field: &Field) -> Option<String> {
     if says_icrs(&name) {
         return None;
     }
-    let description = field.metadata().get("description").map(|text| text.to_lowercase());
-    // A year in brackets is an equinox, whatever stands before it.
-    let description = description
-        .map(|text| words_in(&text.replace("(1", " eq 1")).join(" "))
-        .unwrap_or_default();
-    // An epoch of 2000 says nothing against an equinox that is spelt out.
-    let equinox = description.split_once("equinox ").map(|(_, rest)| rest.trim_start_matches('b'));
-    let description = match equinox.is_some_and(|rest| rest.starts_with('1')) {
-        true => description.replace("epoch j2000", "").replace("epoch 2000", ""),
-        false => description,
-    };
-    let description = if says_icrs(&description) { "" } else { &description };
-    let described = Vec::from_iter(description.split(' '));
     if name.contains("b50") || ["ra50", "de50", "dec50"].iter().any(|short| name.ends_with(short)) {
         return Some("of equinox 1950".into());
     }
     let is_given = |year: &&str| {
-        let in_name = name.split_once(year).is_some_and(|(before, after)| {
+        name.split_once(year).is_some_and(|(before, after)| {
             let is_epoch = before.ends_with("ep") || before.ends_with("epoch");
             !is_epoch
                 && !before.ends_with(char::is_numeric)
                 && !after.starts_with(|c| ('1'..='9').contains(&c))
-        });
-        let is_year = |(at, word): (usize, &&str)| match word.strip_suffix(year) {
-            Some("") => {
-                at == 0 || BEFORE_AN_EQUINOX.split(' ').any(|word| word == described[at - 1])
-            }
-            Some(mark) => ["b", "j", "eq"].contains(&mark),
-            None => false,
-        };
-        in_name || described.iter().enumerate().any(is_year)
+        })
     };
     match OLD_EQUINOXES.into_iter().find(is_given) {
         Some(year) => Some(format!("of equinox {year}")),
-        None => (name.contains("fk4") || description.contains("fk4")).then(|| "FK4".into()),
+        None => name.contains("fk4").then(|| "FK4".into()),
     }
 }
 

@@ -125,7 +125,7 @@ impl Intake {
         if given.fields().len() > MOST_COLUMNS {
             return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
         }
-        let (sent, stated) = (given.clone(), with_stated_units(given, names));
+        let (sent, stated) = (given.clone(), with_stated_units(given, names, purpose));
         let (given, names) =
             stated.as_ref().map_or((given, names), |(given, names)| (given, names));
         let (added, constants) = with_epoch_of_file(given, names, purpose)
@@ -205,6 +205,15 @@ impl Intake {
     #[must_use]
     pub fn with_guessed_types(self, is_guessed: bool) -> Self {
         Self { is_guessed, ..self }
+    }
+
+    /// The same, if the table is known to be one part of a load or a whole batch.
+    #[must_use]
+    pub fn for_part(mut self, is_part: bool) -> Self {
+        if is_part {
+            self.doubts.allow_a_slice(&self.layout);
+        }
+        self
     }
 
     /// Each column of the layout that was given as one number, and that number.
@@ -339,6 +348,7 @@ impl Intake {
         }
         let [ra, dec] = [layout.ra, layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>().values());
+        self.doubts.see_positions(ra, dec)?;
         if Position::are_all_as_checked(ra, dec) {
             for (column, values) in [(layout.ra, ra.clone()), (layout.dec, dec.clone())] {
                 columns[column] = Arc::new(Float64Array::new(values, None));

@@ -51,8 +51,7 @@ pub(crate) fn words_in(name: &str) -> Vec<String> {
     words.filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
 }
 
-/// The half of a position that has no unit but is named or described as if in hours or radians,
-/// with that unit.
+/// The half of a position that has no unit but is named as if in hours or radians, with that unit.
 ///
 /// A name is never enough to convert by: VizieR serves Hipparcos' `RArad` in degrees.
 pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUnit)> {
@@ -87,26 +86,7 @@ pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUn
         (dec, PositionUnit::Radians, has_word(dec, RADIANS)),
     ];
     let named = named.into_iter().find(|(field, _, is_so)| *is_so && unit_of(field).is_none());
-    let of_dec = || unit_in_description(dec).filter(|unit| *unit == PositionUnit::Radians);
-    (named.map(|(field, unit, _)| (field, unit)))
-        .or_else(|| Some((ra, unit_in_description(ra)?)))
-        .or_else(|| Some((dec, of_dec()?)))
-}
-
-/// Hours or radians, if a column has no unit and is described as if it were in those.
-pub fn unit_in_description(field: &Field) -> Option<PositionUnit> {
-    let hours = is_described_in(field, &["hours"]).then_some(PositionUnit::Hours);
-    let radians = || is_described_in(field, &["radians", "radian", "rad"]);
-    hours
-        .or_else(|| radians().then_some(PositionUnit::Radians))
-        .filter(|_| unit_of(field).is_none())
-}
-
-/// Whether a column's description has one of these words for a unit, and none for degrees.
-fn is_described_in(field: &Field, units: &[&str]) -> bool {
-    let words = field.metadata().get("description").map(|text| words_in(text)).unwrap_or_default();
-    let has = |wanted: &[&str]| words.iter().any(|word| wanted.contains(&word.as_str()));
-    has(units) && !has(&["deg", "degs", "degree", "degrees"])
+    named.map(|(field, unit, _)| (field, unit))
 }
 
 /// The column of minutes that shows `half` of a position to be only its whole hours or degrees, as
@@ -144,6 +124,45 @@ pub(crate) fn minutes_between<'a>([ra, dec]: [&Field; 2], schema: &'a Schema) ->
     };
     (is_part(minutes, &MINUTES) && is_part(seconds, &["s", "ss", "sec", "seconds"]) && !has_hours())
         .then_some(minutes)
+}
+
+/// The same for a position whose parts were spread over the cells under one name, as in `RA,,,Dec,,`,
+/// or stand under names that say nothing of them.
+pub(crate) fn minutes_after<'a>(position: [&Field; 2], schema: &'a Schema) -> Option<&'a Field> {
+    let [ra, dec] = position.map(|half| schema.index_of(half.name()).ok());
+    let (ra, dec) = (ra?, dec?);
+    // Leading zeros make text of whole numbers.
+    let is_whole = |field: &Field| {
+        field.data_type().is_integer() || field.metadata().contains_key(crate::PADDED_TO)
+    };
+    let next = |at: usize| {
+        let field = schema.fields().get(at + 1).filter(|_| ![ra, dec].contains(&(at + 1)))?;
+        (field.data_type().is_numeric() || is_whole(field)).then_some(&**field)
+    };
+    let stem_after = |at: usize| {
+        Some(words_in(next(at)?.name()).concat().trim_end_matches(char::is_numeric).to_owned())
+    };
+    // These are what Skyweave, pandas, Polars and astropy call a column that has no name.
+    let is_unnamed = |at: usize| {
+        let own = words_in(schema.field(at).name()).concat();
+        stem_after(at)
+            .is_some_and(|it| ["", "column", "col", "unnamed", "duplicated", &own].contains(&&*it))
+    };
+    let may_be_minutes =
+        |at: usize| is_unnamed(at) || stem_after(at).is_some_and(|it| MINUTES.contains(&&*it));
+    // After the position, an `m` is as likely to be a magnitude. And beside an RA in whole degrees, a
+    // column with no name is likelier to come from a comma at the end of each line.
+    let is_cut = |at: usize| {
+        let is_last = at == ra.max(dec);
+        let is_open = !is_last || (is_unnamed(at) && !is_whole(schema.field(ra.min(dec))));
+        is_whole(schema.field(at)) && may_be_minutes(at) && is_open
+    };
+    let has_three_parts = |at: usize| {
+        is_whole(schema.field(at)) && next(at).is_some_and(is_whole) && next(at + 1).is_some()
+    };
+    let are_both_cut = (may_be_minutes(ra) && may_be_minutes(dec) && next(ra + 1).is_some())
+        || (has_three_parts(ra) && has_three_parts(dec));
+    [ra, dec].into_iter().find(|&half| are_both_cut || is_cut(half)).and_then(next)
 }
 
 fn without_frame(name: &str) -> String {

@@ -3,17 +3,14 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Field, Schema};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 use skyweave_sky::Quantity;
 
 use crate::declared::names_of;
-use crate::{ColumnNames, Declared, scale_of, unit_of};
-
-/// The key of a field's metadata that marks a column which has no unit, under a comment that may give it
-/// this one. It is not stored.
-pub const MAY_BE_IN: &str = "may_be_in";
+use crate::topics::{angle_called, is_yearly, spaced};
+use crate::{ColumnNames, Declared, Purpose, Remarks, Topic, scale_of, unit_of};
 
 /// What the Gaia archive and VizieR call the errors of Gaia's positions, which are in mas.
 const GAIAS_ERRORS: &str = "ra_error dec_error e_RA_ICRS e_DE_ICRS";
@@ -23,25 +20,77 @@ const GAIAS_COLUMNS: &str = "source_id solution_id designation ref_epoch paralla
     pmra_error ra_dec_corr ruwe phot_g_mean_mag bp_rp RA_ICRS";
 
 /// The `given` columns with the units that `names` states, and the names without them, if it states any.
+/// A new table's column states one by its own name too. A catalog has kept that of its first batch.
 pub(crate) fn with_stated_units(
     given: &Schema,
     names: &ColumnNames,
+    purpose: Purpose<'_>,
 ) -> Option<(Schema, ColumnNames)> {
+    let is_new = matches!(purpose, Purpose::Create(_) | Purpose::Upload(_));
     let mut stated = None;
     for (&quantity, declared) in &names.motion.0 {
-        if let Declared::Column(whole) = declared
-            && let Some((name, unit)) = whole.rsplit_once(':')
-            && given.fields().find(whole).is_none()
+        let Declared::Column(whole) = declared else { continue };
+        let named = match given.fields().find(whole) {
+            Some((_, field)) => named_unit(quantity, field)
+                .filter(|&(_, scale)| is_new && scale != 1.0)
+                .map(|(unit, _)| (whole.as_str(), unit)),
+            None => whole.rsplit_once(':').map(|(name, unit)| (name, unit.to_owned())),
+        };
+        if let Some((name, unit)) = named
             && let Some((column, _)) = given.fields().find(name)
         {
             let (fields, names) =
                 stated.get_or_insert_with(|| (given.fields().to_vec(), names.clone()));
-            Arc::make_mut(&mut fields[column]).metadata_mut().insert("unit".into(), unit.into());
+            Arc::make_mut(&mut fields[column]).metadata_mut().insert("unit".into(), unit);
             names.motion.0.insert(quantity, Declared::Column(name.into()));
         }
     }
     stated
         .map(|(fields, names)| (Schema::new_with_metadata(fields, given.metadata().clone()), names))
+}
+
+/// The unit that ends the name of a column which declares none, as in `err_mas` and `pmra (arcsec/yr)`,
+/// and what converts that to the unit of `quantity`.
+fn named_unit(quantity: Quantity, field: &Field) -> Option<(String, f64)> {
+    let name = Some(spaced(field.name())).filter(|_| unit_of(field).is_none())?;
+    let words = Vec::from_iter(name.split_whitespace().filter(|word| *word != ","));
+    let at = words.iter().rposition(|word| angle_called(word).is_some())?;
+    let unit = match (angle_called(words[at])?, &words[at + 1..]) {
+        // An `err_rad` may as well be an error's radius.
+        (_, []) if words[at] == "rad" => return None,
+        (angle, []) => angle.to_owned(),
+        (angle, rest @ ([_] | [_, _])) if is_yearly(rest)? => format!("{angle}/yr"),
+        _ => return None,
+    };
+    let labelled = field.clone().with_metadata([("unit".into(), unit.clone())].into());
+    Some((unit, scale_of(quantity, &labelled).ok()?))
+}
+
+/// What the remarks on a column of this `quantity` speak of, if that may be its unit. A unit that is
+/// somewhere in its name, as in `errmas` or `mas_error`, counts as a remark.
+fn remarked_unit(quantity: Quantity, field: &Field) -> Option<Topic> {
+    use Quantity::*;
+    let name = field.name().to_lowercase();
+    let is_named = |units: &[&str]| units.iter().any(|unit| name.contains(unit));
+    let (topics, is_in_name): (&[Topic], _) = match quantity {
+        Epoch | Correlation => return None,
+        PmEast | PmNorth | PmErrorEast | PmErrorNorth => (
+            &[Topic::Rates],
+            is_named(&["arcs", "asyr", "uas", "\"/", "/cy", "cent"]) && !is_named(&["masyr"]),
+        ),
+        Direction => (&[Topic::Radians], name.ends_with("rad")),
+        Error | ErrorEast | ErrorNorth | Major | Minor
+            if is_named(&["deg"]) || name.ends_with("_rad") =>
+        {
+            (&[Topic::ErrorsInDegrees], true)
+        }
+        Error | ErrorEast | ErrorNorth | Major | Minor => {
+            let has_mas = name.replace("mass", "").replace("sigmas", "").contains("mas");
+            (&[Topic::SmallAngles, Topic::ErrorsInDegrees], has_mas || is_named(&["uas", "arcmin"]))
+        }
+    };
+    let remarked = Remarks::of_column(field).topics_for(field).find(|topic| topics.contains(topic));
+    remarked.or(is_in_name.then_some(topics[0]))
 }
 
 /// Refuses errors that may be Gaia's own, in mas, or may have been converted to arcseconds.
@@ -64,12 +113,16 @@ pub(crate) fn unsure_columns(given: &Schema, layout: &Layout) -> Vec<(usize, Err
         let stored = layout.schema.field(column);
         let ([argument, _, usual], name) = (names_of(quantity), stored.name());
         let (_, field) = given.fields().find(name).filter(|(_, field)| unit_of(field).is_none())?;
-        let has_unit = !matches!(quantity, Quantity::Epoch | Quantity::Correlation | Quantity::Direction);
-        if let Some(unit) = field.metadata().get(MAY_BE_IN).filter(|_| has_unit) {
+        if let Some((_, scale)) = named_unit(quantity, field) {
+            if scale_of(quantity, stored).is_ok_and(|known| known == scale || known == 1.0)
+            {
+                return None;
+            }
+        } else if let Some(topic) = remarked_unit(quantity, field) {
             let refusal = invalid!(
-                "column '{name}' has no unit, which means {usual}, but a comment of its file speaks of \
-                 '{unit:.40}'; add a comment such as `# {name} [{usual}]`, or name it with its unit in \
-                 {argument}, as in '{name}:{usual}'"
+                "column '{name}' has no unit, which means {usual}, but its name, a comment or a \
+                 description speaks of {}; name it with its unit in {argument}, as in '{name}:{usual}'",
+                topic.name()
             );
             return Some((column, refusal));
         }

@@ -6,6 +6,7 @@ use arrow::datatypes::Field;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::frames::{OTHER_FRAME, STATED_FRAME};
+use crate::{Remarks, unit_of};
 
 /// The key of a field's metadata that names the unit which it was converted from at its sender's word.
 pub(crate) const CONVERTED_FROM: &str = "converted_from";
@@ -91,6 +92,8 @@ impl Stated {
 
     /// Labels one half of a position, as if its file had declared what is stated.
     pub fn label(self, field: &mut Field, is_ra: bool) {
+        // What stands where a unit would may be a frame, and a stated unit does not settle that.
+        Remarks::of(unit_of(field).unwrap_or_default()).only_frames().mark(field);
         let labels = field.metadata_mut();
         if self.frame.is_some() {
             labels.remove(OTHER_FRAME);

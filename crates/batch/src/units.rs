@@ -61,6 +61,7 @@ pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
     metadata.remove(crate::FILLS_SKY_IN);
     metadata.remove(crate::SETTLED_TYPE);
     metadata.remove(crate::MAY_BE_IN);
+    metadata.remove(crate::VALUES_ALLOW);
     if let Some(unit) = metadata.remove(SEXAGESIMAL_IN).filter(|unit| unit == "deg") {
         metadata.insert(CONVERTED_FROM.into(), unit);
     }

@@ -75,6 +75,17 @@ impl Answer {
         uploads: Vec<Input>,
         mut call: Call,
     ) -> Result<Self> {
+        // A statement is judged by its tables' headings, so they must say what the values show.
+        let judged = |Input { table, names }| {
+            let position = names.positions(&table.schema());
+            let judge =
+                move || table.with_frame_columns_heard()?.with_remarked_units_judged(&position);
+            Ok(Input { table: sky.wait_for_copy(judge, &mut call)?, names })
+        };
+        let uploads = match question {
+            Question::Query(_) => uploads,
+            _ => uploads.into_iter().map(judged).collect::<Result<_>>()?,
+        };
         let headings = || uploads.iter().map(Input::heading).collect();
         let deadline = call.deadline;
         let run = || Run {

@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
-use skyweave_batch::{
-    MAY_BE_IN, OTHER_FRAME, clashing_units, implied_frame, unit_in_description, unit_of,
-};
+use skyweave_batch::{OTHER_FRAME, Remarks, clashing_units, implied_frame, stored_type, unit_of};
 use skyweave_error::{Result, contain, invalid};
 
 use crate::batch::assemble;
@@ -25,7 +23,7 @@ const COARSE_TIMES: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 /// The columns that one file gives to its table.
 #[derive(Clone)]
 pub(crate) struct FileColumns {
-    file: InputFile,
+    pub(crate) file: InputFile,
     stored: SchemaRef,
     /// After [`share`], these have the table's order and types.
     pub(crate) columns: Vec<Column>,
@@ -148,52 +146,38 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
         let positions = positions((first, &first_names), (file, &own.names()))?;
         own.columns = positions.iter().map(|&position| own.columns[position].clone()).collect();
         for ((field, unit_giver), column) in
-            fields.iter_mut().zip(&mut unit_givers).zip(&own.columns)
+            fields.iter_mut().zip(&mut unit_givers).zip(&mut own.columns)
         {
             let other = &column.field;
-            let differs =
-                |what: &str, first: &InputFile, ours: &dyn Display, theirs: &dyn Display| {
-                    invalid!(
-                        "the column `{}` is {ours} in {first} but {theirs} in {file}; \
-                     give it one {what} in every file of the folder",
-                        other.name()
-                    )
-                };
-            if let Some([ours, theirs]) = clashing_units(field, other) {
-                return Err(differs("unit", unit_giver, &ours, &theirs));
-            }
+            // Like any other flaw of a column, this stops only a call that uses it.
+            let differs = |what: &str,
+                           first: &InputFile,
+                           ours: &dyn Display,
+                           theirs: &dyn Display| {
+                Recipe::Refused(format!(
+                    "is {theirs} there but {ours} in {first}; give it one {what} in every file of the folder"
+                ))
+            };
+            let clash = clashing_units(field, other);
+            let mut refusal =
+                clash.map(|[ours, theirs]| differs("unit", unit_giver, &ours, &theirs));
             // Otherwise a first file without a unit would let the later ones disagree.
             if let (None, Some(unit)) = (unit_of(field), unit_of(other)) {
                 field.metadata_mut().insert("unit".into(), unit.into());
                 *unit_giver = file;
             }
-            for key in [OTHER_FRAME, MAY_BE_IN] {
-                field
-                    .metadata_mut()
-                    .extend(other.metadata().get(key).map(|it| (key.into(), it.clone())));
-            }
-            // The table is judged by its labels, so it takes those of any file that casts a doubt.
-            let doubts = |field: &Field| {
-                (implied_frame(field).is_some(), unit_in_description(field).is_some())
-            };
-            if other.metadata() != field.metadata() && doubts(other) > doubts(field) {
-                for key in ["ucd", "description"] {
-                    field.metadata_mut().remove(key);
-                    let label = other.metadata().get(key).map(|text| (key.into(), text.clone()));
-                    field.metadata_mut().extend(label);
+            take_doubts(field, other);
+            match shared_type(field.data_type(), other.data_type()) {
+                Some(shared) => field.set_data_type(shared),
+                None => {
+                    refusal = Some(differs("type", first, field.data_type(), other.data_type()))
                 }
             }
-            let (ours, theirs) = (field.data_type(), other.data_type());
-            // A file's INT96 times are in nanoseconds only if some have them.
-            if [ours, theirs].contains(&&FINE_TIMES) && [ours, theirs].contains(&&COARSE_TIMES) {
-                field.set_data_type(FINE_TIMES);
-            } else if ours != theirs {
-                if loosened(ours) != loosened(theirs) {
-                    return Err(differs("type", first, ours, theirs));
-                }
-                field.set_data_type(loosened(ours));
+            let has_nulls = other.is_nullable() || other.data_type().is_null();
+            field.set_nullable(field.is_nullable() || has_nulls);
+            if let Some(refusal) = refusal {
+                column.recipe = refusal;
             }
-            field.set_nullable(field.is_nullable() || other.is_nullable());
         }
     }
     for (column, field) in files.iter_mut().flat_map(|own| own.columns.iter_mut().zip(&fields)) {
@@ -201,6 +185,39 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
     }
     epochs::add_hidden(files, &mut fields);
     Ok(Arc::new(Schema::new(fields)))
+}
+
+/// The table is judged by its labels, so its `field` takes those of any `other` file that casts a doubt.
+fn take_doubts(field: &mut Field, other: &Field) {
+    if other.metadata() == field.metadata() {
+        return;
+    }
+    let is_in_other_frame = implied_frame(other).is_some() && implied_frame(field).is_none();
+    for key in ["ucd", "description"].into_iter().filter(|_| is_in_other_frame) {
+        field.metadata_mut().remove(key);
+        field.metadata_mut().extend(other.metadata().get(key).map(|it| (key.into(), it.clone())));
+    }
+    let frame = other.metadata().get(OTHER_FRAME);
+    field.metadata_mut().extend(frame.map(|it| (OTHER_FRAME.into(), it.clone())));
+    Remarks::of_column(other).mark(field);
+}
+
+/// The type that holds the values of both, if they differ only in what writers choose freely.
+fn shared_type(ours: &DataType, theirs: &DataType) -> Option<DataType> {
+    let both = [ours, theirs];
+    if ours == theirs || theirs.is_null() {
+        Some(ours.clone())
+    } else if ours.is_null() {
+        Some(theirs.clone())
+    } else if both.contains(&&FINE_TIMES) && both.contains(&&COARSE_TIMES) {
+        // A file's INT96 times are in nanoseconds only if some have them.
+        Some(FINE_TIMES)
+    } else if loosened(ours) == loosened(theirs) {
+        Some(loosened(ours))
+    } else {
+        let [ours, theirs] = both.map(|kind| stored_type(kind).map(|kind| loosened(&kind)));
+        ours.filter(|ours| Some(ours) == theirs.as_ref())
+    }
 }
 
 /// Leaves one column for each name. If there were several, it is refused when it is used.

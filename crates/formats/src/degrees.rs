@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
-use skyweave_batch::{OTHER_HALF_IN, Stated, degrees_per_unit, unit_in_description, unit_of};
+use skyweave_batch::{OTHER_HALF_IN, RemarkedUnits, Stated, degrees_per_unit, unit_of};
 use skyweave_error::{Error, Result};
 
 use crate::batch::{Batches, assemble};
@@ -55,9 +55,11 @@ impl InDegrees {
                 }
             }
         }
+        // Nor do the degrees that one file declares settle the remarks of another.
         let is_not_in_degrees = |&&column: &&usize| {
             let mut own = source.files().iter().filter_map(|file| file.columns.get(column));
-            factors[column].is_some() || own.any(|own| unit_in_description(&own.field).is_some())
+            factors[column].is_some()
+                || own.any(|own| RemarkedUnits::of([&own.field; 2]).first().is_some())
         };
         for &column in columns.iter().filter(is_not_in_degrees).filter(|_| stated.unit.is_none()) {
             check_unit_is_shared(source.files(), column)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
@@ -22,6 +23,14 @@ pub(crate) struct Rule {
     pub(crate) field: Option<Field>,
     pub(crate) needs: Vec<usize>,
     pub(crate) make: Arc<Make>,
+}
+
+impl Rule {
+    /// Gives the column at `place` the labels of `field`, and leaves its values as they are.
+    pub(crate) fn relabelling(place: usize, field: Field) -> (Option<usize>, Self) {
+        let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
+        (Some(place), Self { field: Some(field), needs: vec![place], make })
+    }
 }
 
 pub(crate) struct Derived {
@@ -86,6 +95,12 @@ impl Source for Derived {
             };
             assemble(&schema, columns.iter().map(make).collect::<Result<_>>()?, batch.num_rows())
         })))
+    }
+
+    fn only_files(&self, is_wanted: &dyn Fn(&Path) -> bool) -> Option<Arc<dyn Source>> {
+        // Other rules may count the rows, which would then get other numbers.
+        self.rules.iter().all(|(&place, rule)| rule.needs == [place]).then_some(())?;
+        Some(Arc::new(Self::new(self.source.only_files(is_wanted)?, self.rules.clone())))
     }
 
     fn files(&self) -> &[FileColumns] {

@@ -1,7 +1,7 @@
 //! The frames that files declare for their positions, and which of them can be taken for ICRS.
 
 use arrow::datatypes::Field;
-use skyweave_batch::{EPOCH_OF_FILE, OTHER_FRAME, says_icrs};
+use skyweave_batch::{EPOCH_OF_FILE, OTHER_FRAME, Remarks, Topic, says_icrs};
 
 /// Parts of the names that FITS and VOTable have for frames that are far from ICRS at any equinox.
 const DISTANT: [&str; 6] = ["FK4", "ECL", "GALACTIC", "GAPPT", "GEO_APP", "AZ_EL"];
@@ -81,6 +81,27 @@ pub fn mark_frame(keyword: impl Fn(&str) -> Option<String>, number: usize, field
     } else if let Some(frame) = OtherFrame::of_keywords(keyword) {
         frame.mark_by_default(field);
     }
+}
+
+/// What is left open of a table's `remarks` if it declares this `system` and this `equinox`.
+pub(crate) fn left_open(remarks: Remarks, system: Option<&str>, equinox: Option<&str>) -> Remarks {
+    let system = system.unwrap_or_default().to_uppercase();
+    if system.contains("ICR") || system.contains("FK5") {
+        remarks.without_frames()
+    } else if equinox.and_then(year) == Some(2000.0) {
+        remarks.without(Topic::Equinox)
+    } else {
+        remarks
+    }
+}
+
+/// The same for a table that has FITS keywords.
+pub fn left_open_by_keywords(
+    remarks: Remarks,
+    keyword: impl Fn(&str) -> Option<String>,
+) -> Remarks {
+    let [system, old_system, equinox, _epoch] = FRAME_KEYWORDS.map(keyword);
+    left_open(remarks, system.or(old_system).as_deref(), equinox.as_deref())
 }
 
 /// The epoch that FITS keywords declare. Where it is 1950 or 2000, EPOCH may only be the old name of EQUINOX.

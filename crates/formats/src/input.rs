@@ -170,6 +170,11 @@ impl InputFile {
         self.contents_from(0)
     }
 
+    /// The contents as lines of text. If the first ends in CR alone, as old Macs' do, each CR becomes an LF.
+    pub(crate) fn text(&self) -> Result<Contents> {
+        crate::text::with_line_feeds(self.contents()?).map_err(|cause| self.unreadable(&cause))
+    }
+
     /// The contents after their first `offset` bytes, which they must have.
     pub(crate) fn contents_from(&self, offset: u64) -> Result<Contents> {
         if !self.is_gzipped()? {

@@ -57,7 +57,7 @@ pub use batch::Batches;
 pub use csv::{csv_header, csv_rows, read_csv};
 pub use fits::read_moc;
 pub use format::Format;
-pub use frames::mark_frame;
+pub use frames::{left_open_by_keywords, mark_frame};
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
 pub use kind::is_named_as_table;
 pub use lent::copy_of_lent;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use skyweave_batch::Remarks;
 use skyweave_error::{Result, invalid};
 
 use crate::astropy::{self, UNSOUND_HEADER};
@@ -46,6 +47,7 @@ impl Noted {
         if header.is_some() || document.is_some_and(|text| text.contains(ASTROPY_SIGN)) {
             columns = columns.into_iter().map(Column::with_blanks_as_nulls).collect();
         }
+        remarks_in(stored).mark_table(columns.iter_mut().map(|column| &mut column.field));
         let (mut decoded, range_index) = (stored.fields().to_vec(), RangeIndex::find(stored));
         if let Some(index) = &range_index {
             columns.insert(0, index.column(decoded.len(), rows));
@@ -53,6 +55,23 @@ impl Noted {
         }
         Ok(Self { decoded: Arc::new(Schema::new(decoded)), range_index, columns })
     }
+}
+
+/// What the other notes of a schema speak of. Those in JSON describe its columns for some library, but
+/// pandas keeps a table's free `attrs` so.
+fn remarks_in(stored: &Schema) -> Remarks {
+    let mut remarks = Remarks::default();
+    for (key, text) in stored.metadata() {
+        let is_declared = [ASTROPY_HEADER, VOTABLE_HEADER, "ARROW:schema"].contains(&&**key)
+            || key.starts_with("table::");
+        if key == "pandas" {
+            let notes = serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
+            remarks.hear(&notes["attributes"].to_string());
+        } else if key == "PANDAS_ATTRS" || !(is_declared || text.starts_with('{')) {
+            remarks.hear(&format!("{key}: {text}"));
+        }
+    }
+    remarks
 }
 
 /// The columns that astropy or VOParquet has noted in a schema, whether or not it still has them.
@@ -95,7 +114,11 @@ impl AsNoted {
     pub(crate) fn wrap(source: Arc<dyn Source>) -> Result<Arc<dyn Source>> {
         let stored = source.schema();
         let has = |key| stored.metadata().contains_key(key);
-        if !has(ASTROPY_HEADER) && !has(VOTABLE_HEADER) && RangeIndex::find(&stored).is_none() {
+        if !has(ASTROPY_HEADER)
+            && !has(VOTABLE_HEADER)
+            && RangeIndex::find(&stored).is_none()
+            && remarks_in(&stored).is_empty()
+        {
             return Ok(source);
         }
         // The notes outlive a sort, so no number of rows shows that a range still fits them.

@@ -27,7 +27,7 @@ use crate::{Opening, epochs, files, kind, lent, spool};
 /// Rows that a caller hands over: files, batches in memory, or a stream. Cheap to clone.
 #[derive(Clone)]
 pub struct Table {
-    source: Arc<dyn Source>,
+    pub(crate) source: Arc<dyn Source>,
     selection: Selection,
     hats: Option<Arc<HatsCatalog>>,
     origin: Arc<Origin>,
@@ -274,10 +274,12 @@ impl Table {
     /// angle. A column in a unit that is not known is left as it is. What is `stated` overrules
     /// what the table declares, and needs the columns to be RA and declination, in that order.
     pub fn with_degrees_in(&self, columns: &[usize], stated: Stated) -> Result<Self> {
-        let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
-        let source = Arc::new(InDegrees::new(self.source.clone(), &columns, stated)?);
-        let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
-        Ok(Self { source, selection, ..self.clone() })
+        let is_open = stated.unit.is_none() && self.is_in_files();
+        let table = if is_open { self.with_remarked_units_judged(columns)? } else { self.clone() };
+        let columns: Vec<_> = columns.iter().map(|&at| table.selection.columns[at]).collect();
+        let source = Arc::new(InDegrees::new(table.source.clone(), &columns, stated)?);
+        let selection = Selection::of(&source.schema(), table.selection.columns.clone())?;
+        Ok(Self { source, selection, ..table })
     }
 
     /// The same table, in which the motions and errors that `names` leads to mean in each file what
@@ -336,8 +338,7 @@ impl Table {
             let (place, field) = schema.column_with_name(stored.name())?;
             let mut field = field.clone();
             field.metadata_mut().insert(NUMBERS_AND_WORDS.into(), String::new());
-            let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
-            Some((Some(place), Rule { field: Some(field), needs: vec![place], make }))
+            Some(Rule::relabelling(place, field))
         });
         table.deriving(marked.collect())
     }

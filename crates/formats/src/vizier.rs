@@ -47,6 +47,11 @@ impl Declarations {
         found
     }
 
+    /// Whether a `comment` declares a frame or a column, and so is no free remark on the table.
+    pub(crate) fn is_one(comment: &str) -> bool {
+        ["#Column\t", "#Coosys\t"].iter().any(|start| comment.starts_with(start))
+    }
+
     pub(crate) fn is_of_characters(&self, name: &str) -> bool {
         self.of_characters.contains(name)
     }
@@ -69,6 +74,7 @@ impl Declarations {
         let unclaimed = |frame: &&OtherFrame| !implied.iter().any(|name| frame.may_be(name));
         let Some(frame) = self.frames.iter().find(unclaimed) else { return };
         for field in fields {
+            // VizieR writes the frame of each column that it has computed in its description.
             if !field.metadata().get("description").is_some_and(|text| says_icrs(text)) {
                 frame.mark_by_default(field);
             }

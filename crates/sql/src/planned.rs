@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::Statement as Syntax;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::FILLS_SKY_IN;
+use skyweave_batch::{FILLS_SKY_IN, VALUES_ALLOW};
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_query::{
@@ -257,6 +257,7 @@ fn analyse(
         let mut field = Field::clone(field).with_nullable(true);
         // It speaks of an upload's values, and would outlive their conversion.
         field.metadata_mut().remove(FILLS_SKY_IN);
+        field.metadata_mut().remove(VALUES_ALLOW);
         field
     };
     let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));

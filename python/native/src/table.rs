@@ -14,14 +14,14 @@ use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use skyweave_batch::{
-    Intake, OTHER_FRAME, Purpose, degrees_per_unit, epoch_of_file, implied_frame,
-    unit_in_description,
+    Intake, OTHER_FRAME, Purpose, RemarkedUnits, Remarks, check_remarked_frame, degrees_per_unit,
+    epoch_of_file, implied_frame,
 };
 use skyweave_client::{
     self as client, ColumnNames, Declared, DeclaredMotion, Input, NullValue, Opening, Radius,
     Stated, on_own_thread,
 };
-use skyweave_formats::{copy_of_lent, mark_frame, noted_columns};
+use skyweave_formats::{copy_of_lent, left_open_by_keywords, mark_frame, noted_columns};
 
 use crate::batch::Batch;
 use crate::call::{Waiter, guarded, raise};
@@ -220,7 +220,9 @@ impl Table {
     fn doubted_columns(&self) -> HashSet<String> {
         let schema = self.0.table.schema();
         let is_doubted = |field: &&FieldRef| {
-            implied_frame(field).is_some() || unit_in_description(field).is_some()
+            implied_frame(field).is_some()
+                || check_remarked_frame(field).is_err()
+                || RemarkedUnits::of([field; 2]).first().is_some()
         };
         schema.fields().iter().filter(is_doubted).map(|field| field.name().clone()).collect()
     }
@@ -320,18 +322,20 @@ pub(crate) fn noted_angles(schema: PyArrowType<Schema>) -> HashMap<String, Optio
     columns.iter().map(|field| (field.name().clone(), degrees_per_unit(field))).collect()
 }
 
-/// The metadata that marks the frame of each of these columns, as FITS `keywords` declare it.
+/// The metadata that marks each of these columns with the frame that FITS `keywords` declare, and
+/// with what the table's `remarks` speak of.
 #[pyfunction]
 pub(crate) fn frame_marks(
     names: Vec<String>,
     keywords: HashMap<String, String>,
+    remarks: &str,
 ) -> Vec<HashMap<String, String>> {
-    let mark = |(name, number)| {
-        let mut field = Field::new(name, DataType::Null, true);
-        mark_frame(|key| keywords.get(key).cloned(), number, &mut field);
-        field.metadata().clone()
-    };
-    names.into_iter().zip(1..).map(mark).collect()
+    let keyword = |key: &str| keywords.get(key).cloned();
+    let mut fields =
+        Vec::from_iter(names.iter().map(|name| Field::new(name, DataType::Null, true)));
+    (1..).zip(&mut fields).for_each(|(number, field)| mark_frame(keyword, number, field));
+    left_open_by_keywords(Remarks::of(remarks), keyword).mark_table(&mut fields);
+    fields.iter().map(|field| field.metadata().clone()).collect()
 }
 
 fn positions(schema: &Schema, names: &ColumnNames) -> PyResult<[String; 2]> {

@@ -12,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use skyweave_batch::OTHER_FRAME;
+use skyweave_batch::{MAY_BE_IN, OTHER_FRAME};
 use yaml_rust2::Yaml;
 
 pub use fk5::fk5_in_icrs;
@@ -85,6 +85,7 @@ impl<'a> Stored<'a> {
         for column in &mut columns {
             mark_epoch(header.epoch.as_deref(), &mut column.field);
         }
+        header.remarks.mark_table(columns.iter_mut().map(|column| &mut column.field));
         Self { columns, positions }
     }
 
@@ -185,6 +186,7 @@ impl<'a> Stored<'a> {
             // A coordinate's own frame overrules one that is declared for the whole table.
             let mut column = self.restore(&entry[part]);
             column.field.metadata_mut().remove(OTHER_FRAME);
+            column.field.metadata_mut().remove(MAY_BE_IN);
             if is_j2000 && let Some(axis) = ["ra", "dec"].iter().position(|&half| half == part) {
                 let halves = ["ra", "dec"].map(|half| self.restore(&entry[half]));
                 column.field = column.field.with_data_type(DataType::Float64).with_nullable(true);

@@ -30,6 +30,8 @@ type Cause = Box<dyn std::error::Error>;
 pub(super) struct Container {
     /// The fields of its records.
     pub(super) fields: Fields,
+    /// Their schema.
+    pub(super) record: Value,
     file: InputFile,
     contents: BufReader<Contents>,
     decoder: Decoder,
@@ -65,7 +67,7 @@ impl Container {
             }
             let fields = fields.into();
             let (codec, marker) = (header.compression()?, header.sync());
-            Ok(Self { fields, file: file.clone(), contents, decoder, codec, marker })
+            Ok(Self { fields, record, file: file.clone(), contents, decoder, codec, marker })
         };
         contain(open).map_err(|cause| {
             invalid!(

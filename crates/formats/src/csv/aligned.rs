@@ -62,7 +62,7 @@ pub(super) fn check_units_are_placed(
 }
 
 /// Whether two fields may be one unit, as `km s-1` is, and so make up for a blank that left no field.
-pub(super) fn has_split_unit(fields: &[Cow<str>], text: &str) -> bool {
+fn has_split_unit(fields: &[Cow<str>], text: &str) -> bool {
     let is_padded = text.starts_with(' ') || text.trim_end().contains("  ");
     fields.array_windows().any(|[first, next]| {
         let is_inverse = next.starts_with(char::is_alphabetic)

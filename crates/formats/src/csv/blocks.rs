@@ -5,6 +5,8 @@ use std::io::Read;
 use std::iter;
 
 use memchr::memchr_iter;
+use parking_lot::Mutex;
+use skyweave_batch::Remarks;
 use skyweave_error::Result;
 
 use super::commented::names_other_columns;
@@ -41,6 +43,8 @@ pub(crate) struct Sheet {
     pub(super) is_vizier: bool,
     /// Whether nothing follows the header.
     pub(super) is_empty: bool,
+    /// What the comments among the rows speak of, as far as those have been parsed.
+    pub(super) remarks: Mutex<Remarks>,
     reads_null_words: bool,
     limits: Limits,
 }
@@ -58,12 +62,28 @@ impl Sheet {
         expected: impl FnOnce(&str) -> u8,
     ) -> Result<Self> {
         let (mut head, head_bytes) = (Vec::new(), HEAD_BYTES.min(limits.record_bytes));
-        let is_all = fill(&mut head, head_bytes, &mut file.contents()?, &file)?;
+        let is_all = fill(&mut head, head_bytes, &mut file.text()?, &file)?;
         let layout = Layout::of((&head, is_all), &file, expected, limits.columns)?;
         // astropy leaves a missing value empty, and does not quote a text that happens to be `null`.
         let reads_null_words = layout.declared.as_ref().is_none_or(|ecsv| !ecsv.is_from_astropy);
         let is_empty = is_all && layout.header_bytes == head.len();
-        Ok(Self { file, is_vizier: layout.is_vizier(), is_empty, layout, reads_null_words, limits })
+        // ECSV is not surveyed, so the comments under the names are heard here.
+        let mut remarks = Remarks::default();
+        let below =
+            head.get(layout.comments.len()..).unwrap_or_default().split(|&byte| byte == b'\n');
+        below
+            .filter(|line| line.starts_with(b"#"))
+            .for_each(|it| layout.hear(&as_text(it), &mut remarks));
+        let (is_vizier, remarks) = (layout.is_vizier(), Mutex::new(remarks));
+        Ok(Self { file, is_vizier, is_empty, layout, remarks, reads_null_words, limits })
+    }
+
+    /// What the plain comments at the top of an ECSV file speak of.
+    pub(crate) fn remarks_beside_yaml(&self) -> Remarks {
+        let mut remarks = self.remarks.lock().clone();
+        let plain = self.layout.comments.lines().filter(|line| !line.starts_with("# "));
+        plain.for_each(|line| remarks.hear(line));
+        remarks
     }
 
     fn records_of<'text>(&self, text: &'text str) -> Records<'text> {
@@ -77,7 +97,7 @@ impl Sheet {
     /// The blocks of rows, up to the first error.
     pub(crate) fn blocks(&self) -> impl Iterator<Item = Result<Block>> + Send + use<> {
         let (file, delimiter, limits) = (self.file.clone(), self.layout.delimiter, self.limits);
-        let start = file.contents().and_then(|mut contents| {
+        let start = file.text().and_then(|mut contents| {
             fill(&mut Vec::new(), self.layout.header_bytes, &mut contents, &file)?;
             Ok((contents, Block { text: Vec::new(), first_line: self.layout.first_line }))
         });
@@ -139,6 +159,9 @@ impl Sheet {
             let written = &bytes[records.record_start..records.position];
             // A spreadsheet writes `#N/A` for a missing value.
             let is_hashed = records.is_hashed && !fields.first().is_some_and(|f| is_placeholder(f));
+            if is_hashed {
+                self.layout.hear(&as_text(written), &mut self.remarks.lock());
+            }
             if is_hashed
                 && let Some(flaw) = self.flaw_in(&text[records.record_start..records.position])
             {

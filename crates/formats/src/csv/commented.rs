@@ -9,21 +9,21 @@ use std::borrow::Cow;
 use std::iter::zip;
 
 use super::layout::{DELIMITERS, Layout};
-use super::listed_units::{fit_their_columns, loosened};
 use super::records::Records;
-use super::subheading::{is_number, is_usual, is_word, unit_in};
-use crate::positions::names_a_position;
+use super::subheading::{is_number, is_word};
+use crate::positions::{is_sexagesimal, names_a_position, names_any_position, position_among};
 
 /// Each of SExtractor's columns that may be an array has one of these in its name.
 const ARRAYS: &str = "APER RADIUS GROWTH VIGNET VECTOR MATRIX IMAFLAGS PSF";
 
+/// Words that make a sentence of a comment, and name no column.
+const PROSE: &str = "and & of the in for from with are is was were by on";
+
 #[derive(Default)]
 pub(super) struct Commented {
     pub(super) names: Vec<String>,
+    /// There are no units and no descriptions unless the columns are numbered.
     pub(super) units: Vec<String>,
-    /// Those that stand under the names, but do not fit them.
-    pub(super) loose_units: Vec<String>,
-    /// There are none unless the columns are numbered.
     pub(super) descriptions: Vec<String>,
     pub(super) delimiter: u8,
 }
@@ -43,7 +43,8 @@ impl Commented {
     /// One of the `lines` must name a position, and have a name for each field of the `first` row.
     fn in_one_line(lines: &[&str], first: &str, delimiter: u8) -> Option<Self> {
         let row = fields_in(first, delimiter);
-        if row.iter().filter(|field| is_number(field)).count() < 2 || names_a_position(&row) {
+        let is_value = |field: &&Cow<str>| is_number(field) || is_sexagesimal(field);
+        if row.iter().filter(is_value).count() < 2 || names_a_position(&row) {
             return None;
         }
         let split = |at: usize| {
@@ -51,19 +52,18 @@ impl Commented {
             let mut ways = [delimiter, b',', b' '].into_iter().map(|mark| fields_in(line, mark));
             ways.find(|fields| fields.len() > 1).filter(|fields| fields.len() == row.len())
         };
-        let is_header = |&at: &usize| split(at).is_some_and(|names| names_a_position(&names));
-        let mut headers = (0..lines.len()).filter(is_header);
-        let header = headers.next().filter(|_| headers.next().is_none())?;
-        let below = split(header + 1).unwrap_or_default();
-        let mut units = Vec::from_iter(below.iter().map(|unit| unit_in(unit, false).to_owned()));
-        let names = Vec::from_iter(split(header)?.into_iter().map(Cow::into_owned));
-        let mut loose_units = Vec::new();
-        if !units.iter().any(|unit| is_usual(unit)) || units.iter().any(|unit| unit == "/") {
-            units.clear();
-        } else if !fit_their_columns(&below, &names) {
-            loose_units = loosened(std::mem::take(&mut units));
+        let is_prose = |word: &Cow<str>| PROSE.split(' ').any(|listed| listed == word);
+        let all = (0..lines.len()).filter_map(split).filter(|names| !names.iter().any(is_prose));
+        let mut headers = Vec::from_iter(all.filter(|names| names_any_position(names)));
+        if headers.len() > 1 {
+            headers.retain(|names| names_a_position(names));
         }
-        Some(Self { names, units, loose_units, descriptions: Vec::new(), delimiter })
+        let [names] = <[_; 1]>::try_from(headers).ok()?;
+        if position_among(&names).is_some_and(|position| is_among_parts(position, &row)) {
+            return None;
+        }
+        let names = names.into_iter().map(Cow::into_owned).collect();
+        Some(Self { names, delimiter, ..Self::default() })
     }
 
     /// SExtractor numbers its columns, and skips the numbers of an array's further elements.
@@ -94,6 +94,32 @@ impl Commented {
     }
 }
 
+/// Whether both halves of a `position` fall among fields of a `row` such as `12 30 48.0 -10 30 36`.
+/// The comment that seems to name them is then a title, which happens to have a word for each field.
+fn is_among_parts(position: [usize; 2], row: &[Cow<str>]) -> bool {
+    let is_whole =
+        |field: &Cow<str>| field.len() <= 2 && field.parse::<u8>().is_ok_and(|it| it < 60);
+    let is_last =
+        |field: &Cow<str>| field.parse::<f64>().is_ok_and(|it| (0.0..=60.0).contains(&it));
+    let is_signed = |field: &Cow<str>| field.starts_with(['+', '-']) && field.parse::<i8>().is_ok();
+    let are_parts = |start: usize, width: usize| match row.get(start..start + width) {
+        Some([hours, minutes, seconds, degrees, arcmin, arcsec]) => {
+            [hours, minutes, arcmin].into_iter().all(is_whole)
+                && [seconds, arcsec].into_iter().all(is_last)
+                && (is_signed(degrees) || (degrees.parse::<u8>().is_ok() && start == position[0]))
+        }
+        Some([hours, minutes, degrees, arcmin]) => {
+            is_whole(hours) && is_last(minutes) && is_signed(degrees) && is_last(arcmin)
+        }
+        _ => false,
+    };
+    [4, 6].into_iter().any(|width| {
+        let starts =
+            (position[0].max(position[1]) + 1).saturating_sub(width)..=position[0].min(position[1]);
+        starts.into_iter().any(|start| are_parts(start, width))
+    })
+}
+
 /// Whether a `comment` among the rows of a table with this `layout` names or numbers the columns in
 /// another way, as the header of a second table would.
 pub(super) fn names_other_columns(comment: &str, layout: &Layout) -> bool {
@@ -119,7 +145,7 @@ pub(super) fn names_other_columns(comment: &str, layout: &Layout) -> bool {
 }
 
 /// The number, the name, the description and the unit in a comment such as `2 RA  Right ascension  [deg]`.
-fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
+pub(super) fn numbered_column(line: &str) -> Option<(usize, [&str; 3])> {
     let (number, rest) = line.split_once(char::is_whitespace)?;
     let (name, rest) = rest.trim().split_once(char::is_whitespace).unwrap_or((rest.trim(), ""));
     let with_unit = rest.strip_suffix(']').and_then(|rest| rest.rsplit_once('['));

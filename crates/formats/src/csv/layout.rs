@@ -6,14 +6,12 @@ use std::iter::zip;
 
 use arrow::datatypes::{DataType, Field};
 use memchr::memchr_iter;
-use skyweave_batch::MAY_BE_IN;
+use skyweave_batch::Remarks;
 use skyweave_error::{Error, Result, invalid};
 
 use super::aligned::{align_units, check_units_are_placed};
-use super::commented::{Commented, fields_in};
+use super::commented::{Commented, fields_in, numbered_column};
 use super::first_line::{is_like_its_rows, may_be_a_row};
-use super::listed_units::{self, Listed};
-use super::noted_units::{self, Remarked};
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{Line, Subheading, is_number, lines_after, unit_in};
 use crate::ecsv;
@@ -33,8 +31,6 @@ pub(crate) struct Layout {
     pub(super) are_names_in_comments: bool,
     /// The unit of each column, which may be empty. There are none without a line of units.
     units: Vec<String>,
-    /// Units that a comment lists, without showing which column each is for.
-    loose_units: Vec<String>,
     /// What SExtractor's numbered comments say of each column. Other tables have none.
     pub(super) descriptions: Vec<String>,
     /// What the comments declare, if they are those of ECSV.
@@ -51,38 +47,6 @@ impl Layout {
     /// Reads the `head` of `file`, which `is_all` of it or else goes on. `expected` gives the
     /// delimiter to assume, from the text that starts with the names.
     pub(super) fn of(
-        (head, is_all): (&[u8], bool),
-        file: &InputFile,
-        expected: impl FnOnce(&str) -> u8,
-        most_columns: usize,
-    ) -> Result<Self> {
-        let mut layout = Self::of_header((head, is_all), file, expected, most_columns)?;
-        if layout.declared.is_some() || !layout.units.is_empty() {
-            return Ok(layout);
-        }
-        let lines = zip(1.., head.split(|&byte| byte == b'\n'));
-        for (line, text) in
-            lines.take_while(|(line, text)| *line < layout.first_line || text.starts_with(b"#"))
-        {
-            if let Some(comment) =
-                as_text(text).trim_start_matches(['\u{feff}', ' ', '\t']).strip_prefix('#')
-                && let Some(listed) =
-                    listed_units::listed_in(comment, &layout.names, layout.delimiter)
-                        .map_err(|flaw| flawed(file, line, flaw))?
-            {
-                match listed {
-                    Listed::Loose(units) => layout.loose_units.extend(units),
-                    Listed::Placed(units) => {
-                        (layout.units, layout.loose_units) = (units, Vec::new());
-                        break;
-                    }
-                }
-            }
-        }
-        Ok(layout)
-    }
-
-    fn of_header(
         (head, is_all): (&[u8], bool),
         file: &InputFile,
         expected: impl FnOnce(&str) -> u8,
@@ -110,7 +74,7 @@ impl Layout {
         let text = &*as_text(rest);
         let declared = ecsv_header(&comments, file)?;
         if declared.is_none()
-            && let Some(Commented { names, units, loose_units, descriptions, delimiter }) =
+            && let Some(Commented { names, units, descriptions, delimiter }) =
                 Commented::find(&comments, text)
             && names.len() <= most_columns
         {
@@ -119,7 +83,6 @@ impl Layout {
                 comments,
                 names,
                 units,
-                loose_units,
                 descriptions,
                 are_names_in_comments: true,
                 declared,
@@ -140,8 +103,6 @@ impl Layout {
         let is_ended = text[..end].ends_with('\n');
         if str::from_utf8(&rest[..end]).is_err() || (!is_ended && (end < rest.len() || !is_all)) {
             return Err(flawed(file, line, NOT_TEXT));
-        } else if let Err(flaw) = records.check_line_ends() {
-            return Err(flawed(file, line, flaw));
         } else if declared.is_some() && !is_ended {
             return Err(file.cut_short());
         } else if names.len() > most_columns {
@@ -198,7 +159,6 @@ impl Layout {
             comments,
             names,
             units,
-            loose_units: Vec::new(),
             descriptions: Vec::new(),
             are_names_in_comments: false,
             declared,
@@ -210,35 +170,38 @@ impl Layout {
     }
 
     /// The columns of a table that is not ECSV, in the file's order, with all that the file says
-    /// about them. `data_type` gives the type of the column at each position.
-    pub(super) fn fields(&self, data_type: impl Fn(usize) -> DataType) -> Vec<Field> {
-        let remarks = noted_units::respelt(&self.comments);
-        let remarks = noted_units::with_units(&remarks, &self.names);
+    /// about them. `data_type` gives the type of the column at each position, and `remarks` are
+    /// those among its rows.
+    pub(super) fn fields(
+        &self,
+        data_type: impl Fn(usize) -> DataType,
+        mut remarks: Remarks,
+    ) -> Vec<Field> {
         let field = |(position, name): (usize, &String)| {
-            let listed = || listed_units::of_error(name, &self.loose_units).map(Remarked::Doubt);
-            let remarked = || noted_units::of_measure(name, &self.names, &remarks).or_else(listed);
-            let (unit, other) = match self.unit(position).map(Remarked::Unit).or_else(remarked) {
-                Some(Remarked::Unit(unit)) => (Some(unit), None),
-
-                Some(Remarked::Doubt(unit)) => {
-                    (None, Some((MAY_BE_IN.to_owned(), unit.to_owned())))
-                }
-                Some(Remarked::Usual) | None => (None, None),
-            };
             let description = self.descriptions.get(position).filter(|text| !text.is_empty());
-            let doubt = || {
-                unit.map_or_else(|| noted_units::doubt_about(name, &self.names, &remarks), |_| None)
-            };
-            let loose = || listed_units::doubt_about(position, &self.names, &self.loose_units);
-            let description = description.cloned().or_else(doubt).or_else(loose);
-            let unit = unit.map(|unit| ("unit".to_owned(), unit.to_owned()));
-            let description = description.map(|text| ("description".to_owned(), text));
-            let labels = unit.into_iter().chain(description).chain(other).collect();
+            let unit = self.unit(position).map(|unit| ("unit".to_owned(), unit.to_owned()));
+            let description = description.map(|text| ("description".to_owned(), text.clone()));
+            let labels = unit.into_iter().chain(description).collect();
             Field::new(name, data_type(position), true).with_metadata(labels)
         };
         let mut fields: Vec<_> = self.names.iter().enumerate().map(field).collect();
         Declarations::in_comments(&self.comments).label(&mut fields);
+        self.comments.lines().for_each(|line| self.hear(line, &mut remarks));
+        remarks.mark_table(&mut fields);
         fields
+    }
+
+    /// Adds a `comment` to the table's `remarks`, unless it only names the columns or declares one.
+    pub(super) fn hear(&self, comment: &str, remarks: &mut Remarks) {
+        let text = comment.trim().trim_start_matches('#').trim();
+        let letters =
+            |text| str::chars(text).filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase);
+        let is_header = letters(text).eq(self.names.iter().flat_map(|name| letters(name)));
+        let is_declaration = Declarations::is_one(comment)
+            || (!self.descriptions.is_empty() && numbered_column(text).is_some());
+        if !is_declaration && !is_header {
+            remarks.hear(text);
+        }
     }
 
     pub(super) fn unit(&self, position: usize) -> Option<&str> {

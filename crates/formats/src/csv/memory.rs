@@ -92,9 +92,11 @@ mod tests {
     }
 
     #[test]
-    fn lines_that_end_in_cr_alone_are_not_taken_for_one_header() {
-        for text in ["a,b\r1,2\r", "a,b\r1,\"2\",3\r\n"] {
-            assert!(read_csv(text, None).err().unwrap().to_string().contains("CR alone"));
+    fn lines_may_end_in_cr_alone() {
+        for text in ["a,b\r1,2\r", "a,b\r1,\"2\"\r\n"] {
+            let (schema, batches) = read_csv(text, None).unwrap();
+            let rows: usize = batches.map(|batch| batch.unwrap().num_rows()).sum();
+            assert_eq!((schema.fields().len(), rows), (2, 1));
         }
         assert!(read_csv("a,\"b\rc\"\r\n1,2\r\n", None).is_ok());
     }

@@ -178,7 +178,8 @@ impl Files {
         let of_file = |part: &Arc<Part>| {
             let mut own_types = types.clone();
             zip(&part.positions, &types).for_each(|(&at, of)| own_types[at] = of.clone());
-            let own = part.sheet.layout.fields(|position| own_types[position].clone());
+            let remarks = part.sheet.remarks.lock().clone();
+            let own = part.sheet.layout.fields(|position| own_types[position].clone(), remarks);
             let fields = part.positions.iter().map(|&position| own[position].clone());
             let stored = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
             let mut columns = recipe::Column::all_stored(&stored);

@@ -88,17 +88,6 @@ impl<'text> Records<'text> {
         }
     }
 
-    /// Refuses the record that was last read, which is a header, if it seems to be all the lines of
-    /// a text whose lines end in CR alone. Only a quoted name may have one, and then rows must follow.
-    pub(super) fn check_line_ends(&self) -> Result<(), Flaw> {
-        let (read, rest) = self.text.split_at(self.position);
-        let header = read[self.record_start..].trim();
-        if header.contains('\r') && (!header.contains('"') || rest.trim_start().is_empty()) {
-            return Err("ends in CR alone; end the lines with LF or CRLF");
-        }
-        Ok(())
-    }
-
     /// Refuses the record that was last read, if it has several lines and they would be rows of so
     /// many `columns` were its quotes ordinary characters, as the sign for arcseconds is. Lines that
     /// would then be left out have no say.

@@ -3,12 +3,12 @@
 use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
-use skyweave_batch::OTHER_FRAME;
+use skyweave_batch::{OTHER_FRAME, Remarks};
 use yaml_rust2::parser::{Event, MarkedEventReceiver, Parser};
 use yaml_rust2::scanner::{Marker, Scanner, TScalarStyle, Token, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
-use crate::frames::{OtherFrame, epoch_of_keywords};
+use crate::frames::{OtherFrame, epoch_of_keywords, left_open_by_keywords};
 use crate::packed::{Element, Shape};
 
 const DATATYPES: [(&str, DataType); 13] = [
@@ -52,6 +52,8 @@ pub(crate) struct Header {
     /// astropy keeps the keywords of a table that came from FITS, and so its frame.
     pub(crate) frame: Option<OtherFrame>,
     pub(crate) epoch: Option<String>,
+    /// What the free text of the table's `meta` speaks of.
+    pub(crate) remarks: Remarks,
     pub(crate) is_from_astropy: bool,
 }
 
@@ -88,6 +90,7 @@ impl Header {
             serialized: serialized.unwrap_or(Yaml::Null),
             frame: OtherFrame::of_keywords(keyword),
             epoch: epoch_of_keywords(keyword),
+            remarks: left_open_by_keywords(remarks_in("", &header["meta"]), keyword),
             is_from_astropy: header["schema"]
                 .as_str()
                 .is_some_and(|name| name.starts_with("astropy")),
@@ -250,7 +253,27 @@ fn field(column: &Yaml) -> Option<Field> {
     let metadata =
         own.into_iter().chain(others).filter_map(|(key, text)| Some((key.into(), text?)));
     let field = Field::new(text(&column["name"])?, data_type.unwrap_or(DataType::Utf8), true);
-    Some(field.with_metadata(metadata.collect()))
+    let mut field = field.with_metadata(metadata.collect());
+    remarks_in("", &column["meta"]).mark_column(&mut field);
+    Some(field)
+}
+
+/// What the texts in the `value` of a `key` speak of, however deep they lie.
+fn remarks_in(key: &str, value: &Yaml) -> Remarks {
+    let mut remarks = Remarks::default();
+    match value {
+        _ if key == "__serialized_columns__" || IN_META.contains(&key) => {}
+        Yaml::Array(items) => items.iter().for_each(|item| remarks.join(&remarks_in(key, item))),
+        Yaml::Hash(pairs) => {
+            for (inner, value) in pairs {
+                // The keyword of an IPAC table has its value one level down.
+                let inner = text(inner).filter(|inner| inner != "value");
+                remarks.join(&remarks_in(inner.as_deref().unwrap_or(key), value));
+            }
+        }
+        _ => remarks.hear(&format!("{key}: {}", text(value).unwrap_or_default())),
+    }
+    remarks
 }
 
 /// The standard has no times, but astropy declares a NumPy column of them by its own type.

@@ -70,7 +70,7 @@ impl Part {
     pub(crate) fn of(mut sheet: Sheet) -> Result<Self> {
         let (file, names) = (&sheet.file, &sheet.layout.names);
         let header = sheet.layout.declared.take().filter(|ecsv| ecsv.fields.len() == names.len());
-        let header = header
+        let mut header = header
             .ok_or_else(|| invalid!("{file} has no ECSV header for its columns; write it again"))?;
         let declared = header.fields.iter().map(|field| field.name());
         if let Some((declared, found)) = zip(declared, names).find(|(a, b)| a.trim() != b.trim()) {
@@ -79,6 +79,7 @@ impl Part {
                  `{declared}`; give both the same names in the same order"
             ));
         }
+        header.remarks.join(&sheet.remarks_beside_yaml());
         let schema = Arc::new(Schema::new(header.fields.clone()));
         let (sheet, columns) = (Arc::new(sheet), astropy::columns(&schema, &header));
         Ok(Self { sheet, columns, schema, are_json: header.are_json })

@@ -6,6 +6,8 @@ use std::io::{self, Read};
 use std::iter::zip;
 use std::str::FromStr;
 
+use skyweave_batch::Remarks;
+
 use super::BLOCK_BYTES;
 use super::datasum::DataSum;
 use crate::frames::{FRAME_KEYWORDS, OtherFrame};
@@ -18,6 +20,11 @@ const MOST_BLOCKS: usize = 10_000;
 pub(super) struct Header {
     values: HashMap<String, String>,
     pub(super) comments: Vec<String>,
+    /// What the free text of the cards speaks of, by the number of the column that they are about.
+    /// Those that are about no one column are under 0.
+    pub(super) remarks: HashMap<usize, Remarks>,
+    /// Only its first card tells, because a table's header may have a stray SIMPLE further down.
+    is_primary: bool,
     pub(super) bytes: u64,
     /// Whether its cards have the comments that astropy gives them.
     pub(super) is_from_astropy: bool,
@@ -28,6 +35,7 @@ impl Header {
     /// The next header, unless what comes next is none.
     pub(super) fn read(input: &mut impl Read) -> io::Result<Option<Self>> {
         let (mut header, mut last_key) = (Self::default(), String::new());
+        let mut is_in_astropys_header = false;
         for number in 0..MOST_BLOCKS {
             let mut block = Vec::with_capacity(BLOCK_BYTES);
             input.take(BLOCK_BYTES as u64).read_to_end(&mut block)?;
@@ -38,10 +46,16 @@ impl Header {
             } else if block.len() < BLOCK_BYTES {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            header.is_primary |= number == 0 && starts_as(b"SIMPLE  =");
             header.bytes += BLOCK_BYTES as u64;
             header.sum.add(&block);
             for card in block.chunks(CARD_BYTES) {
                 let (key, rest) = (decode(card[..8].trim_ascii_end()), decode(&card[8..]));
+                is_in_astropys_header |= rest.starts_with("--BEGIN-ASTROPY");
+                if !is_in_astropys_header {
+                    header.hear(if key == "CONTINUE" { &last_key } else { &key }, &rest);
+                }
+                is_in_astropys_header &= !rest.starts_with("--END-ASTROPY");
                 match (&*key, rest.strip_prefix('=')) {
                     ("END", _) => return Ok(Some(header)),
                     ("COMMENT", _) => header.comments.push(rest.trim_end().to_owned()),
@@ -66,8 +80,30 @@ impl Header {
         Err(io::Error::new(io::ErrorKind::InvalidInput, "a header does not end"))
     }
 
+    /// Notes what the card with this `key` speaks of in the `rest` of it.
+    fn hear(&mut self, key: &str, rest: &str) {
+        let stem = key.trim_end_matches(|last: char| last.is_ascii_digit());
+        let column = key[stem.len()..].parse().ok().filter(|_| stem.starts_with('T'));
+        let comment = || rest.splitn(3, '\'').last().unwrap_or_default();
+        let text = match (stem, column) {
+            // These have no free text but their comments, and the last two are judged as labels.
+            ("TTYPE" | "TFORM" | "TDISP" | "TUTYP" | "TUNIT" | "TUCD" | "TCOMM", Some(_)) => {
+                comment().into()
+            }
+            ("RADESYS" | "RADECSYS" | "EQUINOX" | "RADE" | "EQUI", _) => return,
+            ("NAXIS" | "TFIELDS" | "PCOUNT" | "CHECKSUM" | "DATASUM" | "DATE", _) => return,
+            _ => format!("{key} {rest}"),
+        };
+        self.remarks.entry(column.unwrap_or(0)).or_default().hear(&text);
+    }
+
+    /// Takes the remarks of the `primary` header, which are about all its file's tables.
+    pub(super) fn inherit_remarks(&mut self, primary: &Self) {
+        primary.remarks.get(&0).inspect(|remarks| self.remarks.entry(0).or_default().join(remarks));
+    }
+
     pub(super) fn is_primary(&self) -> bool {
-        self.values.contains_key("SIMPLE")
+        self.is_primary
     }
 
     /// The header whose `cards` are the data of a table, as in FITS_LDAC.

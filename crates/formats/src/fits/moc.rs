@@ -22,7 +22,9 @@ pub fn read_moc(path: &Path) -> Result<Vec<Range<Key>>> {
         |why: &str| invalid!("{file} is not a MOC of the sky in ICRS, for {why}; give one that is");
     let tables = tables::choose(&file)?;
     let keyword = |key| tables[0].header.text(key);
-    if keyword("MOCDIM").or(keyword("MOC")).is_some_and(|kind| kind != "SPACE") {
+    // Some writers only say `MOC = T`. Cells in the NUNIQ order are always of the sky.
+    let is_of_sky = |kind| kind == "SPACE" || (kind == "T" && keyword("ORDERING") == Some("NUNIQ"));
+    if !keyword("MOCDIM").or(keyword("MOC")).is_none_or(is_of_sky) {
         return Err(refusal("it covers times or frequencies"));
     } else if keyword("COORDSYS").is_some_and(|frame| frame != "C") {
         return Err(refusal("its COORDSYS is not C"));

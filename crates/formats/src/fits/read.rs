@@ -17,7 +17,7 @@ use super::{BLOCK_BYTES, MOST_COLUMNS, plus, unsound};
 use crate::astropy::{self, TimeFormat, UNSOUND_HEADER, time_column};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::ecsv;
-use crate::frames::mark_frame;
+use crate::frames::{left_open_by_keywords, mark_frame};
 use crate::input::{Contents, InputFile};
 use crate::packed::Shape;
 use crate::parallel::Job;
@@ -140,6 +140,10 @@ impl Part {
         let count = |key| header.number::<u64>(key, None).ok_or_else(|| unsound(&file, key));
         let (mut columns, mut row_bytes) = (Vec::new(), 0);
         let (mut ascii_columns, mut fields) = (Vec::new(), Vec::new());
+        let remarks_of = |number: usize| {
+            let remarks = header.remarks.get(&number).cloned().unwrap_or_default();
+            left_open_by_keywords(remarks, |key| header.text(key).map(str::to_owned))
+        };
         for number in 1..=count("TFIELDS")? as usize {
             let flawed = || unsound(&file, &format!("column {number}"));
             let mut field = if header.text("XTENSION") == Some("TABLE") {
@@ -156,8 +160,10 @@ impl Part {
             };
             mark_frame(|key| header.text(key).map(str::to_owned), number, &mut field);
             frames.get(field.name()).inspect(|frame| frame.mark(&mut field));
+            remarks_of(number).mark_column(&mut field);
             fields.push(field);
         }
+        remarks_of(0).mark_table(&mut fields);
         if count("NAXIS1")? != row_bytes as u64 || !(1..=Shape::ROW_BYTES).contains(&row_bytes) {
             return Err(unsound(&file, "NAXIS1"));
         }

@@ -13,6 +13,7 @@
 
 use arrow::datatypes::DataType;
 use glob::Pattern;
+use skyweave_batch::Remarks;
 use skyweave_error::{Result, invalid};
 
 use super::{BLOCK_BYTES, Gaps, Heading, Span};
@@ -23,7 +24,7 @@ use crate::text::decode;
 /// The description in the first `lines` of `file`, or else in a `ReadMe` beside it.
 pub(super) fn heading(file: &InputFile, lines: &[&str]) -> Result<Option<Heading>> {
     if let Some(title) = lines.iter().position(|line| is_title(line)) {
-        let heading = described(&lines[title..], file)?;
+        let mut heading = described(&lines[title..], file)?;
         // Notes may follow the description. The rows come after the last rule.
         let end = lines.iter().rposition(|line| is_rule(line)).unwrap_or(title) + 1;
         if lines.get(end).is_some_and(|line| line.starts_with("(End)"))
@@ -38,6 +39,7 @@ pub(super) fn heading(file: &InputFile, lines: &[&str]) -> Result<Option<Heading
         {
             return Err(invalid!("{file} has a line of dashes below some of its rows; delete it"));
         }
+        mark_remarks(&mut heading, &lines[..title], &lines[title..end]);
         return Ok(Some(Heading { lines: end, ..heading }));
     } else if Format::of(&file.path).is_ok() {
         return Ok(None);
@@ -58,9 +60,19 @@ pub(super) fn heading(file: &InputFile, lines: &[&str]) -> Result<Option<Heading
             words.next().filter(|&listed| listed == name.trim_end_matches(".gz"))?;
             words.next()?.parse::<usize>().ok().and(words.next()?.parse().ok())
         });
-    title
-        .map(|title| Ok(Heading { stated_rows, ..described(&lines[title..], &readme)? }))
-        .transpose()
+    let Some(title) = title else { return Ok(None) };
+    let mut heading = Heading { stated_rows, ..described(&lines[title..], &readme)? };
+    // The rest of a ReadMe is about other tables, or about the paper.
+    let own = 1 + lines[title + 1..].iter().take_while(|line| !is_title(line)).count();
+    mark_remarks(&mut heading, &[], &lines[title..title + own]);
+    Ok(Some(heading))
+}
+
+/// Marks the columns with what the lines `above` their `description` speak of, and the notes that end it.
+fn mark_remarks(heading: &mut Heading, above: &[&str], description: &[&str]) {
+    let notes = description.split(|line| is_rule(line)).skip(3).flatten();
+    let remarks = Remarks::of(&Vec::from_iter(above.iter().chain(notes).copied()).join("\n"));
+    remarks.mark_table(heading.spans.iter_mut().map(|span| &mut span.field));
 }
 
 /// Whether these `lines` have numbers where the `spans` say, and nothing else there.

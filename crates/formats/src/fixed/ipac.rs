@@ -9,9 +9,10 @@
 //! ```
 
 use arrow::datatypes::DataType;
+use skyweave_batch::Remarks;
 
 use super::{Gaps, Heading, Span};
-use crate::frames::{OtherFrame, epoch_of_keywords, mark_epoch};
+use crate::frames::{OtherFrame, epoch_of_keywords, left_open_by_keywords, mark_epoch};
 
 /// What the first `lines` of a file say, if they are such a header.
 pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
@@ -42,6 +43,9 @@ pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
         mark_epoch(epoch.as_deref(), &mut span.field);
         spans.push(span);
     }
+    let remarks = Remarks::of(&lines[..start].join("\n"));
+    left_open_by_keywords(remarks, |key| keyword(&lines[..start], key))
+        .mark_table(spans.iter_mut().map(|span| &mut span.field));
     // astropy copies the old count into a table that it has filtered, but writes no space after the name.
     let is_own = lines[..start].iter().any(|line| line.starts_with("\\RowsRetrieved "));
     let stated_rows = keyword(&lines[..start], "RowsRetrieved")

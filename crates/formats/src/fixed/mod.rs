@@ -41,7 +41,13 @@ struct Heading {
 }
 
 pub(crate) fn is_fixed(file: &InputFile) -> Result<bool> {
-    Ok(heading(file, &file.head(BLOCK_BYTES)?)?.is_some())
+    Ok(heading(file, &head_of(file)?)?.is_some())
+}
+
+fn head_of(file: &InputFile) -> Result<Vec<u8>> {
+    let mut head = Vec::new();
+    let read = file.text()?.take(BLOCK_BYTES as u64).read_to_end(&mut head);
+    read.map(|_| head).map_err(|cause| file.unreadable(&cause))
 }
 
 fn heading(file: &InputFile, head: &[u8]) -> Result<Option<Heading>> {
@@ -62,7 +68,7 @@ pub(crate) struct Part {
 
 impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
-        let head = file.head(BLOCK_BYTES)?;
+        let head = head_of(&file)?;
         let heading = heading(&file, &head)?.ok_or_else(|| {
             invalid!("{file} is not an IPAC or CDS table, as the others are; move it away")
         })?;
@@ -85,7 +91,9 @@ impl SequentialFile for Part {
     }
 
     fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs> {
-        let mut contents = Some(BufReader::new(self.file.contents_from(self.header_bytes as u64)?));
+        let mut text = self.file.text()?;
+        self.file.skip(&mut text, self.header_bytes as u64)?;
+        let mut contents = Some(BufReader::new(text));
         let (selection, mut next_line) = (Arc::new(selection), self.heading.lines + 1);
         let mut rows = 0;
         Ok(Box::new(iter::from_fn(move || {

@@ -60,9 +60,7 @@ impl Table {
         let Some(unit) = unit_by_range(chunks)? else { return Ok(None) };
         let mut field = halves[0].clone();
         field.metadata_mut().insert(FILLS_SKY_IN.into(), unit.into());
-        let make = Arc::new(|given: &[ArrayRef], _| Ok(given[0].clone()));
-        self.deriving(vec![(Some(ra), Rule { field: Some(field), needs: vec![ra], make })])
-            .map(Some)
+        self.deriving(vec![Rule::relabelling(ra, field)]).map(Some)
     }
 
     /// The same table, with its rows numbered from 0 in a new column, unless it has that `name`.

@@ -7,6 +7,7 @@ mod invalid;
 mod nested;
 mod own_names;
 mod parts;
+mod remarked;
 mod sexagesimal;
 
 use arrow::datatypes::{DataType, FieldRef};
@@ -14,7 +15,8 @@ use skyweave_batch::{ColumnNames, PositionUnit, stored_type};
 use skyweave_error::Result;
 
 pub use invalid::valid_positions;
-pub(crate) use own_names::{count_axes, names_a_position, position_among};
+pub(crate) use own_names::{count_axes, names_a_position, names_any_position, position_among};
+pub(crate) use sexagesimal::is_sexagesimal;
 
 use crate::Table;
 
@@ -33,7 +35,9 @@ impl Table {
     /// any structure.
     pub fn needs_known_roles(&self, names: &ColumnNames) -> bool {
         let is_struct = |field: &FieldRef| matches!(field.data_type(), DataType::Struct(_));
-        !self.has_plain_roles(names) || self.schema().fields().iter().any(is_struct)
+        !self.has_plain_roles(names)
+            || self.schema().fields().iter().any(is_struct)
+            || !self.frame_columns().is_empty()
     }
 
     /// `names`, with those that are `known` to the catalog that the table joins, if that matters.
@@ -63,10 +67,11 @@ impl Table {
         unit: Option<PositionUnit>,
         may_lack: bool,
     ) -> Result<(Self, ColumnNames)> {
+        let mut table = self.with_frame_columns_heard()?;
         if self.has_plain_roles(&names) {
-            return Ok((self.clone(), names));
+            return Ok((table, names));
         }
-        let (mut table, schema) = (self.clone(), self.schema());
+        let schema = table.schema();
         let usual = names.positions(&schema);
         let is_rows_own =
             |name: &String| schema.field_with_name(name).is_ok_and(own_names::is_rows_own);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
-use skyweave_batch::ColumnNames;
+use skyweave_batch::{ColumnNames, Remarks};
 use skyweave_error::Error;
 
 use super::own_names::{mean_own, words_in};
@@ -56,7 +56,9 @@ pub(super) fn lift(schema: &Schema, path: &str) -> Option<Rule> {
         let member = |outer: ArrayRef, &at| nullif(outer.as_struct().column(at), &is_null(&outer)?);
         steps[1..].iter().try_fold(given[0].clone(), member).map_err(Error::internal)
     };
-    Some(Rule { field: Some(field.clone().with_name(path)), needs, make: Arc::new(make) })
+    let mut field = field.clone().with_name(path);
+    Remarks::of_column(schema.field(needs[0])).mark(&mut field);
+    Some(Rule { field: Some(field), needs, make: Arc::new(make) })
 }
 
 /// The place of each field on the way along `path`, and the last field.

@@ -117,6 +117,12 @@ pub(crate) fn names_a_position(names: &[impl AsRef<str>]) -> bool {
     position_among(names).is_some()
 }
 
+/// The same where there may be several, such as one in text and one in degrees.
+pub(crate) fn names_any_position(names: &[impl AsRef<str>]) -> bool {
+    let fields = names.iter().map(|name| Field::new(name.as_ref().trim(), DataType::Float64, true));
+    names_a_position(names) || has_twin_names(&Schema::new(Vec::from_iter(fields)))
+}
+
 /// Where RA and declination are among the names of a table's columns.
 pub(crate) fn position_among(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     let fields = names.iter().map(|name| Field::new(name.as_ref().trim(), DataType::Float64, true));

@@ -1,6 +1,7 @@
 //! Positions in the columns `RAh`, `RAm`, `RAs`, `DE-`, `DEd`, `DEm` and `DEs`, as printed catalogs
 //! have them. The seconds may be left out.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
@@ -16,6 +17,15 @@ const SECONDS: &str = "s ss sec secs second seconds as asec arcs arcsec arcsecon
 const RA_PARTS: [&str; 3] = ["RAh", "RAm", "RAs"];
 const DEC_PARTS: [&str; 3] = ["DEd", "DEm", "DEs"];
 
+/// The units that each part may declare.
+const RA_UNITS: [&str; 3] = [
+    "h hh hr hrs hour hours hourangle",
+    "m mm min mins minute minutes",
+    "s ss sec secs second seconds",
+];
+const DEC_UNITS: [&str; 3] =
+    ["d dd deg", "m mm min ' am amin arcm arcmin arcminute arcminutes minute minutes", SECONDS];
+
 /// The columns `ra` and `dec` of a table that has such parts. The caller may have `stated` a unit.
 pub(super) fn sums(schema: &Schema, stated: Option<PositionUnit>) -> Result<Option<[Rule; 2]>> {
     let find = |name: &str| schema.fields().find(name).map(|(column, _)| column);
@@ -29,7 +39,12 @@ pub(super) fn sums(schema: &Schema, stated: Option<PositionUnit>) -> Result<Opti
     if schema.fields().iter().any(|field| is_further_part(field.name())) {
         return Ok(None);
     }
-    check_is_in_hours(schema.field(ra[0]), stated)?;
+    check_is_in_hours(stated)?;
+    for (half, units) in
+        [(&ra, RA_UNITS), (&dec, DEC_UNITS)].into_iter().filter(|_| stated.is_none())
+    {
+        zip(half, units).try_for_each(|(&part, units)| check_unit(schema.field(part), units))?;
+    }
     let all = [&ra[..], &dec, &[sign]].concat();
     for (half, [.., seconds]) in [(&ra, RA_PARTS), (&dec, DEC_PARTS)] {
         if let [_, minutes] = half[..]
@@ -60,17 +75,30 @@ fn may_be_numbers(field: &Field) -> bool {
     field.data_type().is_numeric() || field.data_type().is_string()
 }
 
-/// Refuses the first part of an RA if the caller or its own unit contradicts its name.
-fn check_is_in_hours(first: &Field, stated: Option<PositionUnit>) -> Result<()> {
+/// Refuses parts whose names the caller contradicts.
+fn check_is_in_hours(stated: Option<PositionUnit>) -> Result<()> {
     let said = match stated {
-        Some(PositionUnit::Degrees) => "unit says degrees",
-        Some(PositionUnit::Radians) => "unit says radians",
-        None if unit_of(first).is_some_and(is_degrees) => "it is declared in degrees",
+        Some(PositionUnit::Degrees) => "degrees",
+        Some(PositionUnit::Radians) => "radians",
         _ => return Ok(()),
     };
     Err(invalid!(
-        "column 'RAh' is named as the hours of a sexagesimal angle, but {said}; \
-         set unit to 'hour' if it has hours, and otherwise add up the parts in decimal degrees"
+        "column 'RAh' is named as the hours of a sexagesimal angle, but unit says {said}; {REMEDY}"
+    ))
+}
+
+const REMEDY: &str = "set unit to 'hour' if the parts are as they are named, and otherwise add them up in decimal degrees";
+
+/// Refuses a `part` that declares another unit than one of these `units`.
+fn check_unit(part: &Field, units: &str) -> Result<()> {
+    let Some(declared) = unit_of(part) else { return Ok(()) };
+    let unit = if is_degrees(declared) { "deg".into() } else { declared.to_lowercase() };
+    if units.split(' ').any(|listed| listed == unit) || (units == SECONDS && unit == "\"") {
+        return Ok(());
+    }
+    Err(invalid!(
+        "column '{}' is named as a part of a sexagesimal angle, but it is declared in '{declared:.40}'; {REMEDY}",
+        part.name()
     ))
 }
 
@@ -82,12 +110,16 @@ fn seconds_after<'a>(minutes: usize, all: &[usize], schema: &'a Schema) -> Optio
     let has_seconds = |text: &str| words_in(text).iter().any(|word| is_seconds(word));
     let (name, description) = (next.name(), next.metadata().get("description"));
     // `S1400` is a flux, and `e_RAm` an error.
-    let is_flux = name.strip_prefix('S').is_some_and(|rest| !rest.starts_with(char::is_alphabetic));
+    let is_flux =
+        name.strip_prefix('S').is_some_and(|rest| rest.starts_with(|it: char| !it.is_alphabetic()));
+    let first_word = words_in(name).into_iter().next().unwrap_or_default();
+    let is_nameless = ["", "col", "column", "unnamed", "de", "dec", "dem"].contains(&&*first_word);
     let is_other = !may_be_numbers(next)
         || is_label(name)
         || name.get(1..).is_some_and(|rest| rest.starts_with("_RA") || rest.starts_with("_DE"))
         || unit_of(next).is_some_and(|unit| !has_seconds(unit) || unit.contains(['/', '-']));
     let is_called_so = (has_seconds(name) && !is_flux)
+        || is_nameless
         || description.is_some_and(|text| text.contains("eclination") && has_seconds(text));
     (!is_other && (is_called_so || all.iter().any(|&part| part > minutes))).then_some(next)
 }

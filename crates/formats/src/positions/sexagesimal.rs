@@ -7,7 +7,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
-use skyweave_batch::{PositionUnit, SEXAGESIMAL_IN, convertible, is_placeholder, unit_of};
+use skyweave_batch::{
+    PositionUnit, Remarks, SEXAGESIMAL_IN, Topic, convertible, degrees_per_unit, is_placeholder,
+    unit_of,
+};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::Table;
@@ -86,6 +89,11 @@ impl Axis {
     }
 }
 
+/// Whether `text` is an angle in hours or degrees, minutes and perhaps seconds.
+pub(crate) fn is_sexagesimal(text: &str) -> bool {
+    Axis::RaInDegrees.parse(text).or(Axis::Declination.parse(text)).is_some()
+}
+
 /// `table` with numbers in those halves of its `position` that are sexagesimal text. If it
 /// `may_lack` some positions, so are decimal numbers that a few words have turned into text.
 pub(super) fn parse_text(
@@ -107,7 +115,14 @@ pub(super) fn parse_text(
                 Axis::RaInHours if unit.is_some() || unit_of(field).is_some() => "hour",
                 _ => "",
             };
-            rules.push((Some(column), parsing(column, in_degrees(field, said), axis, may_lack)));
+            let remarks = Remarks::of_column(field);
+            let is_doubted = axis == Axis::RaInHours
+                && said.is_empty()
+                && !Remarks::of(field.name()).has(Topic::Hours)
+                && remarks.has(Topic::RaInDegrees)
+                && !remarks.has(Topic::Hours);
+            let field = in_degrees(field, said);
+            rules.push((Some(column), parsing(column, field, axis, [may_lack, is_doubted])));
         } else if may_lack {
             let field = Some(field.clone().with_data_type(DataType::Float64));
             let make = Arc::new(|given: &[ArrayRef], rows| {
@@ -147,30 +162,44 @@ fn axis_of(field: &Field, is_ra: bool, stated: Option<PositionUnit>) -> Result<A
     let declared = unit_of(field).unwrap_or_default().trim_matches(['"', '\'']).to_lowercase();
     let name = field.name();
     // astropy calls the usual style `hmsdms`.
-    let [hms, dms] = ["hms", "dms"].map(|style| name.to_lowercase().contains(style));
+    let letters = name.to_lowercase().replace(|letter: char| !letter.is_alphabetic(), "");
+    let has = |styles: &[&str]| styles.iter().any(|style| letters.contains(style));
+    let hms = has(&["hms", "hhmm", "hour"]) || declared.starts_with('h');
+    let dms = has(&["dms", "ddmm", "degminsec"]) || name.contains('°');
     match stated {
         Some(PositionUnit::Radians) => {
             Err(invalid!("column '{name}' is sexagesimal, and so not in radians; leave out unit"))
         }
+        None if degrees_per_unit(field).is_some_and(|degrees| degrees != 15.0 || !is_ra) => {
+            Err(invalid!(
+                "column '{name}' is sexagesimal, but its unit is '{declared:.40}'; set unit to \
+                 'hour' or to 'deg' to say which the RA has"
+            ))
+        }
         _ if !is_ra => Ok(Axis::Declination),
         Some(PositionUnit::Degrees) => Ok(Axis::RaInDegrees),
-        None if declared.starts_with("deg") => Err(invalid!(
+        None if declared.starts_with("deg") || (has(&["deg"]) && !dms && !hms) => Err(invalid!(
             "column '{name}' is sexagesimal, as an RA in hours is, but its unit is degrees; \
              set unit to 'hour' or to 'deg' to say which it has"
         )),
-        None if declared.starts_with('d') || (dms && !hms && !declared.starts_with('h')) => {
-            Ok(Axis::RaInDegrees)
-        }
+        None if declared.starts_with('d') || (dms && !hms) => Ok(Axis::RaInDegrees),
         _ => Ok(Axis::RaInHours),
     }
 }
 
-fn parsing(column: usize, field: Field, axis: Axis, may_lack: bool) -> Rule {
+/// An RA `is_doubted` if only its own letters, as in `12h30m`, may show it to be in hours.
+fn parsing(column: usize, field: Field, axis: Axis, [may_lack, is_doubted]: [bool; 2]) -> Rule {
     let name = field.name().clone();
     let make = move |given: &[ArrayRef], rows: Range<u64>| {
         let parse = |(row, text): (u64, Option<&str>)| {
             let text = text.unwrap_or_default().trim();
             let degrees = axis.parse(text);
+            if is_doubted && degrees.is_some() && degrees != Axis::RaInDegrees.parse(text) {
+                return Err(invalid!(
+                    "column '{name}' is sexagesimal, as an RA in hours is, but a remark or a \
+                     description speaks of degrees; set unit to 'hour' or to 'deg' to say which it has"
+                ));
+            }
             // An angle in another form is not skipped, for it casts doubt on how the rest were read.
             let is_other_angle = || {
                 Axis::RaInDegrees.parse(text).is_some()
@@ -217,8 +246,7 @@ fn check_has_no_decimal_commas(values: &ArrayRef, rows: Range<u64>) -> Result<()
 
 /// Nor is a sexagesimal position among decimal ones.
 fn check_none_is_sexagesimal(values: &ArrayRef, rows: Range<u64>) -> Result<()> {
-    let is_angle =
-        |text: &&str| Axis::RaInDegrees.parse(text).or(Axis::Declination.parse(text)).is_some();
+    let is_angle = |text: &&str| is_sexagesimal(text);
     for (row, text) in zip(rows, as_type(values, &DataType::Utf8)?.as_string::<i32>()) {
         if let Some(text) = text.map(str::trim).filter(is_angle) {
             let error = invalid!(
@@ -234,6 +262,8 @@ fn check_none_is_sexagesimal(values: &ArrayRef, rows: Range<u64>) -> Result<()> 
 /// The column keeps its description and its frame, which may yet show that it is not ICRS.
 pub(super) fn in_degrees(field: &Field, said_unit: &str) -> Field {
     let mut field = field.clone().with_data_type(DataType::Float64);
+    // What stands where a unit would may be a frame, as `(B1950)` under the names is.
+    Remarks::of(unit_of(&field).unwrap_or_default()).only_frames().mark(&mut field);
     field.metadata_mut().insert("unit".into(), "deg".into());
     field.metadata_mut().insert(SEXAGESIMAL_IN.into(), said_unit.into());
     field.metadata_mut().remove("xtype");

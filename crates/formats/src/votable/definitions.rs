@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::io::Read;
 
+use skyweave_batch::Remarks;
 use skyweave_error::Result;
 
 use super::field::Column;
 use super::flawed;
 use super::xml::{Tag, Xml};
 use crate::frames::{OtherFrame, mark_epoch};
+use crate::text::decode;
 
 const LONGEST_ID_BYTES: usize = 200;
 
@@ -25,12 +27,16 @@ pub(super) struct Definitions {
     links: HashMap<String, String>,
     /// Where the GROUP or the COOSYS that is now open leads.
     enclosing: Option<String>,
+    /// What the free text outside the FIELDs speaks of.
+    remarks: Remarks,
+    is_in_field: bool,
 }
 
 impl Definitions {
     /// Reads the next tag, and notes what it defines.
     pub(super) fn next<'xml>(&mut self, xml: &'xml mut Xml<impl Read>) -> Result<Tag<'xml>> {
         xml.next()?;
+        self.hear(xml);
         let owned = |name| xml.attribute(name).map(str::to_owned);
         match xml.tag() {
             Tag::Open(b"VALUES") => self.nulls.extend(owned("ID").map(|id| (id, owned("null")))),
@@ -54,6 +60,25 @@ impl Definitions {
             _ => {}
         }
         Ok(xml.tag())
+    }
+
+    /// Notes the free text that ends at the tag which was last read.
+    fn hear(&mut self, xml: &Xml<impl Read>) {
+        if !self.is_in_field {
+            [&xml.text, &xml.comments]
+                .into_iter()
+                .for_each(|text| self.remarks.hear(&decode(text)));
+        }
+        match xml.tag() {
+            Tag::Open(b"FIELD") => self.is_in_field = true,
+            Tag::Close(b"FIELD") => self.is_in_field = false,
+            Tag::Open(b"INFO" | b"PARAM") => {
+                let [name, value] =
+                    ["name", "value"].map(|key| xml.attribute(key).unwrap_or_default());
+                self.remarks.hear(&format!("{name}: {value}"));
+            }
+            _ => {}
+        }
     }
 
     /// Whether any of `columns` refers to a frame here that cannot be taken for ICRS.
@@ -94,8 +119,18 @@ impl Definitions {
                 frame.as_ref().inspect(|frame| frame.mark(&mut column.field));
             }
         }
+        // A column whose frame is declared is not doubted for it, but may be the one that a remark is about.
+        let is_understood = self.frames.len() == 1 && !is_any_frame_used;
+        let (declared, open): (Vec<_>, Vec<_>) =
+            columns.iter_mut().partition(|column| is_understood || self.frame_of(column).is_some());
+        let mut own = Vec::from_iter(declared.iter().map(|column| column.field.clone()));
+        self.remarks.mark_table(open.into_iter().map(|column| &mut column.field).chain(&mut own));
+        self.remarks
+            .clone()
+            .without_frames()
+            .mark_table(declared.into_iter().map(|it| &mut it.field));
         // Older documents have a single COOSYS, and leave it understood that it is the table's.
-        if self.frames.len() == 1 && !is_any_frame_used {
+        if is_understood {
             let epoch = self.epochs.values().next().map(String::as_str);
             columns.iter_mut().for_each(|column| mark_epoch(epoch, &mut column.field));
         }

@@ -19,6 +19,8 @@ pub(super) struct Xml<R> {
     event: Vec<u8>,
     /// What came between the last tag and the one before it.
     pub(super) text: Vec<u8>,
+    /// The comments that came there.
+    pub(super) comments: Vec<u8>,
     /// The last tag's name, without its namespace.
     name: Vec<u8>,
     is_open: bool,
@@ -40,6 +42,7 @@ impl<R: Read> Xml<R> {
             parser,
             event: vec![],
             text: vec![],
+            comments: vec![],
             name: vec![],
             is_open: false,
             attributes: vec![],
@@ -52,6 +55,7 @@ impl<R: Read> Xml<R> {
 
     pub(super) fn next(&mut self) -> Result<Tag<'_>> {
         self.text.clear();
+        self.comments.clear();
         self.name.clear();
         loop {
             self.event.clear();
@@ -69,6 +73,7 @@ impl<R: Read> Xml<R> {
                 }
                 Ok(Event::Text(text)) => self.text.extend(&*text),
                 Ok(Event::CData(text)) => self.text.extend(&*text),
+                Ok(Event::Comment(text)) => self.comments.extend(text.iter().chain(b"\n")),
                 Ok(Event::GeneralRef(name)) => {
                     let character = name.resolve_char_ref().map_err(not_xml)?;
                     let known = || resolve_xml_entity(&decode(&name)).map(str::to_owned);

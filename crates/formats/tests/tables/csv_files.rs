@@ -86,12 +86,10 @@ fn blocks_are_never_cut_inside_quotes_and_lines_are_counted_across_them() {
 
 #[test]
 fn malformed_text_is_refused_with_its_line() {
-    let cases: [(&[u8], &str); 10] = [
+    let cases: [(&[u8], &str); 8] = [
         (b"", "no header"),
         (b"# id,ra\n1,2.5\n", "no header"),
         (b"a,a\n1,2\n", "two columns named `a`"),
-        (b"a,b\r1,2\r", "CR alone"),
-        (b"a,b,c\r1,\"2\",3\r", "CR alone"),
         (b"a,b\n1,2\n1,2,3\n", "line 3 of"),
         (b"a,b\n1,\"2\n3,4\n", "line 2 of"),
         (b"a,b\n1,\"2\"3\n", "after a closing quote"),

@@ -128,7 +128,7 @@ fn admit(state: State, ingest: &Ingest, heading: &Heading, margin: Radius) -> Re
             let is_new = state.catalogs.get(catalog).is_none();
             return Err(name_load(error, load.flatten().filter(|_| is_new)));
         }
-        Ok(intake) => intake.with_guessed_types(is_guessed),
+        Ok(intake) => intake.with_guessed_types(is_guessed).for_part(part.is_some()),
     };
     match earlier {
         None => {

@@ -8,7 +8,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use skyweave_batch::{
-    check_degrees, check_frame, check_implied_frame, check_range_is_not_in_doubt, implied_frame,
+    RemarkedUnits, check_degrees, check_frame, check_implied_frame, check_range_is_not_in_doubt,
+    check_remarked_frame, implied_frame,
 };
 use skyweave_query::{SkyFunction, carry};
 
@@ -49,11 +50,17 @@ fn check_labels(fields: &[Option<Field>], are_own: bool) -> skyweave_error::Resu
     let pairs: Vec<_> =
         pairs.map(|pair| pair.each_ref().map(|half| half.as_ref().unwrap_or(&computed))).collect();
     for &pair in &pairs {
-        check_degrees(pair).and(check_range_is_not_in_doubt(pair[0])).map_err(|error| {
-            error.within(
+        pair.into_iter().try_for_each(check_remarked_frame).map_err(|error| {
+            error.within("in a statement, use 1 * x for each half of a position that is ICRS")
+        })?;
+        let remarked = RemarkedUnits::of(pair).check(pair[0].name());
+        check_degrees(pair).and(remarked).and(check_range_is_not_in_doubt(pair[0])).map_err(
+            |error| {
+                error.within(
                 "in a statement, use degrees(x) for radians, 15 * x for hours or 1 * x for degrees",
             )
-        })?;
+            },
+        )?;
     }
     match pairs[..] {
         [[one, _], [other, _]] if are_own && implied_frame(one) != implied_frame(other) => {

@@ -1,0 +1,198 @@
+//! The words by which a line of free text speaks of a unit or a frame. See [`crate::remarks`] for the rule.
+
+/// Something that would change what a table's numbers mean, if it were said of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// Hours, of anything.
+    Hours,
+    /// Radians, of anything.
+    Radians,
+    /// Degrees, in a line that speaks of RA and not of hours. It matters to sexagesimal text.
+    RaInDegrees,
+    /// FK4, or an equinox that is not J2000.
+    Equinox,
+    /// Galactic or supergalactic coordinates.
+    Galactic,
+    /// Ecliptic coordinates.
+    Ecliptic,
+    /// An angle that an error may be in, other than arcseconds and degrees.
+    SmallAngles,
+    /// Degrees or radians, in a line that speaks of errors.
+    ErrorsInDegrees,
+    /// A rate that a proper motion may be in, other than mas/yr.
+    Rates,
+}
+
+const NAMES: [(Topic, &str); 9] = [
+    (Topic::Hours, "hours"),
+    (Topic::Radians, "radians"),
+    (Topic::RaInDegrees, "an RA in degrees"),
+    (Topic::Equinox, "FK4 or an equinox such as B1950"),
+    (Topic::Galactic, "galactic coordinates"),
+    (Topic::Ecliptic, "ecliptic coordinates"),
+    (Topic::SmallAngles, "mas or uas or arcmin"),
+    (Topic::ErrorsInDegrees, "degrees or radians"),
+    (Topic::Rates, "another rate such as arcsec/yr"),
+];
+
+impl Topic {
+    /// What messages and marks call it.
+    pub fn name(self) -> &'static str {
+        NAMES[self as usize].1
+    }
+
+    pub(crate) fn called(name: &str) -> Option<Self> {
+        NAMES.into_iter().find(|(_, known)| *known == name).map(|(topic, _)| topic)
+    }
+
+    pub(crate) fn is_frame(self) -> bool {
+        matches!(self, Self::Equinox | Self::Galactic | Self::Ecliptic)
+    }
+}
+
+const HOURS: &str = "h hr hrs hour hours hourangle hourangles 24h hh hhh hms hhmmss hmsdms";
+const RADIANS: &str = "rad rads radian radians";
+const DEGREES: &str = "deg degs degree degrees dms dd ddd ddmmss dddmmss";
+const YEARS: &str = "yr year a annum";
+const OTHER_TIMES: &str = "cy cent cen century ha d day s sec";
+const RA: &str = "ra raj2000 ascension alpha position positions coordinate coordinates coords";
+
+/// The equinoxes of older catalogs. Other years, such as 1991 or 2016, are epochs.
+pub(crate) const OLD_EQUINOXES: [&str; 5] = ["1855", "1875", "1900", "1950", "1975"];
+
+/// The words that show a line to be about a frame.
+const FRAMES: &str = "coordinate coordinates coord coords coordsys coosys frame system radesys";
+
+/// What may follow "galactic" where it is no adjective of something else, such as clusters.
+const AFTER_A_FRAME: &str = "l b lon long longitude longitudes lat latitude latitudes position \
+    positions in not and or rather with for deg degrees j2000";
+
+pub(crate) fn is_in(list: &str, word: &str) -> bool {
+    list.split(' ').any(|listed| listed == word)
+}
+
+/// The short name of the unit of angle that `word` is, in lower case.
+pub(crate) fn angle_called(word: &str) -> Option<&'static str> {
+    let angles = [
+        ("mas", "mas milliarcsec milliarcsecs milliarcsecond milliarcseconds marcsec"),
+        ("uas", "uas µas μas muas microarcsec microarcsecs microarcsecond microarcseconds"),
+        ("arcsec", "arcsec arcsecs arcsecond arcseconds asec"),
+        ("arcmin", "arcmin arcmins arcminute arcminutes amin"),
+        ("deg", "deg degs degree degrees"),
+        ("rad", RADIANS),
+    ];
+    angles.into_iter().find(|(_, spellings)| is_in(spellings, word)).map(|(name, _)| name)
+}
+
+/// Whether the `words` that follow an angle make a yearly rate of it, or another rate.
+pub(crate) fn is_yearly(words: &[&str]) -> Option<bool> {
+    match words {
+        ["/" | "per", time, ..] | [time, "1", ..] if is_in(OTHER_TIMES, time) => Some(false),
+        ["/" | "per", time, ..] | [time, "1", ..] if is_in(YEARS, time) => Some(true),
+        ["yr" | "year", ..] => Some(true),
+        _ => None,
+    }
+}
+
+/// `line` in lower case, with a space round each word, each `/`, and a `,` for any other stop.
+pub(crate) fn spaced(line: &str) -> String {
+    let mut spaced = String::with_capacity(line.len());
+    for letter in line.chars() {
+        match letter {
+            '/' => spaced += " / ",
+            ',' | ';' | ':' | '(' | ')' | '[' | ']' | '\t' => spaced += " , ",
+            _ if letter.is_alphanumeric() => spaced.extend(letter.to_lowercase()),
+            _ => spaced.push(' '),
+        }
+    }
+    spaced
+}
+
+/// What one `line` speaks of.
+pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
+    let respelt = [("\"/", " arcsec/"), ("''/", " arcsec/"), ("″/", " arcsec/"), ("R.A", "RA")];
+    let line = respelt.into_iter().fold(line.to_owned(), |line, (old, new)| line.replace(old, new));
+    let text = ["milli", "micro", "arc"].into_iter().fold(spaced(&line), |text, start| {
+        text.replace(&format!(" {start} "), &format!(" {start}"))
+    });
+    let words = Vec::from_iter(text.split_whitespace());
+    let has = |list: &str| words.iter().any(|word| is_in(list, word));
+    let (is_of_frames, is_of_ra) = (has(FRAMES), has(RA));
+    let is_of_errors =
+        ["err", "sigma", "uncert", "accura", " e "].iter().any(|it| text.contains(it));
+    let is_of_positions =
+        is_of_frames || is_of_ra || words.len() <= 3 || has("dec de declination epoch eq equinox");
+    let has_short_hours =
+        ["h", "hr"].iter().any(|word| words.contains(word) && is_written_as_unit(&line, word));
+    let (mut topics, mut degrees) = (Vec::new(), 0);
+    for (at, &word) in words.iter().enumerate() {
+        let (last, rest) = (at.checked_sub(1).map_or("", |at| words[at]), &words[at + 1..]);
+        let is_a_frame = || {
+            is_of_frames
+                || rest
+                    .first()
+                    .is_none_or(|it| *it == "," || *it == "/" || is_in(AFTER_A_FRAME, it))
+        };
+        let is_amount = last.starts_with(|first: char| first.is_ascii_digit()) && last != "2000";
+        degrees += usize::from(is_in(DEGREES, word) && !is_amount);
+        let is_date =
+            is_amount || rest.first().is_some_and(|it| it.parse::<u16>().is_ok_and(|it| it > 0));
+        topics.extend(match (angle_called(word), is_yearly(rest)) {
+            (Some("mas"), Some(true)) => None,
+            (Some(_), Some(_)) => Some(Topic::Rates),
+            (None, Some(_)) if is_in("s sec", word) && last != "/" => Some(Topic::Rates),
+            (Some("mas" | "uas" | "arcmin"), None) => Some(Topic::SmallAngles),
+            (Some("rad"), None) => Some(Topic::Radians),
+            // In capitals, these are mostly the H band and the stars of the HR catalogue.
+            _ if is_in("h hr", word) && !has_short_hours => None,
+            _ if is_in(HOURS, word) => Some(Topic::Hours),
+            _ if is_in("galactic supergalactic gal", word)
+                && is_a_frame()
+                && (word != "gal" || is_of_frames) =>
+            {
+                Some(Topic::Galactic)
+            }
+            _ if is_in("glon glat lii bii", word) => Some(Topic::Galactic),
+            _ if word == "ecliptic" && is_a_frame() => Some(Topic::Ecliptic),
+            _ if is_other_equinox(word, rest, is_of_positions && !is_date) => Some(Topic::Equinox),
+            _ => None,
+        });
+    }
+    if (is_of_errors && (degrees > 0 || topics.contains(&Topic::Radians))) || degrees > 2 {
+        topics.push(Topic::ErrorsInDegrees);
+    }
+    if degrees > usize::from(!is_of_ra) && !topics.contains(&Topic::Hours) {
+        topics.push(Topic::RaInDegrees);
+    }
+    topics
+}
+
+fn is_written_as_unit(line: &str, word: &str) -> bool {
+    let capitals = word.to_uppercase();
+    line.split(|letter: char| !letter.is_alphanumeric()).any(|written| written == word)
+        || ["(", "[", "IN ", "in "].iter().any(|start| line.contains(&format!("{start}{capitals}")))
+}
+
+/// A bare year is an equinox only in a line that `is_of_positions`. Elsewhere it is a date or a count.
+fn is_other_equinox(word: &str, rest: &[&str], is_of_positions: bool) -> bool {
+    let before_year = OLD_EQUINOXES.iter().find_map(|year| word.strip_suffix(year));
+    let value =
+        rest.iter().take(4).find(|word| !is_in(", is of", word)).filter(|_| word == "equinox");
+    let year = value.and_then(|value| value.trim_start_matches(['j', 'b']).parse::<u16>().ok());
+    is_in("fk4 besselian", word)
+        || before_year.is_some_and(|start| is_in("b j eq equinox ra rab de deb dec", start))
+        || (before_year == Some("") && is_of_positions)
+        || value == Some(&"date")
+        || year.is_some_and(|year| year != 2000 && (1500..2500).contains(&year))
+}
+
+/// The words of a `line` that speaks of degrees or radians, any of which may be a column's name.
+pub(crate) fn names_beside_degrees(line: &str) -> Vec<String> {
+    let line = line.to_lowercase();
+    let mut words = line.split(|letter: char| !letter.is_alphanumeric());
+    if !words.any(|word| is_in(DEGREES, word) || is_in(RADIANS, word)) {
+        return Vec::new();
+    }
+    let names = line.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    names.filter(|name| !name.is_empty()).map(str::to_owned).collect()
+}
