@@ -255,6 +255,7 @@
 - 0688 [A fourth search, and trying its fixes](0688-a-fourth-search-and-its-fixes.md)
 - 0690 [A look for a file's rows holds until its commit](0690-a-look-holds-until-the-commit.md)
 - 0691 [A result that has been saved is read from its table](0691-a-saved-result-is-read-from-its-table.md)
+- 0700 [Free text only casts doubts](0700-free-text-only-casts-doubts.md)
 - 0710 [A NaN is missing everywhere](0710-a-nan-is-missing.md)
 - 0711 [A constant has its column's precision, and no comparison rounds](0711-a-constant-has-its-columns-precision.md)
 - 0712 [A unit survives a product](0712-a-unit-survives-a-product.md)
@@ -273,6 +274,9 @@
 - 0761 [The figures from before release 0.5](0761-figures-from-before-0-5.md)
 - 0770 [Where the time goes at full size](0770-where-the-time-goes.md)
 - 0771 [One mechanism for every load](0771-one-mechanism-for-every-load.md)
+- 0780 [The gateway in parts](0780-the-gateway-in-parts.md)
+- 0781 [One entry publishes, and verdicts are types](0781-one-entry-publishes.md)
+- 0782 [Cheaper handshakes, and a sender that leaves its program some files](0782-handshakes-and-a-senders-links.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
