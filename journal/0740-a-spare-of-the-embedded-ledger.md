@@ -17,13 +17,13 @@ The gateway no longer knows that a ledger can be mended.
 
 | option | syncs of the ledger for a batch | why not |
 |---|--:|---|
-| As it was | 4 | It loses the store |
-| A second SQLite file | 8, by the same count | Its writers' names and positions would have no checksum either |
-| Append to the spare *before* SQLite commits | 5 | The spare could hold an entry that was then refused. Its rows are deleted, and a mending would bring it back |
-| **Append after the commit** | **5** | Chosen. The spare is always a beginning of the ledger, and whoever finds it short copies the rest before acting on it |
+| As it was | 5 | It loses the store |
+| A second SQLite file | 10, by the same count | Its writers' names and positions would have no checksum either |
+| Append to the spare *before* SQLite commits | 6 | The spare could hold an entry that was then refused. Its rows are deleted, and a mending would bring it back |
+| **Append after the commit** | **6** | Chosen. The spare is always a beginning of the ledger, and whoever finds it short copies the rest before acting on it |
 | Drop SQLite, and keep two such files | 2 | It is the fastest, but it would replace the locking among processes, and the format that every release has written |
 
-The first and the chosen rows were counted, by a preloaded library. With the two syncs of its pack, a batch went from 6 to 7. A reader syncs the spare once when it meets another process's entry, in case that one was killed first.
+The first and the chosen rows were counted, by a preloaded library. With the two syncs of its pack, a batch went from 7 to 8. A reader syncs the spare once when it meets another process's entry, in case that one was killed first.
 
 ## The details that mattered
 
@@ -36,6 +36,7 @@ The first and the chosen rows were counted, by a preloaded library. With the two
 
 ## What we guessed wrong
 
+- We took a commit of SQLite for four syncs. It is five: three of its journal, one of its file and one of the folder.
 - We meant an append to copy only its own entry, after its commit. But a rotten row number then showed only after the commit, and left the entry in doubt. An append now looks at the spare before it inserts, too.
 - We thought that a ledger which is cut to nothing would fail every question. SQLite takes it for a new one, and "has this ledger had that entry?" got a plain no, so a back-up refused its own place. An old test found it. That question now checks the witness in the same call.
 
