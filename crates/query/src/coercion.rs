@@ -11,27 +11,23 @@ use std::mem::take;
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
-use datafusion::common::tree_node::{
-    Transformed, TransformedResult, TreeNode, TreeNodeRecursion, TreeNodeRewriter,
-};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::expr::{Exists, InList, InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::expr_schema::cast_subquery;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery,
-    cast, lit,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::casts::choose_size;
 use crate::choices::keep_chosen_digits;
-use crate::constants::{count_digits, give_columns_precision, stored_type, untyped_constant};
+use crate::constants::{count_digits, give_columns_precision};
 use crate::declared_times::{respell, sort_by_time};
 use crate::durations::settle_abs;
 use crate::numbers::TIME_BESIDE_DATE;
-use crate::precision::{
-    compare_in_full, order_in_full, widen_beside_narrow_floats, would_round_an_id,
-};
+use crate::precision::{compare_in_full, order_in_full, widen_beside_narrow_floats};
+use crate::separately::{compare_one_by_one, exact_apart_from_floats, is_float};
 use crate::times::{
     check_no_text_meets_a_period, is_whole_day, make_room_for_far_constant, read_texts_as_times,
 };
@@ -69,110 +65,6 @@ pub(crate) fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     make_room_for_far_constant(&mut operation);
     let operation = TypeCoercionRewriter::new(schema).f_up(operation)?.data;
     keep_type_of_rounding(operation, schema)
-}
-
-/// An `IN` or a `BETWEEN` as two tests, if one float in it would round a long number for all of its
-/// comparisons.
-fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    Ok(match test {
-        Expr::InList(InList { expr, list, negated }) if would_round(expr, list.iter(), schema) => {
-            check_repeatable(expr, 1)?;
-            let (floats, exact) = list.iter().cloned().partition(|item| is_float(item, schema));
-            let [one, other] = [exact, floats].map(|list| expr.clone().in_list(list, *negated));
-            Some(if *negated { one.and(other) } else { one.or(other) })
-        }
-        Expr::Between(Between { expr, negated, low, high })
-            if would_round(expr, [&**low, high].into_iter(), schema)
-                || needs_two_precisions([expr, low, high], schema) =>
-        {
-            check_repeatable(expr, 1)?;
-            let [value, low, high] = [expr, low, high].map(|it| Expr::clone(it));
-            Some(match negated {
-                true => value.clone().lt(low).or(value.gt(high)),
-                false => value.clone().gt_eq(low).and(value.lt_eq(high)),
-            })
-        }
-        _ => None,
-    })
-}
-
-/// Whether the value of a `BETWEEN` must be rounded in one way for each of its bounds.
-fn needs_two_precisions(all @ [value, low, high]: [&Expr; 3], schema: &DFSchema) -> bool {
-    would_round_an_id(all.into_iter().map(|it| (it, schema)))
-        || untyped_constant(value).is_some()
-            && stored_type(low, schema).ok() != stored_type(high, schema).ok()
-}
-
-/// Likewise, `CASE id WHEN 1 ... WHEN 2.5` becomes `CASE WHEN id = 1 ... WHEN id = 2.5`.
-fn compare_one_by_one(case: &mut Case, schema: &DFSchema) -> Result<()> {
-    let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
-    if let Some(value) = case.expr.take_if(|value| would_round(value, whens, schema)) {
-        check_repeatable(&value, case.when_then_expr.len() - 1)?;
-        for (when, _) in &mut case.when_then_expr {
-            **when = settle(Expr::clone(&value).eq(take(&mut **when)), schema)?;
-        }
-    }
-    Ok(())
-}
-
-fn is_float(value: &Expr, schema: &DFSchema) -> bool {
-    value.get_type(schema).is_ok_and(|of| unpacked(&of).is_floating())
-}
-
-/// Whether the floats among `items` could change how `value` compares with the others.
-fn would_round<'a>(
-    value: &Expr,
-    items: impl Iterator<Item = &'a Expr> + Clone,
-    schema: &DFSchema,
-) -> bool {
-    if !items.clone().any(|item| is_float(item, schema)) {
-        return false;
-    }
-    // An integer compares with one that a double holds in the same way, even if it is rounded.
-    let is_short = |item: &Expr| match item.as_literal() {
-        Some(ScalarValue::Int64(Some(number))) => number.unsigned_abs() < 1 << f64::MANTISSA_DIGITS,
-        _ => false,
-    };
-    let mut exact = items.filter(|item| !is_float(item, schema));
-    value.get_type(schema).is_ok_and(|of| match unpacked(&of) {
-        DataType::Int64 | DataType::UInt64 => !exact.all(is_short),
-        other => other.is_decimal() && exact.next().is_some(),
-    })
-}
-
-/// Refuses to make `copies` of a value that changes each time, or that is so long that copies of
-/// copies could fill the memory.
-fn check_repeatable(value: &Expr, copies: usize) -> Result<()> {
-    const MOST_COPIED_TERMS: usize = 300;
-    let terms_beyond_one = count_terms(value)? - 1;
-    if value.is_volatile() || terms_beyond_one.saturating_mul(copies) > MOST_COPIED_TERMS {
-        return plan_err!(
-            "a long or random expression is compared with both floats and exact numbers; select it in a subquery first"
-        );
-    }
-    Ok(())
-}
-
-/// With those of its subqueries.
-fn count_terms(value: &Expr) -> Result<usize> {
-    let mut terms = 0;
-    value.apply(|term| {
-        terms += 1;
-        if let Expr::ScalarSubquery(subquery)
-        | Expr::Exists(Exists { subquery, .. })
-        | Expr::InSubquery(InSubquery { subquery, .. })
-        | Expr::SetComparison(SetComparison { subquery, .. }) = term
-        {
-            subquery.subquery.apply(|operator| {
-                operator.apply_expressions(|part| {
-                    terms += count_terms(part)?;
-                    Ok(TreeNodeRecursion::Continue)
-                })
-            })?;
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(terms)
 }
 
 /// The types that values must first be given to share a column. Numbers keep their digits, and a
