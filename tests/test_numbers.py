@@ -92,6 +92,7 @@ STATEMENTS = [
     "SELECT id, n IN (1, 2) AND n IN (3, 4), n NOT IN (1, 2) OR n NOT IN (3, 4) FROM t",
     "SELECT id FROM t WHERE NOT ((n = 1 OR n = 2) AND (n = 3 OR n = 4))",
     "SELECT id FROM t WHERE id IN (1, 2, 3, 4) AND id NOT IN (1, NULL, 7, 8)",
+    "SELECT id FROM (SELECT id, coalesce(n, id, 0)::DOUBLE AS v FROM t) WHERE v IN (v, 15e0)",
     "SELECT id FROM t WHERE n IN (id % 5, 1) AND n IN (2, 3)",
     "SELECT id, power(mag, 0), power(2e0, log(2e0, abs(mag) + 1)) > 0 FROM t",
     "SELECT id FROM t WHERE CAST(CAST(mag AS DECIMAL(9, 2)) AS DECIMAL(9, 1)) = 0.3::DECIMAL(9, 1)",

@@ -638,6 +638,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Files that began with the same numbers held each other up](files_with_one_common_row_starve_each_other.md)
 - [The first row of a CSV can be taken for its header](first_row_taken_for_a_header.md)
 - [Some comparisons still took a VOTable's times for text](first_time_of_a_votable_is_compared_as_text.md)
+- [A float that a CASE gives was taken for a constant in a list](float_case_in_a_list_is_taken_for_a_constant.md)
 - [A follower was advised to skip a batch](follower_is_advised_to_skip_a_batch.md)
 - [A consumer was sent back to a version that it never had](follower_sent_back_to_a_version_it_never_had.md)
 - [A cold start never ended if its founder's disk failed](founders_disk_fails_and_the_cold_start_never_ends.md)

@@ -517,7 +517,8 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::AmongIntegers => each(&among_integers),
             NumberFunction::Canonical => match &arguments[0] {
                 // A constant stays one, or each comparison with it would first repeat it for every row.
-                ColumnarValue::Scalar(constant) if wanted.is_floating() => {
+                // On no rows it may be only what a `CASE` gives, which a list must not take for one.
+                ColumnarValue::Scalar(constant) if wanted.is_floating() && call.number_rows > 0 => {
                     let one = canonical(&constant.to_array()?)?;
                     datafusion::common::ScalarValue::try_from_array(&one, 0).map(Into::into)
                 }
