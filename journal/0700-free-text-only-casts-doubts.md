@@ -45,7 +45,7 @@ The one is an answer of NED's that declares no frame and has the parameter `EQUI
 ## What it cost
 
 We expected `crates/formats` to shrink, and it did not. The guessing in `csv/` lost 389 lines. But seven formats now hand over their text, and Avro's unions, CR and mixed folders are new, so `src` gained 179 lines in all.
-`batch` gained 564, of which 451 are the rule and its words. What went away is the parsing of sentences, and with it the place where exceptions were added.
+`batch` gained about 570, of which about 450 are the rule and its words. What went away is the parsing of sentences, and with it the place where exceptions were added.
 
 About 50 cases in the tests pinned the old guesses, either that a comment gives a unit or that "exposure in hours" is harmless beside an RA of 1.5. They now expect a refusal, or are gone.
 

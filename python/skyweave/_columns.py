@@ -19,6 +19,8 @@ from skyweave.errors import InvalidInput
 if TYPE_CHECKING:
     from skyweave._tables import Names
 
+_KEPT_META = ("ucd", "utype", "xtype", "other_frame", "stated_frame", "other_half_in")
+
 _FROM_ASTROPY = {"table_meta_yaml": "datatype: []"}
 """The header of astropy's Parquet files, with nothing to declare. The table is then read as one."""
 
@@ -35,6 +37,10 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
     keywords = {key: str(v).strip() for key, v in keywords.items() if isinstance(v, str | Real)}
     keywords = {key: v for key, v in keywords.items() if v}
     marks = _native.frame_marks(table.colnames, keywords, "\n".join(_remarks_in("", table.meta)))
+    for name, mark in zip(table.colnames, marks, strict=True):
+        if own := "\n".join(_remarks_in("", _free_meta(table[name]))):
+            for key, topics in _native.frame_marks([name], {}, own)[0].items():
+                mark[key] = ", ".join(filter(None, [mark.get(key), topics]))
     plain = [not _arguments.is_coordinate(column) for column in table.itercols()]
     marks = dict(compress(zip(table.colnames, marks, strict=True), plain))
     rows = table_of(dict(table.columns), names, known_names)
@@ -45,6 +51,12 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
         for field in rows.schema
     ]
     return pa.Table.from_arrays(rows.columns, schema=pa.schema(fields, _FROM_ASTROPY))
+
+
+def _free_meta(column: Any) -> dict[Any, Any]:
+    """A column's own `meta`, without the labels that mean something to Skyweave."""
+    meta = getattr(getattr(column, "info", None), "meta", None) or {}
+    return {key: value for key, value in meta.items() if key not in _KEPT_META}
 
 
 def _remarks_in(key: object, value: object) -> Iterator[str]:
@@ -101,8 +113,7 @@ def _labels(column: Any, unit: Any) -> dict[str, str] | None:
     labels = {"unit": None if unit is None else unit_as_text(unit)}
     if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
         labels |= {"description": column.info.description}
-        kept = ("ucd", "utype", "xtype", "other_frame", "stated_frame", "other_half_in")
-        labels |= {key: (column.info.meta or {}).get(key) for key in kept}
+        labels |= {key: (column.info.meta or {}).get(key) for key in _KEPT_META}
     if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
         labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}
     return {key: text for key, text in labels.items() if isinstance(text, str)} or None

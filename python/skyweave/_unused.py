@@ -14,7 +14,7 @@ _FAILURES = (InvalidInput, pa.ArrowException, TypeError, ValueError, OverflowErr
 def converted(table: Any, convert: Callable[[Any], Any]) -> Any:
     """`convert(table)`, in which a column that fails is refused only once it is read."""
     try:
-        return convert(table)
+        return _with_unions_refused(convert(table))
     except _FAILURES:
         names = _columns_of(table)
         flaws = {name: flaw for name in names if (flaw := _flaw_in(table, name, convert))}
@@ -23,9 +23,27 @@ def converted(table: Any, convert: Callable[[Any], Any]) -> Any:
             raise
     rows = convert(_select(table, [name for name in names if name not in flaws]))
     for name, flaw in flaws.items():
-        field = pa.field(str(name), pa.string(), metadata={"skyweave.refusal": flaw})
-        rows = rows.append_column(field, pa.nulls(len(rows), pa.string()))
+        rows = rows.append_column(_refused(str(name), flaw), pa.nulls(len(rows), pa.string()))
     return rows
+
+
+def _refused(name: str, flaw: str) -> pa.Field:
+    return pa.field(name, pa.string(), metadata={"skyweave.refusal": flaw})
+
+
+def _with_unions_refused(rows: Any) -> Any:
+    """No catalog and no query can hold one of Arrow's unions."""
+    for place, kind in enumerate(rows.schema.types if isinstance(rows, pa.Table) else ()):
+        if _has_union(kind):
+            name = rows.schema.names[place]
+            flaw = f"column '{name}' has a union, which cannot be stored; convert or leave it out"
+            rows = rows.set_column(place, _refused(name, flaw), pa.nulls(len(rows), pa.string()))
+    return rows
+
+
+def _has_union(kind: pa.DataType) -> bool:
+    inner = (kind.field(place).type for place in range(kind.num_fields))
+    return pa.types.is_union(kind) or any(map(_has_union, inner))
 
 
 def _columns_of(table: Any) -> list[Any]:

@@ -50,6 +50,14 @@ def test_a_union_of_avro_is_its_one_type_or_a_structure(sky, name, tmp_path):
     assert (stored[0]["score"], stored[0]["flags"]) == (0.5, [{"long": 7, "string": None}])
 
 
+def test_a_union_of_arrow_stops_only_a_match_that_uses_it():
+    union = pa.UnionArray.from_sparse(pa.array([0], pa.int8()), [pa.array([1]), pa.array(["a"])])
+    table = pa.table(STAR | {"host": union})
+    assert skyweave.match(table, STAR, 1).count() == 1
+    with pytest.raises(skyweave.InvalidInput, match="'host' has a union"):
+        skyweave.match(table, STAR, 1, columns="*").to_arrow()
+
+
 def save_each(folder, bands):
     for number, band in enumerate(bands):
         pq.write_table(pa.table(STAR | {"band": band}), folder / f"{number}.parquet")

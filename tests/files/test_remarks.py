@@ -14,7 +14,9 @@ def saved_with(remark, form, folder, ra):
     """A table of one star that has this remark, in the place that its format has for one."""
     star, path = {"id": [1], "ra": [ra], "dec": [0.5]}, folder / f"a.{form.split()[0]}"
     table = Table(star, meta={"comments": [remark]})
-    if form == "astropy":
+    if form == "astropy column":
+        table.meta, table["ra"].meta = {}, {"note": remark}
+    if form.startswith("astropy"):
         return table
     if form == "csv":
         path.write_text(f"# {remark}\nid,ra,dec\n1,{ra},0.5\n")
@@ -47,7 +49,7 @@ def saved_with(remark, form, folder, ra):
 
 
 FORMS = ["astropy", "csv", "csv footer", "tbl", "ecsv", "fits", "fits card", "fits primary"]
-FORMS += ["parquet", "parquet note", "vot", "avro"]
+FORMS += ["parquet", "parquet note", "vot", "avro", "astropy column"]
 
 
 def count(table, ra, dec=0.5, **options):
@@ -139,6 +141,9 @@ def test_a_later_batch_and_a_statement_are_judged_too(sky, name, tmp_path):
         ("ra, dec: J2000, precessed from B1950", "frame"),
         ("Equinox : 1950.0", "frame"),
         ("equinox=1975", "frame"),
+        ("(1950.0)", "frame"),
+        ("Table 2 1950.0 positions", "frame"),
+        ("FK-4 system", "frame"),
         ("mean equinox of date", "frame"),
         ("RA(1950) Dec(1950)", "frame"),
         ("coordinates: galactic", "frame"),
@@ -162,6 +167,7 @@ def test_positions_that_a_remark_may_be_about_need_an_option(tmp_path, remark, r
         "# RA Dec of HR 8799 comparison stars\nid,ra,dec,t",
         "# Galactic globular clusters, 1950 of them\nid,ra,dec,t",
         "# Positions from plates taken 1950-1958\nid,ra,dec,t",
+        "# Harris 1975\nid,ra,dec,t",
         "# Equinox: 2000.0\nid,ra,dec,t",
         "# ID,RA,DEC,RAD\nid,ra,dec,rad",
         "# with galactic coordinates\nid,ra,dec,GLON",

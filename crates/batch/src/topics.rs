@@ -120,8 +120,7 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
     let (is_of_frames, is_of_ra) = (has(FRAMES), has(RA));
     let is_of_errors =
         ["err", "sigma", "uncert", "accura", " e "].iter().any(|it| text.contains(it));
-    let is_of_positions =
-        is_of_frames || is_of_ra || words.len() <= 3 || has("dec de declination epoch eq equinox");
+    let is_of_positions = is_of_frames || is_of_ra || has("dec de declination epoch eq equinox");
     let has_short_hours =
         ["h", "hr"].iter().any(|word| words.contains(word) && is_written_as_unit(&line, word));
     let (mut topics, mut degrees) = (Vec::new(), 0);
@@ -137,6 +136,11 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
         degrees += usize::from(is_in(DEGREES, word) && !is_amount);
         let is_date =
             is_amount || rest.first().is_some_and(|it| it.parse::<u16>().is_ok_and(|it| it > 0));
+        // The two usual old years need less: a decimal, as in `1950.0`, or a line of next to nothing else.
+        let stands_out =
+            rest.first().is_some_and(|it| is_in("0 00", it)) || (words.len() <= 4 && !is_date);
+        let is_an_equinox =
+            (is_of_positions && !is_date) || (is_in("1900 1950", word) && stands_out);
         topics.extend(match (angle_called(word), is_yearly(rest)) {
             (Some("mas"), Some(true)) => None,
             (Some(_), Some(_)) => Some(Topic::Rates),
@@ -154,7 +158,7 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
             }
             _ if is_in("glon glat lii bii", word) => Some(Topic::Galactic),
             _ if word == "ecliptic" && is_a_frame() => Some(Topic::Ecliptic),
-            _ if is_other_equinox(word, rest, is_of_positions && !is_date) => Some(Topic::Equinox),
+            _ if is_other_equinox(word, rest, is_an_equinox) => Some(Topic::Equinox),
             _ => None,
         });
     }
@@ -173,15 +177,16 @@ fn is_written_as_unit(line: &str, word: &str) -> bool {
         || ["(", "[", "IN ", "in "].iter().any(|start| line.contains(&format!("{start}{capitals}")))
 }
 
-/// A bare year is an equinox only in a line that `is_of_positions`. Elsewhere it is a date or a count.
-fn is_other_equinox(word: &str, rest: &[&str], is_of_positions: bool) -> bool {
+/// A year `may_be_bare` only where its line shows that it is no date and no count.
+fn is_other_equinox(word: &str, rest: &[&str], may_be_bare: bool) -> bool {
     let before_year = OLD_EQUINOXES.iter().find_map(|year| word.strip_suffix(year));
     let value =
         rest.iter().take(4).find(|word| !is_in(", is of", word)).filter(|_| word == "equinox");
     let year = value.and_then(|value| value.trim_start_matches(['j', 'b']).parse::<u16>().ok());
     is_in("fk4 besselian", word)
+        || (word == "fk" && rest.first() == Some(&"4"))
         || before_year.is_some_and(|start| is_in("b j eq equinox ra rab de deb dec", start))
-        || (before_year == Some("") && is_of_positions)
+        || (before_year == Some("") && may_be_bare)
         || value == Some(&"date")
         || year.is_some_and(|year| year != 2000 && (1500..2500).contains(&year))
 }

@@ -46,7 +46,7 @@ fn files_that_give_a_column_different_units_are_not_one_table() {
         let schema = Schema::new(vec![batch.schema().field(0).clone().with_metadata(metadata)]);
         save(folder.path(), &format!("{unit}.fits"), &batch.with_schema(schema.into()).unwrap());
     }
-    assert_refused(load(folder.path()), &["`ra` is deg in", "but rad in"]);
+    assert_refused(load(folder.path()), &["`ra` of", "rad.fits is rad there but deg in"]);
 }
 
 #[test]

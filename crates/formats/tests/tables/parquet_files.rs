@@ -62,7 +62,7 @@ fn files_may_differ_in_nullability_at_any_depth() {
 fn files_that_disagree_are_both_named() {
     let text = Arc::new(StringArray::from(vec!["1"])) as ArrayRef;
     let cases = [
-        ("b.parquet", RecordBatch::try_from_iter([("id", text)]).unwrap(), "`id` is Int64"),
+        ("b.parquet", RecordBatch::try_from_iter([("id", text)]).unwrap(), "Utf8 there but Int64"),
         ("b.parquet", stars(0..1).project(&[1]).unwrap(), "`id`"),
         ("b.parquet", stars(0..1).project(&[0, 1]).unwrap(), "`ra`"),
         ("b.csv", stars(0..1), "different formats"),
@@ -71,7 +71,7 @@ fn files_that_disagree_are_both_named() {
         let folder = tempdir().unwrap();
         save(folder.path(), "a.parquet", &stars(0..1).project(&[0]).unwrap());
         save(folder.path(), name, &other);
-        assert_refused(Table::open(folder.path()), &["a.parquet", name, phrase]);
+        assert_refused(load(folder.path()), &["a.parquet", name, phrase]);
     }
 }
 
