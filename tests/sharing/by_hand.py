@@ -17,6 +17,11 @@ def sized(data):
     return varint(len(data)) + data
 
 
+def variant(number, fields):
+    """A variant of one of Skyweave's enums. Its fields are `sized`, and so are those of a struct."""
+    return varint(number) + sized(fields)
+
+
 def field(number, data):
     """A field of a protobuf message."""
     return varint(number << 3 | 2) + sized(data)

@@ -17,7 +17,7 @@ from adbc_driver_flightsql import dbapi
 import skyweave
 from tests.flight_sql.conftest import bearing, connect
 from tests.local_cluster import eventually, is_alive
-from tests.sharing.by_hand import Link, parcel, prefix, sized
+from tests.sharing.by_hand import Link, parcel, prefix, sized, variant
 from tests.sharing.crowd import crowded, own_mib
 from tests.skies import all_sky
 
@@ -72,7 +72,7 @@ class Caller:
         url, authority = cluster.description["url"], cluster.description["authority"]
         self.sky = held.enter_context(skyweave.connect(url, token=self.token, authority=authority))
         link = self.link("gateway", self.token)
-        chart = link.ask(parcel(link.protocol(), b"\x0f" + sized(b"stars")))
+        chart = link.ask(parcel(link.protocol(), variant(15, sized(b"stars"))))
         self.pass_for_nodes = re.findall(rb"@([0-9a-f]{64})", chart)[-1].decode()
 
     def read_slowly(self):

@@ -21,7 +21,7 @@ import pytest
 import skyweave
 from tests.local_cluster import BINARY, Cluster, eventually, is_alive
 from tests.sharing import by_hand
-from tests.sharing.by_hand import Link, dial, field, frame, parcel, prefix, sized
+from tests.sharing.by_hand import Link, dial, field, frame, parcel, prefix, sized, variant
 from tests.sharing.crowd import peak_mib
 
 MIB = 1 << 20
@@ -29,15 +29,15 @@ STAR = pa.table({"id": [1], "ra": [1.0], "dec": [1.0]})
 SMALL = "--nodes=1", "--gateways=1", "--accept-weaker-promise", "--tls"
 END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 
-# The notes of some calls, as postcard writes them.
-PING, CATALOGS, CHART = b"\0", b"\3", b"\x0f" + sized(b"stars")
+# The notes of some calls, as `crates/encoding` writes them.
+PING, CATALOGS, CHART = b"\0", b"\3", variant(15, sized(b"stars"))
 MORE_ROWS = b"\1"
 
 
 def ingest_note(key, schema=None):
     schema = schema or STAR.schema.serialize().to_pybytes()
     ingest = sized(b"stars") + sized(key.encode()) + b"\0\0\1" + bytes(11)
-    return b"\1" + ingest + sized(schema) + bytes(4)
+    return variant(1, sized(ingest) + sized(sized(schema) + sized(bytes(4))))
 
 
 @pytest.fixture(scope="module")

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from tests.local_cluster import Cluster
-from tests.sharing.by_hand import field, parcel, sized, varint
+from tests.sharing.by_hand import field, parcel, sized, variant, varint
 from tests.sharing.crowd import processor_seconds
 from tests.sharing.test_gate import (
     MIB,
@@ -32,13 +32,14 @@ def cluster(shared_folder):
 
 def prepare_note(region=b"\0", columns=b"\0", conditions=b"\0", uploads=b"\0"):
     """The note that asks a gateway to check a search of `stars`."""
-    query = b"\0" + sized(b"stars") + bytes(5) + region + columns + conditions + b"\0"
-    return b"\6\0" + query + bytes(11) + uploads
+    left, uncertainty = variant(0, sized(b"stars")), sized(bytes(2))
+    query = left + bytes(3) + uncertainty + region + columns + conditions + b"\0"
+    return variant(6, sized(variant(0, sized(query)) + bytes(11)) + uploads)
 
 
 def polygon(ra, dec, middle):
     corners = b"".join(struct.pack("<2d", *corner) for corner in zip(ra, dec, strict=True))
-    return b"\1\2" + varint(len(ra)) + corners + struct.pack("<3d", *middle)
+    return b"\1" + variant(2, varint(len(ra)) + corners + struct.pack("<3d", *middle))
 
 
 @contextmanager
@@ -50,7 +51,7 @@ def computing_less_than(most_seconds, process):
 
 def test_conditions_that_are_slow_to_compile_hold_up_only_their_own_user(cluster):
     # Each of these takes a second or more.
-    note = prepare_note(conditions=b"\1" + sized(b"id" + b"+1" * 250 + b">0") + b"\0")
+    note = prepare_note(conditions=b"\1" + sized(sized(b"id" + b"+1" * 250 + b">0") + b"\0"))
     with cluster.connect("vera") as vera, link_to_gateway(cluster, "ada") as link:
         protocol = link.protocol()
         calls = [link.start("DoExchange", parcel(protocol, note)) for _ in range(24)]

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) const FORMAT: u8 = 13;
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
+    let mut bytes = skyweave_encoding::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     Ok(bytes)
 }
@@ -33,7 +33,7 @@ pub(crate) fn check_whole(bytes: &[u8], what: impl Display) -> Result<(u8, &[u8]
 /// The value in `bytes`, which a message calls `what`.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], what: impl Display) -> Result<T> {
     match check_whole(bytes, &what)? {
-        (FORMAT, body) => postcard::from_bytes(body).map_err(Error::internal),
+        (FORMAT, body) => skyweave_encoding::from_bytes(body).map_err(Error::internal),
         (..FORMAT, _) => Err(Error::internal(format!("{what} has not been upgraded"))),
         _ => Err(Error::unavailable(format!(
             "{what} was written by a newer Skyweave; upgrade this one"

@@ -62,6 +62,7 @@ pub struct Record {
 
 /// What the ledger keeps of a retracted batch, even once its record is filed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 pub(crate) struct Withdrawn {
     /// The version of the catalog's batch before it.
     pub(crate) previous: Version,

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// The ids from one to another, both included. Any above `i64::MAX` counts as that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 pub struct Ids {
     /// None is less.
     pub least: i64,

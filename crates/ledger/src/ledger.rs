@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
+use serde::Deserialize;
 use skyweave_error::{Error, Result};
 
 use crate::codec::{decode, encode};
-use crate::{Checkpoint, Entry, Log, Mark, Outcome, Position, State, WriteError};
+use crate::{Checkpoint, Entry, Level, Log, Mark, Outcome, Position, State, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -198,8 +199,14 @@ impl Checkpoint {
 
     /// The state that it holds.
     pub fn read(&self) -> Result<State> {
-        let state: State = decode(&self.state, "the ledger's checkpoint")?;
-        state.level.check_known()?;
+        /// The state's first field. The others may hold what only a later level has.
+        #[derive(Deserialize)]
+        struct Heading {
+            level: Level,
+        }
+        let what = "the ledger's checkpoint";
+        decode::<Heading>(&self.state, what)?.level.check_known()?;
+        let state: State = decode(&self.state, what)?;
         // The log chose the entries by the position that it had filed, which has no checksum.
         if state.position != self.position {
             return Err(Error::unavailable(format!(

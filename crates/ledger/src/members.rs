@@ -20,6 +20,7 @@ pub type Nodes = SmallVec<[NodeId; 4]>;
 
 /// A disk that confirmed a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 pub struct Holder {
     /// The node that had the disk.
     pub node: NodeId,

@@ -180,6 +180,7 @@ pub enum Target {
 
 /// A summary of a batch's values and their order, blind to how they were chunked.
 #[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 pub struct Fingerprint {
     /// How many rows the batch has.
     pub rows: u64,

@@ -19,6 +19,7 @@ pub(crate) struct Sizes {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 struct Size {
     bytes: u64,
     rows: u64,

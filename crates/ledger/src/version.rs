@@ -21,6 +21,7 @@ impl fmt::Display for Version {
 
 /// The versions from one to another, both included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 pub struct Versions {
     /// The first of them.
     pub oldest: Version,

@@ -27,6 +27,7 @@ pub struct Sealed<Message> {
     #[serde(serialize_with = "write_whole", deserialize_with = "read_whole")]
     bytes: Arc<[u8]>,
     tag: [u8; 32],
+    #[serde(skip)]
     message: PhantomData<Message>,
 }
 
@@ -47,7 +48,7 @@ impl Seal {
 
     /// Seals `message`.
     pub fn close<Message: Sealable>(&self, message: &Message) -> Result<Sealed<Message>> {
-        let bytes = postcard::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
+        let bytes = skyweave_encoding::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
         let tag = hmac::sign(&self.0, &bytes).as_ref().try_into().map_err(Error::internal)?;
         Ok(Sealed { bytes: bytes.into(), tag, message: PhantomData })
     }
@@ -70,7 +71,7 @@ impl<Message: Sealable> Sealed<Message> {
     pub fn read(&self) -> Result<Message> {
         match self.bytes.split_first() {
             Some((&kind, bytes)) if kind == Message::KIND => {
-                postcard::from_bytes(bytes).map_err(|_| forged())
+                skyweave_encoding::from_bytes(bytes).map_err(|_| forged())
             }
             _ => Err(forged()),
         }

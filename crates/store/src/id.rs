@@ -103,6 +103,7 @@ impl FromStr for StagingId {
 
 /// A segment: the rows of one batch for one cell, margin included, in order of key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename = "packed")]
 pub struct SegmentId {
     /// The attempt that made it.
     pub staging: StagingId,

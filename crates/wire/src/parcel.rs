@@ -9,6 +9,7 @@ use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow_flight::FlightData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use skyweave_encoding::{from_bytes, to_extend};
 use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::batch_bytes;
 
@@ -19,8 +20,14 @@ use crate::plain;
 /// Far above the largest parcel that is ever made: a group of segments, or a piece of an answer.
 pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
 
-/// The first byte of every note. Two processes that differ in it refuse each other.
-const PROTOCOL: u8 = 21;
+/// The first byte of every note. A release raises it by one if it only adds to the messages, as
+/// [`skyweave_encoding`] allows, and by two if it changes them in any other way.
+const PROTOCOL: u8 = 23;
+
+/// So the release before this one and the release after it can both be understood.
+fn is_understood(protocol: u8) -> bool {
+    protocol.abs_diff(PROTOCOL) <= 1
+}
 
 /// Arrow's usual 64 would add about 600 bytes to every segment, however few its rows.
 const ALIGNMENT_BYTES: usize = 8;
@@ -28,7 +35,7 @@ const ALIGNMENT_BYTES: usize = 8;
 /// Packs a note and its batches.
 pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<FlightData> {
     let label =
-        postcard::to_extend(&Result::<_>::Ok(note), vec![PROTOCOL]).map_err(Error::internal)?;
+        to_extend(&Result::<_>::Ok(note), vec![PROTOCOL]).map_err(Error::internal)?;
     let body = write_body(batches).map_err(Error::internal)?;
     Ok(FlightData::new().with_app_metadata(label).with_data_body(body))
 }
@@ -57,7 +64,7 @@ fn write_body(batches: &[RecordBatch]) -> Result<Vec<u8>, ArrowError> {
 /// The parcel itself, or one that carries the error to the other end.
 pub(crate) fn or_error(parcel: Result<FlightData>) -> FlightData {
     parcel.unwrap_or_else(|error| {
-        let label = postcard::to_extend(&Result::<()>::Err(error), vec![PROTOCOL]);
+        let label = to_extend(&Result::<()>::Err(error), vec![PROTOCOL]);
         FlightData::new().with_app_metadata(label.unwrap_or_default())
     })
 }
@@ -72,12 +79,12 @@ pub(crate) fn open<Note: DeserializeOwned>(
 ) -> Result<Contents<Note>, String> {
     let (&protocol, label) =
         parcel.app_metadata.split_first().ok_or_else(|| garbled("it is empty"))?;
-    if protocol != PROTOCOL {
+    if !is_understood(protocol) {
         return Ok(Err(invalid!(
             "the other end speaks protocol {protocol}, and this Skyweave {PROTOCOL}; upgrade the older of the two"
         )));
     }
-    let note = match contain(|| postcard::from_bytes(label)).map_err(garbled)? {
+    let note = match contain(|| from_bytes(label)).map_err(garbled)? {
         Ok(note) => note,
         Err(error) => return Ok(Err(error)),
     };

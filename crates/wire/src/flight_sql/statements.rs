@@ -116,9 +116,9 @@ async fn check(gateway: &Arc<dyn Service>, text: String, caller: &Caller) -> Res
 }
 
 fn encode(value: &impl Serialize) -> Result<Bytes> {
-    postcard::to_stdvec(value).map(Bytes::from).map_err(Error::internal)
+    skyweave_encoding::to_bytes(value).map(Bytes::from).map_err(Error::internal)
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(malformed)
+    skyweave_encoding::from_bytes(bytes).map_err(malformed)
 }

@@ -27,5 +27,5 @@ pub(super) fn holder_of(tokens: &Tokens, token: &str, request: &Request) -> Resu
 }
 
 fn purpose_of(question: &Question) -> Result<Vec<u8>> {
-    postcard::to_stdvec(question).map_err(Error::internal)
+    skyweave_encoding::to_bytes(question).map_err(Error::internal)
 }

@@ -210,9 +210,9 @@ mod tests {
             is_for_unmatched: number % 2 == 0,
         };
         let units = Vec::from_iter((0..20).map(unit));
-        let bytes = postcard::to_stdvec(&Units::of(&units)).unwrap();
-        assert!(bytes.len() < 3 * postcard::to_stdvec(&rights[0]).unwrap().len());
-        let received = postcard::from_bytes::<Units>(&bytes).unwrap().apart();
+        let bytes = skyweave_encoding::to_bytes(&Units::of(&units)).unwrap();
+        assert!(bytes.len() < 3 * skyweave_encoding::to_bytes(&rights[0]).unwrap().len());
+        let received = skyweave_encoding::from_bytes::<Units>(&bytes).unwrap().apart();
         assert_eq!(received, units);
         assert_eq!(received.chunk_by(Unit::searches_like).count(), 2);
     }
