@@ -235,8 +235,7 @@ def test_a_move_that_is_interrupted_again_and_again_loses_nothing(folder):
         ports = [f"--listen={member['address']}", f"--peer-listen={member['second_address']}"]
         places = [f"--dir={data(folder, number)}", f"--secrets={folder / 'secrets'}"]
         line = [BINARY, "ledger", f"--name={member['name']}", *ports, *places, *listed]
-        # A site's command line still names its etcd.
-        return subprocess.Popen([*line, "--etcd=/usr/local/bin/etcd"], stderr=subprocess.DEVNULL)
+        return subprocess.Popen(line, stderr=subprocess.DEVNULL)
 
     def label():
         path = data(folder, 4) / "label"

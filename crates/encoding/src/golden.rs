@@ -39,7 +39,9 @@ impl Sample<'_> {
             let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
             return Err(format!("end its line with {hex}").into());
         }
-        let byte = |digits| Ok::<_, Box<dyn std::error::Error>>(u8::from_str_radix(str::from_utf8(digits)?, 16)?);
+        let byte = |digits| {
+            Ok::<_, Box<dyn std::error::Error>>(u8::from_str_radix(str::from_utf8(digits)?, 16)?)
+        };
         let bytes = self.hex.as_bytes().chunks(2).map(byte).collect::<Result<Vec<_>, _>>()?;
         let value: T = from_bytes(&bytes)?;
         let today = serde_json::to_string(&value)?;

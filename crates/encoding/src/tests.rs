@@ -89,7 +89,10 @@ fn all_but_a_frame_is_written_as_postcard_writes_it() {
     let plain = (pairs, -3_i128, 0.5_f32, true, [1_u8, 200], "text".to_owned(), Ok::<(), u8>(()));
     assert_eq!(to_bytes(&plain), postcard::to_stdvec(&plain));
     assert_eq!(read_as(&plain), Ok(plain));
-    assert_eq!(to_bytes(&OldCall::Placed(9, Old { name: "a".into() })).unwrap(), b"\x01\x04\x09\x02\x01a");
+    assert_eq!(
+        to_bytes(&OldCall::Placed(9, Old { name: "a".into() })).unwrap(),
+        b"\x01\x04\x09\x02\x01a"
+    );
 }
 
 #[test]

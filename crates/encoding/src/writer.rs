@@ -86,7 +86,10 @@ impl Items<'_> {
             short @ ..0x80 => bytes[start - 1] = short as u8,
             long => {
                 let mut room = [0; 10];
-                bytes.splice(start - 1..start, postcard::to_slice(&long, &mut room)?.iter().copied());
+                bytes.splice(
+                    start - 1..start,
+                    postcard::to_slice(&long, &mut room)?.iter().copied(),
+                );
             }
         }
         Ok(())

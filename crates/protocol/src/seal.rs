@@ -48,7 +48,8 @@ impl Seal {
 
     /// Seals `message`.
     pub fn close<Message: Sealable>(&self, message: &Message) -> Result<Sealed<Message>> {
-        let bytes = skyweave_encoding::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
+        let bytes =
+            skyweave_encoding::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
         let tag = hmac::sign(&self.0, &bytes).as_ref().try_into().map_err(Error::internal)?;
         Ok(Sealed { bytes: bytes.into(), tag, message: PhantomData })
     }

@@ -5,6 +5,7 @@
 //! so a new field with `#[serde(default)]` needs no change here.
 
 mod backups;
+mod etcd_files;
 mod frozen;
 mod log;
 mod replay;
@@ -12,4 +13,5 @@ mod replay;
 mod tests;
 
 pub use backups::{NEWEST_OLD_BACKUP_FORMAT, convert_manifest};
+pub use etcd_files::EtcdFiles;
 pub use log::UpgradingLog;

@@ -34,8 +34,7 @@ const ALIGNMENT_BYTES: usize = 8;
 
 /// Packs a note and its batches.
 pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<FlightData> {
-    let label =
-        to_extend(&Result::<_>::Ok(note), vec![PROTOCOL]).map_err(Error::internal)?;
+    let label = to_extend(&Result::<_>::Ok(note), vec![PROTOCOL]).map_err(Error::internal)?;
     let body = write_body(batches).map_err(Error::internal)?;
     Ok(FlightData::new().with_app_metadata(label).with_data_body(body))
 }

@@ -4,7 +4,6 @@
 
 mod budget;
 mod calling;
-mod etcd_files;
 mod frames;
 mod link;
 mod ports;
@@ -22,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_consensus::{Folder, Settings, Tuning};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::{Credentials, LedgerSecrets};
+use skyweave_upgrade::EtcdFiles;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
@@ -30,7 +30,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::calling::present;
 pub use self::calling::{connect, leader, statuses, voters};
-use self::etcd_files::EtcdFiles;
 use self::ports::{Port, keep_accepting};
 
 const POLL: Duration = Duration::from_millis(50);

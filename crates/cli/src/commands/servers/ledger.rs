@@ -1,7 +1,6 @@
 //! `skyweave ledger`: a process that is one member of a cluster's ledger.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use skyweave_error::{Result, invalid};
@@ -61,9 +60,6 @@ pub(crate) struct Ledger {
     /// [default: wait for ever]
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     presume_lost_after: Option<Duration>,
-    /// Has no effect. The ledger once ran on etcd, and sites' command lines still name one
-    #[arg(long, value_name = "PATH", hide = true)]
-    etcd: Option<PathBuf>,
     #[command(flatten)]
     server: ServerOptions,
 }

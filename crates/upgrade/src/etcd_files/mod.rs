@@ -38,15 +38,16 @@ const OUTGOING: &str = "etcd.outgoing";
 /// copy which was moved lacked nothing. Only a person deletes them.
 const SET_ASIDE: &str = "before-the-move";
 
+/// What a member of the ledger inherits from etcd.
 #[derive(Clone)]
-pub(super) struct EtcdFiles {
+pub struct EtcdFiles {
     folder: PathBuf,
     name: String,
 }
 
 impl EtcdFiles {
     /// Those in the folder of the member called `name`, if there are any.
-    pub(super) fn new(folder: &Path, name: &str) -> Self {
+    pub fn new(folder: &Path, name: &str) -> Self {
         Self { folder: folder.to_owned(), name: name.to_owned() }
     }
 

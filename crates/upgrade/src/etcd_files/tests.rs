@@ -24,7 +24,6 @@ impl Archived {
         let (folder, name) = (TempDir::new().unwrap(), format!("ledger-{member}"));
         let root = env!("CARGO_MANIFEST_DIR");
         let archive = format!("{root}/../../tests/cluster/cluster-of-{commit}.tar.xz");
-        let _turn = crate::local_cluster::TURN.lock();
         let mut tar = Command::new("tar");
         tar.args(["-xf", &archive, &format!("data/{name}")]).current_dir(&folder);
         assert!(tar.status().unwrap().success());
