@@ -47,7 +47,7 @@ fn cluster(catalogs: u64) -> State {
         let (name, disk) = (node.to_string(), DiskId(uuid::Uuid::from_u128(node)));
         Member { rack: name.clone(), address: name.clone(), name, disk }
     };
-    state.apply(next(&state), Entry::Join((0..5).map(member).collect())).unwrap();
+    state.apply(next(&state), Entry::join((0..5).map(member).collect())).unwrap();
     let fields = (0..110).map(|number| Field::new(format!("c{number}"), DataType::Float64, true));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     let layout = Arc::new(Layout { schema, ..Layout::of_objects(Radius::USUAL_MARGIN) });

@@ -48,8 +48,10 @@ mod tests {
 
     #[test]
     fn any_flipped_byte_is_refused() {
-        let whole = encode(&Entry::Change(Change::Drop("stars".into()), Version(7))).unwrap();
-        assert!(matches!(decode(&whole, "it"), Ok(Entry::Change(_, Version(7)))));
+        let whole = encode(&Entry::change(Change::Drop("stars".into()), Version(7))).unwrap();
+        assert!(
+            matches!(decode(&whole, "it"), Ok(Entry::Change(request)) if request.as_of == Version(7))
+        );
         for place in 0..whole.len() {
             let mut damaged = whole.clone();
             damaged[place] ^= 4;

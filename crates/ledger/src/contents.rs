@@ -160,7 +160,7 @@ mod tests {
 
     use arrow::datatypes::Schema;
     use skyweave_sky::{Cell, Radius};
-    use skyweave_store::{Epoch, SegmentId};
+    use skyweave_store::SegmentId;
 
     use super::*;
     use crate::{Beat, Decision, Entry, Layout, Members, NodeId, Position, Versions};
@@ -198,11 +198,9 @@ mod tests {
         });
         let origin = Origin { cluster: CLUSTER, version: Version(version) };
         let (catalogs, (last_dropped, quotas)) = (vec![catalog], Default::default());
-        Entry::Restore(
-            Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas },
-            Epoch(0),
-            Default::default(),
-        )
+        let contents = Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas };
+        let (leaps, epoch, since) = Default::default();
+        Entry::Restore { contents, leaps, epoch, since }
     }
 
     #[test]
@@ -210,7 +208,7 @@ mod tests {
         let mut state = new_cluster();
         assert!(state.apply(Position(1), restore(&state, 5, 2)).is_err());
         let beat = Beat { seconds: 10, lease_seconds: 3, retention_seconds: 100 };
-        state.apply(Position(2), Entry::Decide(0, Decision::Beat(beat))).unwrap();
+        state.apply(Position(2), Entry::decide(0, Decision::Beat(beat))).unwrap();
         assert!(state.apply(Position(3), restore(&state, 5, 3)).is_err());
         assert_eq!((state.version(), state.kept().count()), (Version(0), 0));
     }

@@ -10,10 +10,9 @@ use skyweave_sky::Cell;
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::key_files::Filing;
-use crate::keys::Lookup;
 use crate::{
-    Author, Beat, Contents, Doubt, Grant, Holders, Leaps, Level, Member, NodeId, Nodes, OwnerId,
-    Position, Publish, Segment, SegmentKey, Term, Turn, Version,
+    Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News, NodeId,
+    Nodes, OwnerId, Position, Publish, Queueing, Segment, SegmentKey, Term, Version,
 };
 
 /// Something that is proposed.
@@ -21,107 +20,110 @@ use crate::{
 pub enum Entry {
     /// Has all later entries judged by the rules of this level, unless the ledger has reached it already.
     Raise(Level),
-    /// Names the cluster, unless it has a name.
-    Found(ClusterId),
-    /// These nodes joined, or came back at another address or with another disk.
-    Join(Vec<Member>),
+    /// Names the cluster, or tells of nodes that have joined, moved or may have lost copies.
+    Nodes(News),
     /// These cells are about to get this many bytes, and need nodes if they have none yet.
     Place(Vec<(Cell, u64)>),
     /// Makes batches visible, or adds a part to a bulk load.
     Publish(Box<Publish>),
-    /// Something that a user or an operator asks for, of what there was at this version.
-    Change(Change, Version),
+    /// Something that a user or an operator asks for.
+    Change(ChangeRequest),
     /// Work that began in this epoch goes on, and still needs what it has staged or planned on.
     Hold(Epoch),
     /// The process with this name takes over as steward, if the term is still as it saw it.
     Claim(String, Term),
-    /// A decision of the steward, if the term with this number has not ended.
-    Decide(u64, Decision),
-    /// Makes a back-up visible, if there is no version yet. Its segments were staged in this epoch.
-    /// The last of the leaps is its own.
-    Restore(Contents, Epoch, Leaps),
+    /// A decision of the steward.
+    Decide {
+        /// It is void if the term with this number has ended.
+        term: u64,
+        /// What has been decided.
+        decision: Decision,
+        /// The copies that it names were confirmed after the log had reached this position.
+        since: Position,
+    },
+    /// Makes a back-up visible, if there is no version yet.
+    Restore {
+        /// What was backed up.
+        contents: Contents,
+        /// The last of these is its own.
+        leaps: Leaps,
+        /// When its segments were staged.
+        epoch: Epoch,
+        /// The copies that it names were confirmed after the log had reached this position.
+        since: Position,
+    },
     /// The senders of the batches with these versions waited so long for their receipts.
     Waits(Vec<(Version, Duration)>),
-    /// These nodes may have lost what they confirmed before now.
-    Doubt(Vec<Doubt>),
-    /// An entry that names copies, all of which were confirmed after the log had reached this
-    /// position. Those on nodes that have been doubted since do not count.
-    Since(Position, Box<Entry>),
-    /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
-    Drain(String, usize),
-    /// Log segments give way to ordinary ones with the same rows, written in this epoch.
-    Flush(Epoch, Replacement),
-    /// Records move from the ledger to files, or such files are merged. They were written in this epoch.
-    File(Epoch, Filing),
-    /// An entry that depends on records which are in files, with what was found there.
-    LookedUp(Lookup, Box<Entry>),
-    /// Puts a group in the queue of those that found objects in the same places.
-    AskTurn(Turn),
-    /// Takes the turn with this id out of that queue.
-    EndTurn(u128),
-    /// A change, with the number of the call that asks for it, and who does.
-    Asked(Option<u64>, Option<Author>, Box<Entry>),
+    /// Puts new files in the place of what has the same rows or records, all at once or not at all.
+    Replace {
+        /// What goes, and what comes.
+        swap: Swap,
+        /// When the new files were written.
+        epoch: Epoch,
+        /// The copies that it names were confirmed after the log had reached this position.
+        since: Position,
+    },
+    /// Changes the queue of the groups that found objects in the same places.
+    Turn(Queueing),
     /// Voids all further attempts of the call with this number, which was made as of this version.
     Close(u64, Version),
-    /// An [`Entry::Join`] of what greetings found. Each node comes after what the ledger had of it before
-    /// it was greeted, and is left out if that has changed since, for the greeting may be the older news.
-    Greeted(Vec<(Option<Member>, Member)>),
 }
 
 impl Entry {
-    /// This entry, for copies that were confirmed after the log had reached `position`.
-    #[must_use]
-    pub fn since(self, position: Position) -> Self {
-        match self {
-            Self::Publish(entry) => Self::Publish(Publish { since: position, ..*entry }.into()),
-            other => Self::Since(position, Box::new(other)),
-        }
+    /// The entry that names the cluster.
+    pub fn found(cluster: ClusterId) -> Self {
+        Self::Nodes(News { cluster: Some(cluster), ..News::default() })
     }
 
-    /// What it proposes, without saying who asks, when its copies were confirmed or what was looked up.
-    pub fn bare(&self) -> &Self {
-        match self {
-            Self::Since(_, entry) | Self::LookedUp(_, entry) | Self::Asked(.., entry) => {
-                entry.bare()
-            }
-            bare => bare,
+    /// The entry that adds these `members`, if the ledger has none of their names.
+    pub fn join(members: Vec<Member>) -> Self {
+        let greeted = members.into_iter().map(|member| (None, member)).collect();
+        Self::Nodes(News { greeted, ..News::default() })
+    }
+
+    /// The entry that has nothing but these `doubts`.
+    pub fn doubt(doubts: Vec<Doubt>) -> Self {
+        Self::Nodes(News { doubts, ..News::default() })
+    }
+
+    /// The entry of a `change` that belongs to no call and no user.
+    pub fn change(change: Change, as_of: Version) -> Self {
+        Self::Change(ChangeRequest::new(change, as_of))
+    }
+
+    /// The entry of a `decision`. If that names copies, it must also be told [since](Self::since) when.
+    pub fn decide(term: u64, decision: Decision) -> Self {
+        Self::Decide { term, decision, since: Position::default() }
+    }
+
+    /// The entry of a `swap`, which must also be told [since](Self::since) when its copies stand.
+    pub fn replace(epoch: Epoch, swap: Swap) -> Self {
+        Self::Replace { swap, epoch, since: Position::default() }
+    }
+
+    /// This entry, for what was confirmed or asked for after the log had reached `position`.
+    /// Copies on nodes that have been doubted since then do not count.
+    #[must_use]
+    pub fn since(mut self, position: Position) -> Self {
+        match &mut self {
+            Self::Change(ChangeRequest { since, .. })
+            | Self::Decide { since, .. }
+            | Self::Replace { since, .. }
+            | Self::Restore { since, .. } => *since = position,
+            Self::Publish(entry) => entry.since = position,
+            _ => {}
         }
+        self
     }
 }
 
-/// A change that brings no rows. Making one twice is the same as making it once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
-    /// Takes a batch out of all later versions, or gives up a bulk load that is not whole yet.
-    Retract {
-        /// The catalog's name.
-        catalog: String,
-        /// The batch's key, which stays used.
-        key: String,
-    },
-    /// Takes the catalog with this name out of all later versions, which frees the name.
-    Drop(String),
-    /// Forgets the versions before this one, without waiting for them to grow old.
-    Expire(Version),
-    /// Has the node with this name emptied, so that it can be taken away.
-    Drain(String),
-    /// Puts the node with this name back in service, if it is draining or has left.
-    Serve(String),
-    /// Lets another user read or write a table, or no longer.
-    Share {
-        /// The table's name.
-        catalog: String,
-        /// The user, or [`EVERYONE`](crate::EVERYONE).
-        user: String,
-        /// What they may do from now on.
-        grant: Option<Grant>,
-    },
-    /// Gives the catalog with the first name to the user with the second.
-    Transfer(String, String),
-    /// Gives the saved result with the first name the second instead.
-    Rename(String, String),
-    /// Sets the bytes that this user's private space may hold, or that of [`EVERYONE`](crate::EVERYONE) else.
-    Quota(String, u64),
+/// What an [`Entry::Replace`] replaces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Swap {
+    /// Log segments give way to ordinary ones with the same rows.
+    Flush(Replacement),
+    /// Records move from the ledger to files, or such files are merged.
+    File(Filing),
 }
 
 /// What the steward decides. Each item of a list stands or falls alone.

@@ -10,14 +10,14 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::calls::{ClosedCalls, LatestCalls};
 use crate::looks::LatestLooks;
-use crate::objects::{Foundings, check_not_companion};
+use crate::objects::Foundings;
 use crate::proofs::Proofs;
 use crate::service_orders::LastOrders;
 use crate::starts::Starts;
 use crate::{
-    Calendar, Catalog, Catalogs, Change, Contents, Decision, Entry, Holders, Leaps, Level, Lookup,
-    Members, Move, NodeId, Origin, Outcome, Part, Placement, Position, Replacement, Segment,
-    Status, Tonight, Turns, Version,
+    Calendar, Catalog, Catalogs, Contents, Decision, Entry, Holders, Leaps, Level, Lookup, Members,
+    Move, NodeId, Origin, Outcome, Part, Placement, Position, Queueing, Replacement, Segment,
+    Status, Swap, Tonight, Turns, Version,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -97,11 +97,6 @@ impl State {
         }))
     }
 
-    /// The state as `change` would leave it now, so that a mistaken one need not enter the log.
-    pub fn after(mut self, change: &Change, as_of: Version) -> Result<Self> {
-        self.change(change.clone(), as_of).map(|_| self)
-    }
-
     /// Refuses an attempt that names a later version than the latest, for it could outlast a drop.
     pub fn check_has_reached(&self, as_of: Version) -> Result<()> {
         if as_of > self.version() {
@@ -175,57 +170,25 @@ impl State {
         self.position = position;
         self.calls.begin_by(self.version());
         match entry {
-            Entry::Publish(entry) => self.publish(&entry),
-            other => self.take(other, position).map(Outcome::at),
-        }
-    }
-
-    /// The copies that `entry` names were confirmed after position `since`.
-    fn take(&mut self, entry: Entry, since: Position) -> Result<Version> {
-        let position = self.position;
-        match entry {
-            Entry::Since(since, entry) => return self.take(*entry, since),
-            Entry::Asked(call, author, entry) => {
-                if let Entry::Change(change, as_of) = entry.bare() {
-                    self.closed_calls.check_open(call, *as_of)?;
-                    author.iter().try_for_each(|of| self.catalogs.check_may_ask(of, change))?;
-                } else {
-                    self.closed_calls.check_open(call, self.version())?;
-                }
-                let (before, version) = (self.version(), self.take(*entry, since)?);
-                if self.version() > before {
-                    self.calls.note(call, None, version, 0);
-                }
-                return Ok(version);
-            }
             Entry::Close(call, as_of) => {
                 self.check_has_reached(as_of)?;
                 self.closed_calls.close(call, as_of, self.version(), self.calendar.now)?
             }
             Entry::Raise(level) => self.level = self.level.max(level),
-            Entry::Doubt(doubts) => doubts.into_iter().for_each(|of| self.doubt(of)),
-            Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
-            Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
-            Entry::Greeted(news) => Arc::make_mut(&mut self.members).join_unless_overtaken(news),
+            Entry::Nodes(news) => self.hear(news),
             Entry::Place(cells) => self.place(cells),
-            Entry::Publish(entry) => return self.publish(&entry).map(|outcome| outcome.version),
-            Entry::AskTurn(turn) => self.turns.ask(turn, self.calendar.now),
-            Entry::EndTurn(id) => self.turns.end(id),
-            Entry::Flush(epoch, flushed) => self.flush(epoch, flushed, since)?,
-            Entry::File(epoch, filing) => self.file(epoch, filing, since)?,
-            Entry::LookedUp(lookup, entry) => {
-                return self.knowing(lookup, |state| state.take(*entry, since));
+            Entry::Publish(entry) => return self.publish(&entry),
+            Entry::Turn(Queueing::Ask(turn)) => self.turns.ask(turn, self.calendar.now),
+            Entry::Turn(Queueing::End(id)) => self.turns.end(id),
+            Entry::Replace { swap: Swap::Flush(flushed), epoch, since } => {
+                self.flush(epoch, flushed, since)?
             }
-            Entry::Change(Change::Serve(node), _) => {
-                self.order_node((&node, true), since, |members| members.serve(&node))?
+            Entry::Replace { swap: Swap::File(filing), epoch, since } => {
+                self.file(epoch, filing, since)?
             }
-            Entry::Change(change, as_of) => return self.change(change, as_of),
-            Entry::Drain(node, racks) => {
-                let now = self.calendar.now;
-                self.order_node((&node, false), since, |members| members.drain(&node, racks, now))?
-            }
-            Entry::Restore(contents, epoch, leaps) => {
-                return self.restore(contents, leaps, epoch, since);
+            Entry::Change(request) => return self.change(request).map(Outcome::at),
+            Entry::Restore { contents, leaps, epoch, since } => {
+                return self.restore(contents, leaps, epoch, since).map(Outcome::at);
             }
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Waits(waits) => {
@@ -235,14 +198,14 @@ impl State {
                 let number = seen.number + 1;
                 self.term = Term { number, steward: Some(name), last_heard: position };
             }
-            Entry::Decide(term, decision) if term == self.term.number => {
+            Entry::Decide { term, decision, since } if term == self.term.number => {
                 self.decide(decision, since)?
             }
-            Entry::Claim(..) | Entry::Decide(..) => {
+            Entry::Claim(..) | Entry::Decide { .. } => {
                 return Err(Error::Conflict("another process is the steward".into()));
             }
         }
-        Ok(self.version())
+        Ok(Outcome::at(self.version()))
     }
 
     fn place(&mut self, cells: Vec<(Cell, u64)>) {
@@ -294,47 +257,6 @@ impl State {
             Stale::Copies,
             "nothing was applied, for a disk was lost while the rows were staged; send them again",
         ))
-    }
-
-    fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {
-        if let Change::Retract { catalog, .. } | Change::Drop(catalog) = &change {
-            check_not_companion(catalog)?;
-        }
-        if let Change::Retract { .. } | Change::Drop(_) | Change::Rename(..) = &change {
-            self.catalogs.check_remembers(as_of)?;
-        }
-        let (version, freed) = match change {
-            Change::Retract { catalog, key } => {
-                self.catalogs.retract(&catalog, &key, as_of, self.calendar.horizon)?
-            }
-            Change::Drop(catalog) => {
-                self.catalogs.check_drop_frees(&catalog, as_of)?;
-                self.catalogs.drop(&catalog, as_of)?
-            }
-            Change::Expire(horizon) => {
-                self.check_version(horizon.max(self.calendar.horizon))?;
-                self.expire(horizon);
-                return Ok(self.calendar.horizon);
-            }
-            Change::Drain(node) => {
-                Arc::make_mut(&mut self.members).drain(&node, 0, self.calendar.now)?;
-                return Ok(self.version());
-            }
-            Change::Serve(node) => {
-                Arc::make_mut(&mut self.members).serve(&node)?;
-                return Ok(self.version());
-            }
-            Change::Share { catalog, user, grant } => {
-                return self.catalogs.share((&catalog, as_of), user, grant);
-            }
-            Change::Transfer(catalog, user) => {
-                return self.catalogs.transfer(&catalog, user, as_of);
-            }
-            Change::Rename(name, new) => return self.catalogs.rename(&name, new, as_of),
-            Change::Quota(user, bytes) => return self.catalogs.set_quota(user, bytes, as_of),
-        };
-        self.retire(freed);
-        Ok(version)
     }
 
     fn decide(&mut self, decision: Decision, since: Position) -> Result<()> {
@@ -407,7 +329,7 @@ impl State {
         }
     }
 
-    fn expire(&mut self, horizon: Version) {
+    pub(crate) fn expire(&mut self, horizon: Version) {
         if horizon > self.calendar.horizon {
             self.calendar.horizon = horizon;
             let freed = self.catalogs.expire(horizon);
@@ -415,7 +337,7 @@ impl State {
         }
     }
 
-    fn retire(&mut self, segments: Vec<Segment>) {
+    pub(crate) fn retire(&mut self, segments: Vec<Segment>) {
         let now = self.calendar.now;
         self.retired.extend(segments.into_iter().map(|segment| (now, segment.id, segment.holders)));
     }

@@ -25,6 +25,15 @@ pub struct Turn {
     pub patience: Duration,
 }
 
+/// A change to the queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Queueing {
+    /// Puts a group in it.
+    Ask(Turn),
+    /// Takes the turn with this id out of it.
+    End(u128),
+}
+
 /// The turns that have been asked for and have not ended, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Turns(Vector<(Epoch, Turn)>);

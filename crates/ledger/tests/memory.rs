@@ -51,7 +51,7 @@ fn a_retraction_takes_a_few_bytes_while_a_gateway_runs_and_after_it_has_started_
     // They are scattered, and come in no order.
     for number in (0..RETRACTIONS).map(|step| step * 7919 % RETRACTIONS * 3) {
         let retraction = Change::Retract { catalog: "night".into(), key: number.to_string() };
-        let entry = Entry::Change(retraction, state.version());
+        let entry = Entry::change(retraction, state.version());
         apply(&mut state, entry);
     }
     let grown = [held_bytes() - before, bytes_when_read(&state) - read_before];

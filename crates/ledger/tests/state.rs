@@ -14,11 +14,11 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
-    Amendment, Beat, Change, Checkpoint, Decision, Doubt, EmbeddedLog, Entry, Fingerprint, Fit,
-    Footprint, Holder, Holders, Layout, Ledger, Look, Match, Member, Move, NewObjects, NodeId,
-    OwnerId, Part, Position, Publish, Replacement, Seen, Segment, Spots, State, Status, Target,
-    Verdict, Version, Versions, columns_changed, group_is_divided, objects_changed,
-    rows_came_meanwhile,
+    Amendment, Beat, Change, ChangeRequest, Checkpoint, Decision, Doubt, EmbeddedLog, Entry,
+    Fingerprint, Fit, Footprint, Holder, Holders, Layout, Ledger, Look, Match, Member, Move,
+    NewObjects, News, NodeId, OwnerId, Part, Position, Publish, Replacement, Seen, Segment, Spots,
+    State, Status, Swap, Target, Verdict, Version, Versions, columns_changed, group_is_divided,
+    objects_changed, rows_came_meanwhile,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -32,7 +32,7 @@ struct Cluster(State);
 impl Cluster {
     fn new() -> Self {
         let mut cluster = Self(State::default());
-        cluster.apply(Entry::Join((0..5).map(|node| member(node, node)).collect())).unwrap();
+        cluster.apply(Entry::join((0..5).map(|node| member(node, node)).collect())).unwrap();
         cluster.apply(Entry::Claim("first".into(), cluster.0.term.clone())).unwrap();
         cluster
     }
@@ -42,7 +42,7 @@ impl Cluster {
     }
 
     fn decide(&mut self, decision: Decision) -> Result<Version> {
-        self.apply(Entry::Decide(1, decision))
+        self.apply(Entry::decide(1, decision).since(self.0.position))
     }
 
     fn pass_a_lease(&mut self) {
@@ -93,6 +93,10 @@ impl Cluster {
 fn member(node: u32, disk: u32) -> Member {
     let (name, disk) = (node.to_string(), DiskId(Uuid::from_u128(disk.into())));
     Member { rack: name.clone(), address: name.clone(), name, disk }
+}
+
+fn moved(before: Member, found: Member) -> Entry {
+    Entry::Nodes(News { greeted: vec![(Some(before), found)], ..News::default() })
 }
 
 fn holders(nodes: &[u32]) -> Holders {
@@ -146,9 +150,9 @@ fn nothing_that_was_written_before_the_fence_can_enter_the_ledger() {
 fn a_commit_whose_disk_was_replaced_meanwhile_is_void_until_that_disk_is_back() {
     let mut cluster = Cluster::new();
     let commit = alone(cluster.staged("a"));
-    cluster.apply(Entry::Join(vec![member(1, 99)])).unwrap();
+    cluster.apply(moved(member(1, 1), member(1, 99))).unwrap();
     assert!(matches!(cluster.apply(commit.clone()), Err(Error::Unavailable(_))));
-    cluster.apply(Entry::Join(vec![member(1, 1)])).unwrap();
+    cluster.apply(moved(member(1, 99), member(1, 1))).unwrap();
     assert_eq!(cluster.apply(commit), Ok(Version(1)));
 }
 
@@ -156,9 +160,9 @@ fn a_commit_whose_disk_was_replaced_meanwhile_is_void_until_that_disk_is_back() 
 fn a_copy_counts_only_if_its_node_has_not_been_doubted_since_it_was_made() {
     for doubt in [Doubt::Started(NodeId(1), 8), Doubt::Silent(NodeId(1))] {
         let mut cluster = Cluster::new();
-        cluster.apply(Entry::Doubt(vec![Doubt::Started(NodeId(1), 7)])).unwrap();
+        cluster.apply(Entry::doubt(vec![Doubt::Started(NodeId(1), 7)])).unwrap();
         let (commit, staged) = (alone(cluster.staged("a")), cluster.0.position);
-        cluster.apply(Entry::Doubt(vec![doubt])).unwrap();
+        cluster.apply(Entry::doubt(vec![doubt])).unwrap();
         assert!(matches!(cluster.apply(commit.clone().since(staged)), Err(Error::Unavailable(_))));
         assert_eq!(cluster.apply(commit.since(cluster.0.position)), Ok(Version(1)));
     }
@@ -167,9 +171,9 @@ fn a_copy_counts_only_if_its_node_has_not_been_doubted_since_it_was_made() {
 #[test]
 fn a_start_that_is_recorded_again_and_a_doubt_of_another_node_void_nothing() {
     let (mut cluster, start) = (Cluster::new(), Doubt::Started(NodeId(1), 7));
-    cluster.apply(Entry::Doubt(vec![start])).unwrap();
+    cluster.apply(Entry::doubt(vec![start])).unwrap();
     let commit = alone(cluster.staged("a")).since(cluster.0.position);
-    cluster.apply(Entry::Doubt(vec![start, Doubt::Silent(NodeId(4))])).unwrap();
+    cluster.apply(Entry::doubt(vec![start, Doubt::Silent(NodeId(4))])).unwrap();
     assert_eq!(cluster.apply(commit), Ok(Version(1)));
 }
 
@@ -179,14 +183,14 @@ fn neither_a_merge_nor_the_release_of_a_spare_copy_counts_on_a_doubted_node() {
     let old = cluster.commit("a");
     cluster.decide(Decision::Move(Epoch(0), moving(&old, &[3], &[]))).unwrap();
     let checked = cluster.0.position;
-    cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(1))])).unwrap();
+    cluster.apply(Entry::doubt(vec![Doubt::Silent(NodeId(1))])).unwrap();
     let merge =
         Replacement { owner: OwnerId(1), old: vec![old.key()], new: vec![segment(&[0, 1, 2])] };
     for late in [
         Decision::Move(Epoch(0), moving(&old, &[0, 1, 2], &[3])),
         Decision::Replace(Epoch(0), vec![merge]),
     ] {
-        cluster.apply(Entry::Decide(1, late).since(checked)).unwrap();
+        cluster.apply(Entry::decide(1, late).since(checked)).unwrap();
         let live: Vec<_> =
             cluster.0.catalogs.segments().map(|(_, of)| (of.id, of.holders.len())).collect();
         assert_eq!(live, [(old.id, 4)]);
@@ -199,10 +203,10 @@ fn a_spare_copy_goes_only_if_the_copies_that_were_checked_for_that_are_still_saf
     let segment = cluster.commit("a");
     cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[3, 4], &[]))).unwrap();
     // Node 2 has long been silent, and node 3 stands in for it.
-    cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(2))])).unwrap();
-    let release = Entry::Decide(1, Decision::Move(Epoch(0), moving(&segment, &[0, 1, 3], &[4])));
+    cluster.apply(Entry::doubt(vec![Doubt::Silent(NodeId(2))])).unwrap();
+    let release = Entry::decide(1, Decision::Move(Epoch(0), moving(&segment, &[0, 1, 3], &[4])));
     let checked = cluster.0.position;
-    cluster.apply(Entry::Doubt(vec![Doubt::Started(NodeId(3), 7)])).unwrap();
+    cluster.apply(Entry::doubt(vec![Doubt::Started(NodeId(3), 7)])).unwrap();
     cluster.apply(release.clone().since(checked)).unwrap();
     assert!(!cluster.0.has_retired());
     cluster.apply(release.since(cluster.0.position)).unwrap();
@@ -215,7 +219,7 @@ fn what_was_merged_is_kept_until_the_segment_that_now_has_its_rows_is_seen() {
     let [first, second, third] = [cluster.commit("a"), segment(&[0, 1, 2]), segment(&[0, 1, 2])];
     for (old, new) in [(&first, &second), (&second, &third)] {
         let merge = Replacement { owner: OwnerId(1), old: vec![old.key()], new: vec![new.clone()] };
-        let entry = Entry::Decide(1, Decision::Replace(Epoch(0), vec![merge]));
+        let entry = Entry::decide(1, Decision::Replace(Epoch(0), vec![merge]));
         cluster.apply(entry.since(cluster.0.position)).unwrap();
     }
     cluster.decide(Decision::Seen(Epoch(99), Vec::new())).unwrap();
@@ -240,7 +244,7 @@ fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
     let mut cluster = Cluster::new();
     let late_commit = alone(cluster.staged("a"));
     cluster.commit("a");
-    let drop = Entry::Change(Change::Drop("stars".into()), Version(1));
+    let drop = Entry::change(Change::Drop("stars".into()), Version(1));
     assert_eq!(cluster.apply(drop.clone()), Ok(Version(2)));
     assert!(cluster.apply(late_commit).is_err());
     cluster.commit("a");
@@ -254,7 +258,7 @@ fn a_drop_of_a_load_whose_name_a_catalog_has_taken_meanwhile_is_refused_and_chan
     let part = Sent { part: Some(Part { index: 0, count: 2 }), ..cluster.staged("load") };
     cluster.apply(alone(part)).unwrap();
     cluster.commit("a");
-    let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
+    let drop = |as_of| Entry::change(Change::Drop("stars".into()), Version(as_of));
     assert!(matches!(cluster.apply(drop(1)), Err(Error::Conflict(_))));
     assert!(cluster.0.catalogs.load("stars", "load").is_some());
 
@@ -268,10 +272,10 @@ fn a_retraction_that_a_drop_has_overtaken_is_told_so_and_is_given_no_version() {
     cluster.commit("a");
     cluster.commit("b");
     let retract = |key: &str| {
-        Entry::Change(Change::Retract { catalog: "stars".into(), key: key.into() }, Version(2))
+        Entry::change(Change::Retract { catalog: "stars".into(), key: key.into() }, Version(2))
     };
     assert_eq!(cluster.apply(retract("a")), Ok(Version(3)));
-    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(3))).unwrap();
+    cluster.apply(Entry::change(Change::Drop("stars".into()), Version(3))).unwrap();
     assert!(matches!(cluster.apply(retract("b")), Err(Error::NotFound(_))));
     assert_eq!(cluster.apply(retract("a")), Ok(Version(3)));
 }
@@ -297,7 +301,7 @@ fn a_drop_is_a_verdict_on_attempts_at_a_key_only_if_none_can_have_got_in_before_
     let mut cluster = Cluster::new();
     cluster.commit("a");
     cluster.commit("b");
-    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(2))).unwrap();
+    cluster.apply(Entry::change(Change::Drop("stars".into()), Version(2))).unwrap();
     let is_verdict = |cluster: &Cluster, key| {
         cluster.0.check_attempt("stars", key, None, Version(1)).unwrap_err().is_outdated()
     };
@@ -307,14 +311,14 @@ fn a_drop_is_a_verdict_on_attempts_at_a_key_only_if_none_can_have_got_in_before_
     let part = Some(Part { index: 0, count: 2 });
     let refusal = cluster.0.check_attempt("stars", "c", part, Version(1)).unwrap_err();
     assert!(!refusal.is_outdated(), "a load that was dropped leaves no trace of its parts");
-    cluster.apply(Entry::Change(Change::Expire(Version(3)), Version(3))).unwrap();
+    cluster.apply(Entry::change(Change::Expire(Version(3)), Version(3))).unwrap();
     assert!(!is_verdict(&cluster, "b"), "though the catalog is forgotten");
 }
 
 #[test]
 fn a_late_repeat_of_an_earlier_drop_lets_no_attempt_past_a_later_one() {
     let mut cluster = Cluster::new();
-    let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
+    let drop = |as_of| Entry::change(Change::Drop("stars".into()), Version(as_of));
     cluster.commit("a");
     cluster.apply(drop(1)).unwrap();
     let late_commit = alone(cluster.staged("b"));
@@ -327,7 +331,7 @@ fn a_late_repeat_of_an_earlier_drop_lets_no_attempt_past_a_later_one() {
 fn a_batch_that_was_cut_for_a_dropped_catalog_does_not_join_its_successor() {
     let mut cluster = Cluster::new();
     cluster.commit("a");
-    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(1))).unwrap();
+    cluster.apply(Entry::change(Change::Drop("stars".into()), Version(1))).unwrap();
     cluster.commit("a");
     let is_taken = [1, 3].map(|created| {
         let target = Target::Existing(Version(created), Version(created));
@@ -355,7 +359,7 @@ fn batches_that_are_retracted_in_a_row_are_one_stretch_but_only_from_then_on() {
     }
     for key in ["e", "c", "a", "d"] {
         let retract = Change::Retract { catalog: "stars".into(), key: key.into() };
-        cluster.apply(Entry::Change(retract, Version(6))).unwrap();
+        cluster.apply(Entry::change(retract, Version(6))).unwrap();
     }
     let stretches = |at, oldest, newest| {
         let snapshot = cluster.0.catalogs.get("stars").unwrap().at(Version(at));
@@ -375,8 +379,8 @@ fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
     let part = Some(Part { index: 0, count: 2 });
     cluster.apply(alone(Sent { part, ..cluster.staged("load") })).unwrap();
     let retract = Change::Retract { catalog: "stars".into(), key: "b".into() };
-    assert!(matches!(cluster.apply(Entry::Change(retract, Version(1))), Err(Error::NotFound(_))));
-    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(2))).unwrap();
+    assert!(matches!(cluster.apply(Entry::change(retract, Version(1))), Err(Error::NotFound(_))));
+    cluster.apply(Entry::change(Change::Drop("stars".into()), Version(2))).unwrap();
     assert!(cluster.0.catalogs.load("stars", "load").is_some());
 }
 
@@ -384,9 +388,9 @@ fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
 fn a_drop_that_is_sent_again_succeeds_though_the_catalog_is_forgotten() {
     let mut cluster = Cluster::new();
     cluster.commit("a");
-    let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
+    let drop = |as_of| Entry::change(Change::Drop("stars".into()), Version(as_of));
     assert_eq!(cluster.apply(drop(1)), Ok(Version(2)));
-    cluster.apply(Entry::Change(Change::Expire(Version(2)), Version(2))).unwrap();
+    cluster.apply(Entry::change(Change::Expire(Version(2)), Version(2))).unwrap();
     assert_eq!(cluster.apply(drop(1)), Ok(Version(2)));
     assert!(matches!(cluster.apply(drop(2)), Err(Error::NotFound(_))));
 }
@@ -438,8 +442,12 @@ fn of_two_claims_to_one_term_the_first_wins() {
 #[test]
 fn a_drain_that_would_take_a_needed_rack_is_void_and_undoes_no_other() {
     let mut cluster = Cluster::new();
-    cluster.apply(Entry::Join(vec![Member { rack: "0".into(), ..member(5, 5) }])).unwrap();
-    let drains = ["0", "5", "0"].map(|node| cluster.apply(Entry::Drain(node.into(), 5)).is_ok());
+    cluster.apply(Entry::join(vec![Member { rack: "0".into(), ..member(5, 5) }])).unwrap();
+    let drains = ["0", "5", "0"].map(|node| {
+        let drain = ChangeRequest::new(Change::Drain(node.into()), Version(0));
+        let since = cluster.0.position;
+        cluster.apply(Entry::Change(ChangeRequest { since, racks_needed: 5, ..drain })).is_ok()
+    });
     assert_eq!(drains, [true, false, true]);
     let statuses = [0, 5].map(|node| cluster.0.members.status(NodeId(node)));
     assert_eq!(statuses, [Status::Draining, Status::Serving]);
@@ -449,7 +457,7 @@ fn a_drain_that_would_take_a_needed_rack_is_void_and_undoes_no_other() {
 fn a_draining_node_stays_for_a_batch_that_may_have_been_staged_on_it() {
     let mut cluster = Cluster::new();
     let commit = cluster.staged("a");
-    cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();
+    cluster.apply(Entry::change(Change::Drain("0".into()), Version(0))).unwrap();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
     assert_eq!(cluster.apply(alone(commit)), Ok(Version(1)));
 }
@@ -457,7 +465,7 @@ fn a_draining_node_stays_for_a_batch_that_may_have_been_staged_on_it() {
 #[test]
 fn a_draining_node_leaves_only_when_it_holds_nothing() {
     let mut cluster = Cluster::new();
-    cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();
+    cluster.apply(Entry::change(Change::Drain("0".into()), Version(0))).unwrap();
     let segment = cluster.commit("a");
     cluster.pass_a_lease();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
@@ -476,7 +484,7 @@ fn a_draining_node_stays_while_a_cell_is_placed_on_it() {
     let (mut cluster, cell) = (Cluster::new(), Cell::new(0, 0).unwrap());
     cluster.apply(Entry::Place(vec![(cell, 50)])).unwrap();
     let node = cluster.0.placement.nodes(cell).unwrap()[0];
-    cluster.apply(Entry::Change(Change::Drain(node.0.to_string()), Version(0))).unwrap();
+    cluster.apply(Entry::change(Change::Drain(node.0.to_string()), Version(0))).unwrap();
     cluster.pass_a_lease();
     assert!(!cluster.0.may_release(node));
 }
@@ -490,7 +498,7 @@ fn a_save_that_was_refused_the_name_of_a_load_cannot_land_when_the_load_is_given
     let save = Sent { target, ..cluster.staged("save") };
     assert!(matches!(cluster.apply(alone(save.clone())), Err(Error::Conflict(_))));
     let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
-    let as_of = cluster.apply(Entry::Change(retract, as_of)).unwrap();
+    let as_of = cluster.apply(Entry::change(retract, as_of)).unwrap();
     assert!(matches!(cluster.apply(alone(save.clone())), Err(Error::Conflict(_))));
     cluster.apply(alone(Sent { as_of, ..save })).unwrap();
 }
@@ -505,7 +513,7 @@ fn a_part_from_before_a_load_was_given_up_neither_reopens_it_nor_joins_the_next(
         ([0, 1].map(|index| part(&cluster, "load", index)), part(&cluster, "other", 0));
     let as_of = cluster.apply(lingering[0].clone()).unwrap();
     let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
-    cluster.apply(Entry::Change(retract, as_of)).unwrap();
+    cluster.apply(Entry::change(retract, as_of)).unwrap();
     let refusals = lingering.clone().map(|part| cluster.apply(part));
     assert!(cluster.0.catalogs.get("stars").is_none(), "the retracted rows are visible");
     assert!(matches!(refusals, [Err(Error::Unavailable(_)), Err(Error::Unavailable(_))]));
@@ -520,7 +528,7 @@ fn a_part_from_before_a_load_was_given_up_neither_reopens_it_nor_joins_the_next(
 #[test]
 fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
     let mut cluster = Cluster::new();
-    cluster.apply(Entry::Found(ClusterId::fresh())).unwrap();
+    cluster.apply(Entry::found(ClusterId::fresh())).unwrap();
     let (mut digests, mut effects) = (vec![cluster.0.digest_at(Version(0)).unwrap()], [0; 7]);
     for step in 0..600_u64 {
         let dice = xxhash_rust::xxh3::xxh3_64(&step.to_le_bytes()).to_le_bytes().map(usize::from);
@@ -533,15 +541,15 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
                 let part = Some(Part { index: dice[3] as u32 % 2, count: 2 });
                 alone(Sent { key: "load".into(), part, ..commit })
             }
-            3 => Entry::Change(Change::Retract { catalog: name, key }, latest),
-            4 if dice[3] % 3 == 0 => Entry::Change(Change::Drop(name), latest),
+            3 => Entry::change(Change::Retract { catalog: name, key }, latest),
+            4 if dice[3] % 3 == 0 => Entry::change(Change::Drop(name), latest),
             4 => continue,
-            5 => Entry::Change(Change::Expire(Version(latest.0.saturating_sub(8))), latest),
+            5 => Entry::change(Change::Expire(Version(latest.0.saturating_sub(8))), latest),
             _ => {
                 let Some(catalog) = cluster.0.catalogs.get(&name) else { continue };
                 let old = catalog.segments.iter().map(Segment::key).collect();
                 let merged = Replacement { owner: catalog.id(), old, new: commit.segments };
-                Entry::Decide(1, Decision::Replace(commit.epoch, vec![merged]))
+                Entry::decide(1, Decision::Replace(commit.epoch, vec![merged]))
             }
         };
         effects[kind] += usize::from(cluster.apply(entry).is_ok());
@@ -553,11 +561,12 @@ fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
         let shipped = postcard::to_stdvec(&state.contents().unwrap()).unwrap();
         let mut restored = Cluster::new();
         restored
-            .apply(Entry::Restore(
-                postcard::from_bytes(&shipped).unwrap(),
-                Epoch(0),
-                Default::default(),
-            ))
+            .apply(Entry::Restore {
+                contents: postcard::from_bytes(&shipped).unwrap(),
+                leaps: Default::default(),
+                epoch: Epoch(0),
+                since: Position(0),
+            })
             .unwrap();
         for (version, &digest) in (0..).zip(&digests).skip(state.calendar.horizon.0 as usize) {
             for state in [state, &restarted, &restored.0] {
@@ -584,9 +593,9 @@ fn copies_that_have_gone_different_ways_have_different_digests() {
         alone(Sent { catalog: "day".into(), ..commit.clone() }),
         alone(Sent { catalog: "night".into(), ..commit.clone() }),
         alone(Sent { catalog: "night".into(), target, ..commit }),
-        Entry::Change(retract("a"), latest),
-        Entry::Change(retract("b"), latest),
-        Entry::Change(Change::Drop("stars".into()), latest),
+        Entry::change(retract("a"), latest),
+        Entry::change(retract("b"), latest),
+        Entry::change(Change::Drop("stars".into()), latest),
     ];
     let copies = ways.map(|way| {
         let mut copy = Cluster(first.0.clone());
@@ -632,7 +641,7 @@ fn a_group_of_nothing_new_adds_no_segment_and_one_whose_copies_are_doubted_is_vo
     assert_eq!(outcome.verdict(0), Verdict::Repeat(Version(1)));
     let late = group(vec![cluster.staged("a"), cluster.staged("b")]);
     let late = Entry::Publish(Publish { since: cluster.0.position, ..*late }.into());
-    cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(0))])).unwrap();
+    cluster.apply(Entry::doubt(vec![Doubt::Silent(NodeId(0))])).unwrap();
     assert_eq!(cluster.apply(late).unwrap_err().what_is_stale(), Some(Stale::Copies));
     assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 1));
 }
@@ -647,7 +656,7 @@ fn a_flush_takes_effect_once_and_only_with_just_the_committed_rows() {
     let mut flush = |home_rows| {
         let new = vec![Segment { home_rows, ..segment(&[0, 1, 2]) }];
         let flushed = Replacement { owner: OwnerId(1), old: vec![log.key()], new };
-        cluster.apply(Entry::Flush(Epoch(0), flushed)).is_ok()
+        cluster.apply(Entry::replace(Epoch(0), Swap::Flush(flushed))).is_ok()
     };
     assert_eq!([3, 1, 2, 2].map(&mut flush), [false, false, true, false]);
     assert_eq!(cluster.0.catalogs.get("stars").unwrap().segments.tail().len(), 0);
@@ -793,7 +802,7 @@ async fn a_batch_is_void_if_one_that_its_look_missed_shares_a_row_even_after_a_c
     };
     let ledger = open();
     let nodes = (0..5).map(|node| member(node, node));
-    ledger.propose(&Entry::Join(nodes.collect())).await.unwrap();
+    ledger.propose(&Entry::join(nodes.collect())).await.unwrap();
     let (_, state) = ledger.propose(&batch("a", 0, [1, 2])).await.unwrap();
     ledger.fold(Checkpoint::of(&state).unwrap()).await.unwrap();
     drop(ledger);

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skyweave_ledger::{
-    Change, Commit, Entry, NodeId, Outcome, Part, Position, Publish, Staged, State, Status,
-    Verdict, Version, companion_name,
+    Change, ChangeRequest, Commit, Entry, NodeId, Outcome, Part, Position, Publish, Staged, State,
+    Status, Verdict, Version, companion_name,
 };
 use skyweave_reference::Source;
 use skyweave_store::Epoch;
@@ -177,13 +177,13 @@ impl History {
                     batches.insert(name.1, Batch { version, ..batch });
                 }
             }
-            (Entry::Change(Change::Retract { catalog, key }, _), _) => {
+            (Entry::Change(ChangeRequest { change: Change::Retract { catalog, key }, .. }), _) => {
                 let unfinished = self.loads.remove(&(catalog.clone(), key.clone()));
                 if unfinished.is_none() {
                     catalogs[catalog][key].is_retracted = true;
                 }
             }
-            (Entry::Change(Change::Drop(name), as_of), _) => {
+            (Entry::Change(ChangeRequest { change: Change::Drop(name), as_of, .. }), _) => {
                 self.last_dropped.insert(name.clone(), version);
                 let mut batches = catalogs.get(name).into_iter().flat_map(|of| of.values());
                 if batches.any(|batch| batch.version <= *as_of) {
@@ -235,7 +235,7 @@ impl World {
             let is_refused = |of: &Outcome| {
                 number.is_some_and(|at| matches!(of.verdict(at as u64), Verdict::Refused(_)))
             };
-            let (is_void, entry) = (outcome.as_ref().is_none_or(is_refused), entry.bare().clone());
+            let (is_void, entry) = (outcome.as_ref().is_none_or(is_refused), entry.clone());
             let unstored = outcome.map_or(0, |outcome| outcome.numbering.void.len());
             Step { entry, number, unstored, is_void, before, after }
         };
@@ -266,7 +266,9 @@ impl World {
     fn take_step(&self, step: Step, founded: Option<Parcel>) {
         let mut history = self.history.lock();
         history.state = step.after.clone();
-        if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, step.is_void) {
+        if let (Entry::Change(ChangeRequest { change: Change::Drop(name), as_of, .. }), false) =
+            (&step.entry, step.is_void)
+        {
             history.loads.retain(|whose, load| whose.0 != *name || load.version > *as_of);
         }
         for node in step.after.members.serving() {

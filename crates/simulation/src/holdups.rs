@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Checkpoint, Commit, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Staged,
-    Stretch, WriteError,
+    Stretch, Swap, WriteError,
 };
 use tokio::time::sleep;
 
@@ -44,13 +44,15 @@ pub(crate) struct Waylaid {
 }
 
 fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
-    match entry.bare() {
+    match entry {
         Entry::Publish(entry) => match &entry.rows {
             Staged::Cells(segments) => Some((Kind::Commit, segments.first()?)),
             Staged::Log(log) => Some((Kind::Group, log)),
         },
-        Entry::Flush(_, flushed) => Some((Kind::Flush, flushed.new.first()?)),
-        Entry::Decide(_, Decision::Replace(_, all)) => {
+        Entry::Replace { swap: Swap::Flush(flushed), .. } => {
+            Some((Kind::Flush, flushed.new.first()?))
+        }
+        Entry::Decide { decision: Decision::Replace(_, all), .. } => {
             Some((Kind::Merge, all.first()?.new.first()?))
         }
         _ => None,
@@ -59,8 +61,7 @@ fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
 
 /// The same entry, but a flush leaves one of its log segments in place, and hides that from the ledger.
 fn keeping_a_log(world: &World, mut entry: Entry) -> Entry {
-    if let Entry::Since(_, bare) = &mut entry
-        && let Entry::Flush(_, flushed) = &mut **bare
+    if let Entry::Replace { swap: Swap::Flush(flushed), .. } = &mut entry
         && let Some((_, kept)) = flushed.old.pop()
     {
         let state = world.history.lock().state.clone();
@@ -88,10 +89,7 @@ fn has_objects(entry: &Entry) -> Option<bool> {
 
 /// The same entry, as if its copies had only just been confirmed.
 fn forgetting_when(entry: &Entry) -> Entry {
-    match entry {
-        Entry::Publish(_) => entry.clone().since(Position(u64::MAX)),
-        other => other.bare().clone(),
-    }
+    entry.clone().since(Position(u64::MAX))
 }
 
 /// The same entry with `bug`, if that is one which gets an entry past a rule of the ledger.
@@ -167,7 +165,8 @@ impl Log for Waylaid {
         let is_resent = matches!(&*self.world.holdup.lock(),
             Holdup::Holding(_, held) if keys.iter().any(|key| held.contains(key)));
         let is_holding = || matches!(*self.world.holdup.lock(), Holdup::Holding(..));
-        let would_overtake = is_resent || (matches!(entry.bare(), Entry::File(..)) && is_holding());
+        let would_overtake = is_resent
+            || (matches!(entry, Entry::Replace { swap: Swap::File(_), .. }) && is_holding());
         if would_overtake && self.world.has_overtaking {
             let what = if is_resent { "resends that overtook" } else { "filings that overtook" };
             self.world.trace.count(what, 1);

@@ -1,6 +1,9 @@
 //! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
 
-use skyweave_ledger::{Decision, Entry, Filing, Move, NodeId, Publish, Segment, State};
+use skyweave_ledger::{
+    ChangeRequest, Decision, Entry, Filing, Move, News, NodeId, Publish, Queueing, Segment, State,
+    Swap,
+};
 
 use crate::history::Step;
 use crate::world::World;
@@ -38,24 +41,28 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
         };
     }
     match entry {
-        Entry::Decide(term, _) if *term != before.term.number => {
+        Entry::Decide { term, .. } if *term != before.term.number => {
             trace.note("decisions of former stewards", position);
         }
-        Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
-        Entry::Flush(..) if *is_void => trace.note("flushes void", position),
+        Entry::Decide { .. } if *is_void => trace.note("decisions fenced", position),
+        Entry::Replace { swap: Swap::Flush(_), .. } if *is_void => {
+            trace.note("flushes void", position)
+        }
         Entry::Publish(group) if group.objects.is_some() && *is_void => {
             trace.note("associations void", position)
         }
         Entry::Publish(group) if group.objects.is_some() => trace.note("associations", position),
         Entry::Publish(_) if *is_void => trace.note("groups void", position),
-        Entry::File(..) if *is_void => trace.note("filings void", position),
+        Entry::Replace { swap: Swap::File(_), .. } if *is_void => {
+            trace.note("filings void", position)
+        }
         _ if *is_void => {}
-        Entry::File(_, Filing { old, new, .. }) => {
+        Entry::Replace { swap: Swap::File(Filing { old, new, .. }), .. } => {
             world.history.lock().last_work_ms = trace.now_ms();
             trace.note(if old.is_empty() { "filings" } else { "key files merged" }, position);
             trace.count("indexes divided", (!old.is_empty() && new.len() > 1).into());
         }
-        Entry::Flush(_, flushed) => {
+        Entry::Replace { swap: Swap::Flush(flushed), .. } => {
             world.history.lock().last_work_ms = trace.now_ms();
             trace.note("flushes", format_args!("{:?} at {position}", flushed.old));
             trace.count("flushes of several logs", (flushed.old.len() > 1).into());
@@ -67,35 +74,34 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
             trace.count("groups of several", (committed > 1).into());
             trace.count("logs with void rows", (committed > 0 && void > 0).into());
         }
-        Entry::AskTurn(_) => trace.note("turns asked for", position),
-        Entry::EndTurn(_) => trace.note("turns ended with no commit", position),
+        Entry::Turn(Queueing::Ask(_)) => trace.note("turns asked for", position),
+        Entry::Turn(Queueing::End(_)) => trace.note("turns ended with no commit", position),
         Entry::Claim(name, _) => trace.note("terms", name),
-        Entry::Change(change, _) => trace.note("changes", format_args!("{change:?}, {version}")),
-        Entry::Drain(node, _) => trace.note("changes", format_args!("Drain({node:?}), {version}")),
+        Entry::Change(ChangeRequest { change, .. }) => {
+            trace.note("changes", format_args!("{change:?}, {version}"))
+        }
         Entry::Close(..) => trace.note("calls closed", position),
         Entry::Hold(_) => trace.count("holds", 1),
-        Entry::Join(members) => trace.note("joins", format_args!("{members:?}")),
-        Entry::Greeted(members) => trace.note("joins", format_args!("{members:?}")),
-        Entry::Decide(_, Decision::Beat(_)) => {
+        Entry::Nodes(News { greeted, doubts, .. }) => {
+            if !greeted.is_empty() {
+                trace.note("joins", format_args!("{greeted:?}"));
+            }
+            if !doubts.is_empty() {
+                trace.note("doubts", format_args!("{doubts:?}"));
+            }
+        }
+        Entry::Decide { decision: Decision::Beat(_), .. } => {
             trace.count("expiries", (after.calendar.horizon > before.calendar.horizon).into());
         }
-        Entry::Doubt(doubts) => trace.note("doubts", format_args!("{doubts:?}")),
-        Entry::Decide(_, Decision::Seen(_, missing)) => {
+        Entry::Decide { decision: Decision::Seen(_, missing), .. } => {
             trace.note("replacements seen", missing.len())
         }
-        Entry::Decide(_, decision) => {
+        Entry::Decide { decision, .. } => {
             world.history.lock().last_work_ms = trace.now_ms();
             tracing::debug!("{decision:?}");
             on_decision(world, decision, before, after);
         }
-        Entry::Found(_)
-        | Entry::Place(_)
-        | Entry::Raise(_)
-        | Entry::Restore(..)
-        | Entry::Waits(_)
-        | Entry::LookedUp(..)
-        | Entry::Asked(..)
-        | Entry::Since(..) => {}
+        Entry::Place(_) | Entry::Raise(_) | Entry::Restore { .. } | Entry::Waits(_) => {}
     }
 }
 

@@ -74,7 +74,7 @@ fn a_gateway_whose_follower_has_panicked_exits() {
         // No steward would release a node that has never joined, so no follower allows for that.
         // Only the present steward's word counts, and the office may just be changing hands.
         for term in term..term + 3 {
-            let release = Entry::Decide(term, Decision::Release(NodeId(999)));
+            let release = Entry::decide(term, Decision::Release(NodeId(999)));
             log.append(release.encode().unwrap()).await.unwrap();
         }
     });

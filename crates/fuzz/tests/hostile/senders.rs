@@ -359,7 +359,7 @@ fn a_copy_that_is_made_again_outlasts_every_sweep_that_its_commit_does() {
         lose_staged_rows(racks, &handover, 1).await;
         let beat = Beat { seconds: epoch.0, lease_seconds: 60, retention_seconds: 60 };
         let (_, before) =
-            racks.ledger.propose(&Entry::Decide(0, Decision::Beat(beat))).await.unwrap();
+            racks.ledger.propose(&Entry::decide(0, Decision::Beat(beat))).await.unwrap();
         commit(racks, handover).await;
 
         // This sweep was planned before the commit landed, and comes late.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use skyweave_error::{Result, Stale};
-use skyweave_ledger::{Entry, Outcome, Replacement, Segment, State, WriteError};
+use skyweave_ledger::{Entry, Outcome, Replacement, Segment, State, Swap, WriteError};
 
 use super::Stager;
 use super::staging::{Fate, Staging};
@@ -56,9 +56,11 @@ impl Stager {
 fn staged_by(entry: &Entry) -> Vec<Segment> {
     match entry {
         Entry::Publish(publish) => publish.segments().cloned().collect(),
-        Entry::Restore(contents, ..) => contents.segments().map(|(_, of)| of.clone()).collect(),
-        Entry::Flush(_, flushed) => flushed.new.clone(),
-        Entry::File(_, filing) => filing.new.iter().map(|file| file.segment.clone()).collect(),
+        Entry::Restore { contents, .. } => contents.segments().map(|(_, of)| of.clone()).collect(),
+        Entry::Replace { swap: Swap::Flush(flushed), .. } => flushed.new.clone(),
+        Entry::Replace { swap: Swap::File(filing), .. } => {
+            filing.new.iter().map(|file| file.segment.clone()).collect()
+        }
         _ => Vec::new(),
     }
 }
@@ -70,15 +72,16 @@ fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
             publish.segments_mut().zip(segments).for_each(|(old, renewed)| *old = renewed);
             Entry::Publish(publish)
         }
-        Entry::Restore(contents, epoch, leaps) => {
-            Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch, leaps)
+        Entry::Restore { contents, leaps, epoch, since } => {
+            let contents = contents.map_segments(|place, _| segments[place].clone());
+            Entry::Restore { contents, leaps, epoch, since }
         }
-        Entry::Flush(epoch, flushed) => {
-            Entry::Flush(epoch, Replacement { new: segments, ..flushed })
+        Entry::Replace { swap: Swap::Flush(flushed), epoch, .. } => {
+            Entry::replace(epoch, Swap::Flush(Replacement { new: segments, ..flushed }))
         }
-        Entry::File(epoch, mut filing) => {
+        Entry::Replace { swap: Swap::File(mut filing), epoch, .. } => {
             filing.new.iter_mut().zip(segments).for_each(|(file, renewed)| file.segment = renewed);
-            Entry::File(epoch, filing)
+            Entry::replace(epoch, Swap::File(filing))
         }
         other => other,
     }

@@ -88,7 +88,7 @@ mod tests {
             Member { address: name.clone(), name, rack, disk: DiskId(Default::default()) }
         };
         let mut state = State::default();
-        state.apply(Position(1), Entry::Join((0..nodes).map(member).collect())).unwrap();
+        state.apply(Position(1), Entry::join((0..nodes).map(member).collect())).unwrap();
         let stops: Nodes = (0..stops).map(NodeId).collect();
         let (members, is_suspect) = (&state.members, |node: NodeId| node.0 == silent);
         let chooser = Chooser { cell: Cell::point(0), own: &stops, members, is_suspect };

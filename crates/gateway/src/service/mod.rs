@@ -11,7 +11,9 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{CallOutcome, Change, Entry, Ledger, Mark, Position, Space, Version};
+use skyweave_ledger::{
+    CallOutcome, Change, ChangeRequest, Entry, Ledger, Mark, Position, Space, Version,
+};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
     Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply, Route, Rows,
@@ -251,8 +253,10 @@ impl Service for Gateway {
     async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
         let state = self.view.latest().await?;
         let as_of = state.version();
-        self.writer.check_change(state.into_state(), &Change::Drain(node.clone()), as_of)?;
-        let entry = Entry::Drain(node.clone(), self.view.racks_needed()).since(since);
+        let request = ChangeRequest::new(Change::Drain(node.clone()), as_of);
+        self.writer.check_change(state.into_state(), &request.change, as_of)?;
+        let racks_needed = self.view.racks_needed();
+        let entry = Entry::Change(ChangeRequest { since, racks_needed, ..request });
         let version = self.view.roster.propose(&entry).await?.0.version;
         tracing::info!(node, "draining");
         Ok(version)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use skyweave_error::Result;
 use skyweave_ledger::{
-    Catalog, Entry, Filing, KeyFile, NewFile, OwnerId, Position, Record, State, Version,
+    Catalog, Entry, Filing, KeyFile, NewFile, OwnerId, Position, Record, State, Swap, Version,
 };
 use skyweave_protocol::Patience;
 use skyweave_store::StagingId;
@@ -130,7 +130,10 @@ impl Keeper {
         let new = files.into_iter().zip(staged).map(|((of, _), segment)| KeyFile { segment, ..of });
         let old = old.iter().map(|file| file.segment.key()).collect();
         let filing = Filing { owner, old, new: new.collect() };
-        self.stager.propose(&staging, Entry::File(staging.lease.epoch, filing)).await.map(drop)
+        self.stager
+            .propose(&staging, Entry::replace(staging.lease.epoch, Swap::File(filing)))
+            .await
+            .map(drop)
     }
 }
 

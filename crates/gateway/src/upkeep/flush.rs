@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Entry, Layout, NodeId, Replacement, Segment, SegmentIndex, State};
+use skyweave_ledger::{Entry, Layout, NodeId, Replacement, Segment, SegmentIndex, State, Swap};
 use skyweave_protocol::{Errand, Made, Patience};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_sky::{Cell, Radius, TilingPolicy};
@@ -109,7 +109,9 @@ impl Keeper {
     pub(super) async fn commit_flush(self: Arc<Self>, staged: Option<Flushed>) -> Result<()> {
         let Some(Flushed(staging, flushed)) = staged else { return Ok(()) };
         let logs = flushed.old.len() as u64;
-        self.stager.propose(&staging, Entry::Flush(staging.lease.epoch, flushed)).await?;
+        self.stager
+            .propose(&staging, Entry::replace(staging.lease.epoch, Swap::Flush(flushed)))
+            .await?;
         metrics::counter!("skyweave_logs_flushed_total").increment(logs);
         Ok(())
     }

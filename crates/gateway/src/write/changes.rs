@@ -1,7 +1,7 @@
 //! Changes that bring no rows: retracting, dropping, sharing, draining and the like.
 
 use skyweave_error::{Result, Stale};
-use skyweave_ledger::{Author, CallOutcome, Change, Entry, State, Version};
+use skyweave_ledger::{Author, CallOutcome, Change, ChangeRequest, Entry, State, Version};
 use skyweave_protocol::Moment;
 
 use super::Writer;
@@ -40,17 +40,20 @@ impl Writer {
         }
         let (state, lookup) =
             self.view.keys.recall_change(state.into_state(), change, as_of).await?;
+        let since = state.position;
         self.check_change(state, change, as_of)?;
-        let entry = match (change, lookup) {
-            // The ledger counts the racks again, for another drain may be passing the same check.
-            (Change::Drain(name), _) => Entry::Drain(name.clone(), self.view.racks_needed()),
-            (_, Some(lookup)) => {
-                Entry::LookedUp(lookup, Entry::Change(change.clone(), as_of).into())
-            }
-            _ => Entry::Change(change.clone(), as_of),
+        // The ledger counts the racks again, for another drain may be passing the same check.
+        let racks_needed = self.view.racks_needed();
+        let request = ChangeRequest {
+            change: change.clone(),
+            as_of,
+            since,
+            call,
+            author,
+            lookup,
+            racks_needed,
         };
-        let version =
-            self.view.roster.propose(&Entry::Asked(call, author, entry.into())).await?.0.version;
+        let version = self.view.roster.propose(&Entry::Change(request)).await?.0.version;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }

@@ -69,7 +69,8 @@ impl Writer {
         let contents = contents.map_segments(|number, _| staged[number].clone());
         let (_, chance) = fresh_id().as_u64_pair();
         let leaps = leaps.with_restore(contents.origin.version, unix_time(), chance);
-        let entry = Entry::Restore(contents, staging.lease.epoch, leaps);
+        let (epoch, since) = (staging.lease.epoch, staging.since);
+        let entry = Entry::Restore { contents, leaps, epoch, since };
         let version = self.stager.propose(&staging, entry).await?.0.version;
         tracing::info!(version = version.0, "restored");
         Ok(version)

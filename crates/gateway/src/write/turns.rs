@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Entry, Fingerprint, Spots, Turn};
+use skyweave_ledger::{Entry, Fingerprint, Queueing, Spots, Turn};
 use skyweave_protocol::Priority;
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -207,12 +207,12 @@ impl<'a> Contender<'a> {
                 keep_renewing(&roster, turn.clone(), &ended).await;
                 // A commit ends its own turn. If this fails, those who wait will end it.
                 if roster.ledger.known().turns.has(&turn) {
-                    let _ = roster.record(&Entry::EndTurn(turn.id)).await;
+                    let _ = roster.record(&Entry::Turn(Queueing::End(turn.id))).await;
                 }
             });
             guard
         });
-        self.roster.record(&Entry::AskTurn(self.turn.clone())).await.map(drop)
+        self.roster.record(&Entry::Turn(Queueing::Ask(self.turn.clone()))).await.map(drop)
     }
 
     /// Waits until the turn `ahead` has ended. It ends that itself if it takes too long, or is not renewed.
@@ -229,7 +229,13 @@ impl<'a> Contender<'a> {
             };
             match timeout_at(deadline.min(Instant::now() + MOST_SILENCE), news).await {
                 Ok(heard) => heard?,
-                Err(_) => return self.roster.record(&Entry::EndTurn(ahead.id)).await.map(drop),
+                Err(_) => {
+                    return self
+                        .roster
+                        .record(&Entry::Turn(Queueing::End(ahead.id)))
+                        .await
+                        .map(drop);
+                }
             }
         }
         Ok(())
@@ -242,7 +248,7 @@ async fn keep_renewing(roster: &Roster, mut turn: Turn, ended: &CancellationToke
         if let Some(queued) = roster.ledger.known().turns.get(turn.id).map(|of| of.patience) {
             // Any change will do.
             turn.patience = queued.saturating_sub(Duration::from_micros(1));
-            let _ = roster.record(&Entry::AskTurn(turn.clone())).await;
+            let _ = roster.record(&Entry::Turn(Queueing::Ask(turn.clone()))).await;
         }
     }
 }

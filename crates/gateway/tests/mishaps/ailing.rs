@@ -109,9 +109,9 @@ async fn a_node_that_the_stewards_sweeps_do_not_reach_is_swept_by_another_gatewa
         let delay_ms = move |node: &str, call: &str| if is_lost(node, call) { LOST } else { 0 };
         install(&site, site.gateway_with_delays(delay_ms)).await;
         let retract = Change::Retract { catalog: "stars".into(), key: "mistake".into() };
-        site.append(&Entry::Change(retract, site.state().await.version())).await;
+        site.append(&Entry::change(retract, site.state().await.version())).await;
         let version = site.state().await.version();
-        site.append(&Entry::Change(Change::Expire(version), version)).await;
+        site.append(&Entry::change(Change::Expire(version), version)).await;
         wait(90).await;
         assert_eq!((stored_bytes(), site.state().await.term.number), (kept_bytes, 1));
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Entry, Spots, Turn};
+use skyweave_ledger::{Entry, Queueing, Spots, Turn};
 use skyweave_protocol::{Ingest, Rows, Service};
 use skyweave_sky::{Position, Radius};
 use tokio::time::{Instant, sleep};
@@ -44,7 +44,13 @@ async fn the_turn_of_a_gateway_that_has_died_holds_up_only_one_batch() {
     let (site, patience) = (Site::new(), Duration::from_secs(2));
     send(site.gateway(), "first", 1).await;
     let spots = Spots::of(&[Position::new(1.0, 1.0).unwrap().key()], Radius::USUAL_MARGIN);
-    site.append(&Entry::AskTurn(Turn { id: 1, catalog: "night".into(), spots, patience })).await;
+    site.append(&Entry::Turn(Queueing::Ask(Turn {
+        id: 1,
+        catalog: "night".into(),
+        spots,
+        patience,
+    })))
+    .await;
     site.gateway().version().await.unwrap();
     for (key, seconds) in [("second", 2), ("third", 0)] {
         let began = Instant::now();
@@ -149,7 +155,13 @@ async fn a_long_turn_ends_within_seconds_if_its_gateway_has_died() {
     let (site, patience) = (Site::new(), Duration::from_secs(30));
     send(site.gateway(), "first", 1).await;
     let spots = Spots::of(&[Position::new(1.0, 1.0).unwrap().key()], Radius::USUAL_MARGIN);
-    site.append(&Entry::AskTurn(Turn { id: 1, catalog: "night".into(), spots, patience })).await;
+    site.append(&Entry::Turn(Queueing::Ask(Turn {
+        id: 1,
+        catalog: "night".into(),
+        spots,
+        patience,
+    })))
+    .await;
     site.gateway().version().await.unwrap();
     assert_eq!(waits_of_a_quick_sender(&site).await, [4]);
 }

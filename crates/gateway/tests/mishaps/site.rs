@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_gateway::{Gateway, Limits, Settings, Upkeep};
 use skyweave_ledger::{
-    Catalog, Change, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Fit, Leaps, Ledger,
-    Log, NodeId, Position, Publish, Segment, Staged, State, Stretch, Target, WriteError,
+    Catalog, Change, ChangeRequest, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Fit,
+    Leaps, Ledger, Log, NodeId, Position, Publish, Segment, Staged, State, Stretch, Swap, Target,
+    WriteError,
 };
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
@@ -44,16 +45,12 @@ pub(crate) enum Mishap {
 /// The number that every restored site goes on from, so that two of them can be compared.
 pub(crate) const LANDING: u64 = 1 << 48;
 
-fn with_fixed_leap(entry: Entry) -> Entry {
-    match entry {
-        Entry::Since(position, entry) => Entry::Since(position, with_fixed_leap(*entry).into()),
-        Entry::Restore(contents, epoch, _) => {
-            let unix_time = Duration::from_secs(1_577_836_800) + Duration::from_micros(LANDING);
-            let leaps = Leaps::default().with_restore(contents.origin.version, unix_time, 0);
-            Entry::Restore(contents, epoch, leaps)
-        }
-        other => other,
+fn with_fixed_leap(mut entry: Entry) -> Entry {
+    if let Entry::Restore { contents, leaps, .. } = &mut entry {
+        let unix_time = Duration::from_secs(1_577_836_800) + Duration::from_micros(LANDING);
+        *leaps = Leaps::default().with_restore(contents.origin.version, unix_time, 0);
     }
+    entry
 }
 
 struct UnreliableLog {
@@ -76,15 +73,16 @@ impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         let entry = with_fixed_leap(Entry::decode(Position(0), &entry)?).encode()?;
         if matches!(
-            Entry::decode(Position(0), &entry)?.bare(),
-            Entry::Decide(_, Decision::Replace(..)) | Entry::Flush(..)
+            Entry::decode(Position(0), &entry)?,
+            Entry::Decide { decision: Decision::Replace(..), .. }
+                | Entry::Replace { swap: Swap::Flush(_), .. }
         ) {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
         }
         if let Some(&node) = self.unsteady.get()
             && has_plain_batches(&Entry::decode(Position(0), &entry)?)
         {
-            self.log.append(Entry::Doubt(vec![Doubt::Silent(node)]).encode()?).await?;
+            self.log.append(Entry::doubt(vec![Doubt::Silent(node)]).encode()?).await?;
         }
         if let Entry::Publish(group) = Entry::decode(Position(0), &entry)?
             && group.objects.is_some()
@@ -92,15 +90,15 @@ impl Log for UnreliableLog {
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        if let Entry::Change(Change::Retract { key, .. }, _) =
-            Entry::decode(Position(0), &entry)?.bare()
+        if let Entry::Change(ChangeRequest { change: Change::Retract { key, .. }, .. }) =
+            Entry::decode(Position(0), &entry)?
             && key == "slow"
         {
             tokio::time::sleep(Duration::from_secs(10)).await;
         }
         let position = self.log.append(entry.clone()).await?;
         let entry = Entry::decode(position, &entry)?;
-        let publishes = has_plain_batches(&entry) || matches!(entry.bare(), Entry::Restore(..));
+        let publishes = has_plain_batches(&entry) || matches!(entry, Entry::Restore { .. });
         let mishap = self.next_mishap.lock().take_if(|_| publishes);
         match mishap {
             Some(Mishap::Panic) => panic!("a planted bug"),

@@ -194,7 +194,7 @@ async fn the_log_segments_of_a_dropped_catalog_are_not_said_to_wait_for_a_flush(
     sleep(Duration::from_secs(30)).await;
     assert!(recorder.handle().render().contains("skyweave_tail_segments 1\n"));
     let version = site.state().await.version();
-    site.append(&Entry::Change(Change::Drop("stars".into()), version)).await;
+    site.append(&Entry::change(Change::Drop("stars".into()), version)).await;
     sleep(Duration::from_secs(30)).await;
     assert!(recorder.handle().render().contains("skyweave_tail_segments 0\n"));
 }

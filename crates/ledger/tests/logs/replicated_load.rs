@@ -35,7 +35,7 @@ async fn with_syncs_of(count: usize, sync_ms: u64) -> Members {
 async fn a_commit_takes_one_call_which_brings_back_the_entries_that_its_gateway_lacked() {
     let members = Members::start(5).await;
     let ((log, gate), other) = (members.log_at(&[members.leader()]), Ledger::new(members.log().0));
-    let (ledger, entry) = (Ledger::new(log), Entry::Found(ClusterId::fresh()));
+    let (ledger, entry) = (Ledger::new(log), Entry::found(ClusterId::fresh()));
     ledger.propose(&entry).await.unwrap();
     let calls = gate.calls.load(Relaxed);
     for _ in 0..10 {

@@ -8,7 +8,7 @@ use skyweave_store::ClusterId;
 use crate::members::Members;
 
 fn founding() -> Entry {
-    Entry::Found(ClusterId::fresh())
+    Entry::found(ClusterId::fresh())
 }
 
 /// Appends an entry, and folds the log after it, so many times.

@@ -15,7 +15,7 @@ impl Cluster {
             true => Change::Drop(catalog),
             false => Change::Retract { catalog, key: key.into() },
         };
-        let end = Entry::Change(end, self.0.version());
+        let end = Entry::change(end, self.0.version());
         self.apply(end.clone()).unwrap();
         end
     }

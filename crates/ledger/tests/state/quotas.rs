@@ -23,7 +23,7 @@ impl Cluster {
 
     fn retract(&mut self, key: &str) {
         let retraction = Change::Retract { catalog: NAME.into(), key: key.into() };
-        self.apply(Entry::Change(retraction, self.0.version())).unwrap();
+        self.apply(Entry::change(retraction, self.0.version())).unwrap();
     }
 
     /// Merges all the segments into one, which has so many `copies` of each row.
@@ -110,7 +110,7 @@ async fn a_retraction_frees_its_own_bytes_after_a_merge_and_a_checkpoint() {
 #[test]
 fn one_load_needs_only_its_own_room_beside_its_table_and_a_further_one_that_of_a_table() {
     let mut cluster = Cluster::new();
-    cluster.apply(Entry::Change(Change::Quota("vera".into(), 10 << 20), Version(0))).unwrap();
+    cluster.apply(Entry::change(Change::Quota("vera".into(), 10 << 20), Version(0))).unwrap();
     cluster.store("first", 100, 7 << 20);
     let mut send = |key, index| {
         let author = Some(skyweave_ledger::Principal::new("vera", &[]).author());

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use skyweave_ledger::{Decision, Entry, Nodes, Segment, State, Status};
+use skyweave_ledger::{Decision, Entry, Nodes, Segment, State, Status, Swap};
 
 use super::Promise;
 use super::tails::logs_taken;
@@ -65,19 +65,19 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
                 check(world, after, log, &excused(epoch));
             }
         }
-        Entry::File(epoch, filing) if !is_void => {
+        Entry::Replace { swap: Swap::File(filing), epoch, .. } if !is_void => {
             filing.new.iter().for_each(|new| check(world, after, &new.segment, &excused(*epoch)));
         }
-        Entry::Flush(epoch, flushed) if !is_void => {
+        Entry::Replace { swap: Swap::Flush(flushed), epoch, .. } if !is_void => {
             flushed.new.iter().for_each(|new| check(world, after, new, &excused(*epoch)));
         }
-        Entry::Decide(_, Decision::Replace(epoch, replacements)) => {
+        Entry::Decide { decision: Decision::Replace(epoch, replacements), .. } => {
             let new: BTreeSet<_> =
                 replacements.iter().flat_map(|of| &of.new).map(|of| of.id).collect();
             let taken = after.catalogs.segments().filter(|(_, segment)| new.contains(&segment.id));
             taken.for_each(|(_, segment)| check(world, after, segment, &excused(*epoch)));
         }
-        Entry::Decide(_, Decision::Move(epoch, moves)) => {
+        Entry::Decide { decision: Decision::Move(epoch, moves), .. } => {
             for moved in moves.iter().filter(|moved| !moved.removed.is_empty()) {
                 if let Some(left) = moved_in(after, moved)
                     && Some(left) != moved_in(before, moved)

@@ -1,6 +1,6 @@
 //! A key is used once, whether its record is still in the ledger or has been moved to a file.
 
-use skyweave_ledger::{Entry, FileKind};
+use skyweave_ledger::{Entry, FileKind, Swap};
 
 use super::Promise;
 use crate::history::Step;
@@ -22,7 +22,7 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
             world.trace.count("look-ups overtaken by a filing", is_late.into());
             world.trace.count("keys filed after their look-up", (is_late && is_filed).into());
         }
-        (Entry::File(_, filing), _) if !is_void => {
+        (Entry::Replace { swap: Swap::File(filing), .. }, _) if !is_void => {
             let catalogs = world.history.lock().at(after.version());
             for catalog in after.catalogs.iter().filter(|of| of.id() == filing.owner) {
                 for (key, batch) in &catalogs[&catalog.name] {

@@ -9,7 +9,7 @@ use crate::tally::moved_in;
 use crate::world::World;
 
 pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
-    let (Scenario::Blips, Entry::Decide(_, Decision::Move(planned, moves))) =
+    let (Scenario::Blips, Entry::Decide { decision: Decision::Move(planned, moves), .. }) =
         (world.setup.scenario, entry)
     else {
         return;

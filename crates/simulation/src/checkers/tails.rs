@@ -2,7 +2,7 @@
 //!
 //! Queries show this too, but only where one happens to be asked before the segments are merged.
 
-use skyweave_ledger::{Entry, OwnerId, Segment, State, Version};
+use skyweave_ledger::{Entry, OwnerId, Segment, State, Swap, Version};
 use skyweave_store::Epoch;
 
 use super::Promise;
@@ -19,7 +19,7 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
                 violate("a log segment has other rows or versions than were committed");
             }
         }
-        Entry::Flush(_, flushed) if !is_void => {
+        Entry::Replace { swap: Swap::Flush(flushed), .. } if !is_void => {
             let versions = |segment: &Segment| [segment.versions.oldest, segment.versions.newest];
             let is_flushed = |version: &Version| {
                 tail(before, flushed.owner).any(|log| log.versions.contains(*version))

@@ -30,7 +30,7 @@ impl Gateway {
         let state = self.view.roster.call_roll_afresh(Some(address)).await?;
         let sighting = self.view.roster.sightings().remove(address);
         let name = sighting.ok_or_else(|| Error::internal("a node was not greeted"))?.answer?.name;
-        let serve = Entry::Change(Change::Serve(name.clone()), state.version());
+        let serve = Entry::change(Change::Serve(name.clone()), state.version());
         self.view.roster.record(&serve.since(since.unwrap_or(state.position))).await?;
         Ok(name)
     }

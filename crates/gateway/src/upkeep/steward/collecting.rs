@@ -74,7 +74,7 @@ impl Steward {
         if !state.frees_any_without(&missing) {
             return Ok(state);
         }
-        roster.record(&Entry::Decide(term, Decision::Seen(state.calendar.fence, missing))).await
+        roster.record(&Entry::decide(term, Decision::Seen(state.calendar.fence, missing))).await
     }
 
     /// Those of `segments` that are sound on one of the nodes where they were `found`.
@@ -140,7 +140,7 @@ impl Steward {
         let state = self.roster.record(&Entry::Claim(self.name.clone(), last)).await?;
         let fence = self.roster.oldest_lease().map_or(epoch, |oldest| oldest.min(epoch));
         let beat = Decision::Beat(self.beat(1, (state.calendar.now.0 + 1).saturating_sub(fence.0)));
-        self.see_replacements(term, self.roster.record(&Entry::Decide(term, beat)).await?).await
+        self.see_replacements(term, self.roster.record(&Entry::decide(term, beat)).await?).await
     }
 
     /// Says how much processor time it took to list what stays.

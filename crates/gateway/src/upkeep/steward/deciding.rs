@@ -19,7 +19,7 @@ const PAUSE_PER_SEGMENT: Duration = Duration::from_micros(100);
 
 impl Shift<'_> {
     pub(super) async fn decide(&self, decision: Decision) -> Result<State> {
-        self.steward.roster.record(&Entry::Decide(self.term, decision)).await
+        self.steward.roster.record(&Entry::decide(self.term, decision)).await
     }
 
     /// Decides `items`, each of which names some `segments`, in as many entries as that takes.
@@ -39,7 +39,7 @@ impl Shift<'_> {
                 some.push(item);
             }
             sleep_until(self.book_entry(named)).await;
-            let entry = Entry::Decide(self.term, decision(some)).since(state.position);
+            let entry = Entry::decide(self.term, decision(some)).since(state.position);
             self.steward.roster.record(&entry).await?;
         }
         Ok(())

@@ -117,7 +117,7 @@ impl Steward {
                 }
                 Ok(_) => {
                     (left_out, is_offering) = (0, false);
-                    let _ = self.roster.record(&Entry::Decide(term, beat.clone())).await;
+                    let _ = self.roster.record(&Entry::decide(term, beat.clone())).await;
                 }
                 Err(error) => tracing::warn!(%error, "the steward cannot beat"),
             }

@@ -178,7 +178,7 @@ mod tests {
             disk: DiskId(fresh_id()),
         };
         let mut state = State::default();
-        state.apply(Position(1), Entry::Join(vec![member("a"), member("b")])).unwrap();
+        state.apply(Position(1), Entry::join(vec![member("a"), member("b")])).unwrap();
         let (id, cell) = (SegmentId::LOWEST, Cell::point(0));
         let ra = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
         let rows = RecordBatch::try_from_iter([("ra", ra)]).unwrap();

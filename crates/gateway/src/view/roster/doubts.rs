@@ -17,7 +17,7 @@ impl Roster {
         if doubts.is_empty() || state.members.iter().len() == 1 {
             return Ok(state);
         }
-        self.record(&Entry::Doubt(doubts)).await
+        self.record(&Entry::doubt(doubts)).await
     }
 
     /// Records which of the members that were `greeted` just now have started since the ledger last heard.

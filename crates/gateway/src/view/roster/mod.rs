@@ -16,7 +16,7 @@ use futures::future::{TryFutureExt, join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Entry, Ledger, Member, Members, NodeId, Outcome, Position, State, Status, WriteError,
+    Entry, Ledger, Member, Members, News, NodeId, Outcome, Position, State, Status, WriteError,
 };
 use skyweave_protocol::{Connect, Greeting, Hello, Priority};
 use skyweave_runtime::peers::{NodePeer, Peers};
@@ -275,8 +275,11 @@ impl Roster {
         let news = answering.iter().filter(|member| known.get(&member.name) != Some(member));
         let with_record = |of: &Member| (before.members.named(&of.name).cloned(), of.clone());
         let news = Vec::from_iter(news.map(with_record));
-        let state =
-            if news.is_empty() { state } else { self.record(&Entry::Greeted(news)).await? };
+        let state = if news.is_empty() {
+            state
+        } else {
+            self.record(&Entry::Nodes(News { greeted: news, ..News::default() })).await?
+        };
         if let Some(member) = answering.iter().find(|of| Some(&of.address) == newcomer)
             && state.members.named(&member.name) != Some(member)
         {
@@ -313,7 +316,7 @@ impl Roster {
         }
         if state.cluster.is_none() {
             // If another process has got there first, this one is refused, for it has greeted no node.
-            let founded = self.record(&Entry::Found(ClusterId::fresh())).await;
+            let founded = self.record(&Entry::found(ClusterId::fresh())).await;
             state = self.ledger.known();
             if state.cluster.is_none() {
                 state = founded?;

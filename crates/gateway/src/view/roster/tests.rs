@@ -189,7 +189,7 @@ async fn a_node_that_was_joined_elsewhere_with_its_disk_goes_back_only_by_a_join
     machines.at.lock().remove("a");
     machines.start("a", "new");
     let state = machines.join("new").await.unwrap();
-    let serve = Entry::Change(Change::Serve("a".into()), state.version());
+    let serve = Entry::change(Change::Serve("a".into()), state.version());
     machines.new_roster().record(&serve).await.unwrap();
 
     machines.start("a", "a");
@@ -203,9 +203,9 @@ async fn a_node_that_was_joined_elsewhere_with_its_disk_goes_back_only_by_a_join
 async fn a_node_at_the_address_of_one_that_has_left_is_greeted() {
     let machines = Machines::founded().await;
     let (roster, beat) = (machines.new_roster(), Beat { seconds: 1, ..Beat::default() });
-    roster.record(&Entry::Change(Change::Drain("d".into()), Version(0))).await.unwrap();
-    roster.record(&Entry::Decide(0, Decision::Beat(beat))).await.unwrap();
-    let state = roster.record(&Entry::Decide(0, Decision::Release(NodeId(3)))).await.unwrap();
+    roster.record(&Entry::change(Change::Drain("d".into()), Version(0))).await.unwrap();
+    roster.record(&Entry::decide(0, Decision::Beat(beat))).await.unwrap();
+    let state = roster.record(&Entry::decide(0, Decision::Release(NodeId(3)))).await.unwrap();
     assert_eq!(state.members.status(NodeId(3)), Status::Left);
 
     machines.at.lock().remove("a");

@@ -45,7 +45,7 @@ impl Scene {
             disk: DiskId(Default::default()),
         };
         let numbers = self.state.members.iter().len()..;
-        self.apply(Entry::Join(racks.zip(numbers).map(member).collect()));
+        self.apply(Entry::join(racks.zip(numbers).map(member).collect()));
         let mut finding = Finding::default();
         finding.usage = Usage { free_bytes: u64::MAX, ..Usage::default() };
         finding.merging.pace.items = 9;
@@ -236,7 +236,7 @@ fn uneven_nodes_are_evened_out_and_then_left_alone() {
     scene.commit(before.iter().copied(), 100_000);
     assert!(rearrange(&scene, Mood::Repairing).is_empty());
     for decision in rearrange(&scene, Mood::Calm) {
-        scene.apply(Entry::Decide(0, decision));
+        scene.apply(Entry::decide(0, decision));
     }
     assert!(on_first(&scene).len() < before.len() / 2);
     assert!(rearrange(&scene, Mood::Calm).is_empty());
@@ -288,7 +288,7 @@ fn rows_that_await_division_are_weighed_in_haste_and_their_cells_are_not_scatter
     let traffic = 2 * scene.upkeep.traffic_per_cell;
     scene.census.of_mut(NodeId(0)).traffic = parts().map(|part| (part, traffic)).collect();
     for decision in rearrange(&scene, Mood::Behind) {
-        scene.apply(Entry::Decide(0, decision));
+        scene.apply(Entry::decide(0, decision));
     }
     let State { tiling, placement, .. } = &scene.state;
     assert!(!parts().any(|part| tiling.is_split(part)));
@@ -304,7 +304,7 @@ fn only_a_cell_with_too_much_traffic_is_split_and_its_quarters_scatter() {
     assert!(rearrange(&scene, Mood::Calm).is_empty());
     scene.census.of_mut(NodeId(1)).traffic = vec![(cell(7), 1)];
     for decision in rearrange(&scene, Mood::Calm) {
-        scene.apply(Entry::Decide(0, decision));
+        scene.apply(Entry::decide(0, decision));
     }
     let State { tiling, placement, .. } = &scene.state;
     assert!(tiling.is_split(cell(7)) && !tiling.is_split(cell(8)));

@@ -30,7 +30,7 @@ impl Scene {
             if decisions.is_empty() {
                 return assert!(self.own().all(|nodes| self.state.members.is_safe(nodes)));
             }
-            decisions.into_iter().for_each(|decision| self.apply(Entry::Decide(0, decision)));
+            decisions.into_iter().for_each(|decision| self.apply(Entry::decide(0, decision)));
         }
         panic!("cells never stop moving");
     }
@@ -60,7 +60,7 @@ fn cells_end_up_even_and_each_in_one_pod_as_a_cluster_grows_and_drains() {
     }
     for leaving in [0..3, 3..30, 60..85] {
         for node in leaving {
-            scene.apply(Entry::Change(Change::Drain(node.to_string()), Version(0)));
+            scene.apply(Entry::change(Change::Drain(node.to_string()), Version(0)));
         }
         scene.settle();
         assert!(scene.fullest_over_mean() < 1.2 && scene.cells_across_pods() == 0);
