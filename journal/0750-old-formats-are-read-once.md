@@ -56,5 +56,3 @@ or that an append was in doubt. The old part of the log ends at the first.
   whose entries do count. So whether an old entry counts depends on whether a marker came before it, and when that is not known the log is read again from its start.
 - **A damaged byte can make a new entry look old,** or the other way round. An entry is therefore called old or new only if its checksum holds.
 - **A checkpoint needs a marker too.** Otherwise an old process that was following would never see it, and would go on acknowledging batches after it.
-  One way round that remains: an embedded ledger that is mended before its first write gets a new checkpoint and no marker. It matters only
-  if a process of the old release still has the store open, which the upgrade's steps rule out.

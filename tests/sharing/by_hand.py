@@ -18,7 +18,7 @@ def sized(data):
 
 
 def variant(number, fields):
-    """A variant of one of Skyweave's enums. Its fields are `sized`, and so are those of a struct."""
+    """A variant of one of Skyweave's enums. Its fields are `sized`, as a struct's are."""
     return varint(number) + sized(fields)
 
 

@@ -9,40 +9,51 @@ use serde_json::Value;
 
 use crate::{from_bytes, to_bytes};
 
+type Problem = Box<dyn std::error::Error>;
+
 /// One line of a file of samples.
 pub struct Sample<'a> {
     /// What the test calls its type.
     pub kind: &'a str,
+    line: usize,
     json: &'a str,
     hex: &'a str,
 }
 
 /// The samples in `text`. Empty lines, and those that begin with `#`, are passed over.
 pub fn samples(text: &str) -> impl Iterator<Item = Sample<'_>> {
-    let lines = text.lines().filter(|line| !line.starts_with('#'));
-    lines.filter_map(|line| line.split_once(' ')).map(|(kind, rest)| {
-        let is_hex = |(_, hex): &(&str, &str)| hex.bytes().all(|digit| digit.is_ascii_hexdigit());
-        let (json, hex) = rest.rsplit_once(' ').filter(is_hex).unwrap_or((rest, ""));
-        Sample { kind, json, hex }
-    })
+    let lines = text.lines().zip(1..).filter(|(text, _)| !text.starts_with('#'));
+    lines.filter_map(|(text, line)| text.split_once(' ').zip(Some(line))).map(
+        |((kind, rest), line)| {
+            let is_hex =
+                |(_, hex): &(&str, &str)| hex.bytes().all(|digit| digit.is_ascii_hexdigit());
+            let (json, hex) = rest.rsplit_once(' ').filter(is_hex).unwrap_or((rest, ""));
+            Sample { kind, line, json, hex }
+        },
+    )
 }
 
 impl Sample<'_> {
     /// Its value as today's code reads its bytes, or why that is not the value that was written.
     pub fn read<T: Serialize + DeserializeOwned>(&self) -> Result<T, String> {
-        self.compare().map_err(|problem| format!("{} {}: {problem}", self.kind, self.json))
+        self.compare().map_err(|problem| format!("line {}: {problem}", self.line))
     }
 
-    fn compare<T: Serialize + DeserializeOwned>(&self) -> Result<T, Box<dyn std::error::Error>> {
+    /// Its bytes. If its line has none, the failure gives `today`'s.
+    pub fn bytes(
+        &self,
+        today: impl FnOnce() -> Result<Vec<u8>, Problem>,
+    ) -> Result<Vec<u8>, Problem> {
         if self.hex.is_empty() {
-            let bytes = to_bytes(&serde_json::from_str::<T>(self.json)?)?;
-            let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+            let hex = String::from_iter(today()?.iter().map(|byte| format!("{byte:02x}")));
             return Err(format!("end its line with {hex}").into());
         }
-        let byte = |digits| {
-            Ok::<_, Box<dyn std::error::Error>>(u8::from_str_radix(str::from_utf8(digits)?, 16)?)
-        };
-        let bytes = self.hex.as_bytes().chunks(2).map(byte).collect::<Result<Vec<_>, _>>()?;
+        let byte = |digits| Ok(u8::from_str_radix(str::from_utf8(digits)?, 16)?);
+        self.hex.as_bytes().chunks(2).map(byte).collect()
+    }
+
+    fn compare<T: Serialize + DeserializeOwned>(&self) -> Result<T, Problem> {
+        let bytes = self.bytes(|| Ok(to_bytes(&serde_json::from_str::<T>(self.json)?)?))?;
         let value: T = from_bytes(&bytes)?;
         let today = serde_json::to_string(&value)?;
         if !is_within(&serde_json::from_str(self.json)?, &serde_json::from_str(&today)?) {
@@ -50,6 +61,14 @@ impl Sample<'_> {
         }
         Ok(value)
     }
+}
+
+/// The variants of the enum `T` that no sample in `text` has, at any depth.
+pub fn variants_without_samples<T: DeserializeOwned>(text: &str) -> Vec<String> {
+    // The refusal of an unknown variant lists all the known ones, each between backquotes.
+    let refusal = serde_json::from_str::<T>(r#""?""#).err().map(|error| error.to_string());
+    let names = refusal.iter().flat_map(|refusal| refusal.split('`').skip(3).step_by(2));
+    names.filter(|name| !text.contains(&format!("\"{name}\""))).map(String::from).collect()
 }
 
 /// Whether `today` is the `golden` value, with nothing but fields added.

@@ -149,3 +149,9 @@ fn a_golden_sample_allows_a_new_field_and_nothing_else() {
     let new = golden::samples(r#"Two {"first":1}"#).next().unwrap();
     assert!(new.read::<Shorter>().is_err_and(|problem| problem.ends_with(" 0101")));
 }
+
+#[test]
+fn a_variant_without_a_sample_is_named() {
+    let text = r#"Call {"Single":[1,true]}"#;
+    assert_eq!(golden::variants_without_samples::<NewCall>(text), ["Named", "Placed", "Added"]);
+}

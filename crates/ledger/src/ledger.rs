@@ -197,16 +197,20 @@ impl Checkpoint {
         Ok(Self { position: state.position, state: encode(state)? })
     }
 
-    /// The state that it holds.
-    pub fn read(&self) -> Result<State> {
+    /// Refuses one whose level this build does not know.
+    pub(crate) fn check_level(&self) -> Result<()> {
         /// The state's first field. The others may hold what only a later level has.
         #[derive(Deserialize)]
         struct Heading {
             level: Level,
         }
-        let what = "the ledger's checkpoint";
-        decode::<Heading>(&self.state, what)?.level.check_known()?;
-        let state: State = decode(&self.state, what)?;
+        decode::<Heading>(&self.state, "the ledger's checkpoint")?.level.check_known()
+    }
+
+    /// The state that it holds.
+    pub fn read(&self) -> Result<State> {
+        self.check_level()?;
+        let state: State = decode(&self.state, "the ledger's checkpoint")?;
         // The log chose the entries by the position that it had filed, which has no checksum.
         if state.position != self.position {
             return Err(Error::unavailable(format!(

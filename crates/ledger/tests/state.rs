@@ -2,6 +2,8 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+#[path = "state/golden.rs"]
+mod golden;
 #[path = "state/growth.rs"]
 mod growth;
 #[path = "state/quotas.rs"]

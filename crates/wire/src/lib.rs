@@ -12,6 +12,8 @@ mod exchange;
 mod flight_sql;
 mod frames;
 mod gateway;
+#[cfg(test)]
+mod golden;
 mod inflow;
 mod link;
 mod narrow;

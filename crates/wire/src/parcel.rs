@@ -159,6 +159,23 @@ mod tests {
     }
 
     #[test]
+    fn the_next_releases_note_is_read_and_that_of_the_one_after_is_refused() {
+        #[derive(Serialize)]
+        struct Later(u8, u8, &'static str);
+        #[derive(Debug, PartialEq, serde::Deserialize)]
+        struct Today(u8, u8);
+        let read = |protocol| {
+            let note = to_extend(&Result::<_>::Ok(Later(1, 2, "new")), vec![protocol]).unwrap();
+            let parcel = FlightData::new().with_app_metadata(note);
+            open::<Today>(parcel, Trust::None).unwrap().map(|(note, _)| note)
+        };
+        assert_eq!(read(PROTOCOL + 1), Ok(Today(1, 2)));
+        for other in [PROTOCOL - 2, PROTOCOL + 2] {
+            assert!(read(other).unwrap_err().to_string().contains("upgrade the older"));
+        }
+    }
+
+    #[test]
     fn a_column_takes_little_more_than_the_bits_in_which_its_values_differ() {
         let ids = noise().map(|noise| (7 << 44) + (noise >> 44));
         assert!(bytes_a_row(Arc::new(Int64Array::from_iter_values(ids))) < 2.7);

@@ -57,7 +57,8 @@ impl Files {
 
 pub(super) fn check_checkpoint(checkpoint: &Checkpoint) -> Result<()> {
     match check_whole(&checkpoint.state, "the ledger's checkpoint")? {
-        (FORMAT, _) => checkpoint.read().map(drop),
+        // Another release's checkpoint is no damage, even if this one cannot read it.
+        (FORMAT, _) if checkpoint.check_level().is_ok() => checkpoint.read().map(drop),
         _ => Ok(()),
     }
 }

@@ -29,7 +29,7 @@ use crate::parcel::pack;
 
 /// The note of a call's first parcel.
 #[derive(Serialize, Deserialize)]
-enum Request {
+pub(crate) enum Request {
     Ping,
     Ingest(Ingest, Heading),
     Receipt { catalog: String, key: String },

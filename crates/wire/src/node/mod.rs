@@ -3,7 +3,7 @@
 mod client;
 mod known_tasks;
 mod server;
-mod work;
+pub(crate) mod work;
 
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
@@ -21,7 +21,7 @@ use work::WorkNote;
 
 /// The note of a call's only parcel.
 #[derive(Serialize, Deserialize)]
-enum Request {
+pub(crate) enum Request {
     Ping,
     /// A gateway also says whose passes the node is to take.
     Greet(Hello, Option<PassRules>),

@@ -17,7 +17,7 @@ use super::known_tasks::{KnownTasks, TaskNote};
 
 /// All of a [`Work`] but its rows.
 #[derive(Serialize, Deserialize)]
-pub(super) struct WorkNote {
+pub(crate) struct WorkNote {
     task: TaskNote,
     units: Units,
     carried: Vec<SegmentId>,
@@ -104,7 +104,7 @@ impl WorkNote {
 
 /// All of a [`Piece`] but its rows.
 #[derive(Serialize, Deserialize)]
-pub(super) struct PieceNote {
+pub(crate) struct PieceNote {
     rows: u64,
     rest: Units,
     stored: Option<Segment>,
