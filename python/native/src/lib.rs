@@ -29,6 +29,7 @@ mod _native {
         grid::cells_of_grid,
         history::Following,
         outbox::Outbox,
+        receipt::Unread,
         region::{Region, arcsec_up_to_degrees},
         sky::{Outgoing, Sky},
         table::{Feed, Table, frame_marks, noted_angles, position_columns},
