@@ -108,6 +108,17 @@ def test_its_store(told, tmp_path):
         assert_has_the_night(users(server["url"], tmp_path)[0], night_of(told))
 
 
+def test_its_store_is_read_though_its_ledger_cannot_be_written(told, tmp_path):
+    store, ledger = tmp_path / "store", tmp_path / "store/ledger.sqlite"
+    before = ledger.read_bytes()
+    ledger.chmod(0o444)
+    as_anybody = ["setpriv", "--bounding-set=-dac_override"] * (os.geteuid() == 0)
+    line = [*as_anybody, BINARY, "sql", "--store", store, "SELECT count(*) FROM sources"]
+    rows, _ = told["store"]["answers"][f"sources at {told['store']['version']}"]
+    assert subprocess.check_output(line, text=True).split()[-1] == str(rows)
+    assert ledger.read_bytes() == before
+
+
 def test_its_back_up(told, tmp_path):
     told, night = told["store"], night_of(told["store"], told["store"]["backed up"])
     run(tmp_path / "copy", "restore", tmp_path / "vault")
