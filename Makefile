@@ -152,9 +152,9 @@ clean:
 tools:
 	@scripts/set-up.sh
 
-# Other people's clients, which only the tests run.
+# Other people's clients, which only the tests run. Of Prometheus, they need only `promtool`.
 test-tools: tools
-	@scripts/set-up.sh ps:procps stilts chromium chromedriver:chromium-driver \
+	@scripts/set-up.sh ps:procps stilts chromium chromedriver:chromium-driver promtool:prometheus \
 		/usr/share/java/starlink-ecsv.jar:starlink-ecsv-java
 
 # The package is used in place, as an editable install would be.

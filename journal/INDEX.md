@@ -269,6 +269,11 @@
 - 0731 [No sign-in comes out of the browser's history](0731-no-sign-in-comes-out-of-the-history.md)
 - 0732 [Whatever is read for a receipt is read in one place](0732-reading-for-a-receipt.md)
 - 0733 [Parquet files tell pandas which integers have nulls](0733-long-ids-in-pandas.md)
+- 0740 [A spare of the embedded ledger](0740-a-spare-of-the-embedded-ledger.md)
+- 0741 [One machine at a time, where locks are local](0741-one-machine-where-locks-are-local.md)
+- 0742 [Proving the packs that were never signed](0742-proving-unsigned-packs.md)
+- 0743 [The ids of objects leap at a restore](0743-object-ids-leap.md)
+- 0744 [Bytes that change and change back](0744-bytes-that-change-and-change-back.md)
 - 0750 [Old formats are read once, by a frozen copy of the ledger](0750-old-formats-are-read-once.md)
 - 0760 [One build for all the tests, and a phase for those that time nothing](0760-one-build-for-the-tests.md)
 - 0761 [The figures from before release 0.5](0761-figures-from-before-0-5.md)
@@ -277,6 +282,7 @@
 - 0780 [The gateway in parts](0780-the-gateway-in-parts.md)
 - 0781 [One entry publishes, and verdicts are types](0781-one-entry-publishes.md)
 - 0782 [Cheaper handshakes, and a sender that leaves its program some files](0782-handshakes-and-a-senders-links.md)
+- 0800 [Alarms come from what a gateway knows already](0800-alarms-from-what-a-gateway-knows.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

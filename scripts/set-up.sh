@@ -22,6 +22,10 @@ if [ -n "$packages" ]; then
     as_root=$([ "$(id -u)" = 0 ] || echo sudo)
     $as_root apt-get update
     $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends $packages
+    # The package of promtool also brings a server, which nobody asked for.
+    case "$packages " in
+    *" prometheus "*) [ ! -d /run/systemd/system ] || $as_root systemctl disable --now prometheus ;;
+    esac
 fi
 
 python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' ||

@@ -173,7 +173,9 @@ class Cluster:
         """A counter as one gateway shows it, by its labels. The gateway's own count has none."""
         page = self.processes(role="gateway")[gateway]["http"]
         headers = {"Authorization": f"Bearer {self.description['token']}"}
-        request = urllib.request.Request(f"{page}/metrics", headers=headers)
+        request = urllib.request.Request(
+            f"{page}/metrics?nodes=true&cluster=false", headers=headers
+        )
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
             text = reply.read().decode()
         lines = re.findall(rf"^{name}(?:{{(.*)}})? (\S+)$", text, re.MULTILINE)

@@ -9,13 +9,10 @@ break the fix. A fix without one has been checked only by its author and its tes
 ## Open, with a test that is expected to fail
 
 - [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
-- [An old pack that had another's bytes was signed as sound](old_pack_with_anothers_bytes_is_signed.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
-- [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
-- [A server that is behind cannot mend its ledger](server_that_is_behind_cannot_mend_its_ledger.md)
 
 ## Checked independently
 
@@ -686,6 +683,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A catalog's objects ran ahead of its batches](objects_run_ahead_of_their_batches.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](old_catalog_refuses_astropys_notes.md)
 - [The old machine of a moved node took its name back](old_copy_of_a_moved_node_takes_over.md)
+- [An old pack that had another's bytes was signed as sound](old_pack_with_anothers_bytes_is_signed.md)
 - [An embedded store could keep the rows of an old retraction for good](old_retractions_are_never_purged_from_a_store.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](old_store_takes_a_copys_ledger.md)
 - [One comma between semicolons refused a whole catalog](one_comma_refuses_a_whole_catalog.md)
@@ -719,6 +717,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Two stars that were each seen twice passed for a small field](repeated_detections_pass_for_a_small_field.md)
 - [A rerun after the upgrade stored its rows again](rerun_after_the_upgrade_doubles_rows.md)
 - [A share whose answer was lost undid a later unshare](resent_share_undoes_an_unshare.md)
+- [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
 - [A restore passed over a damaged back-up in silence](restore_passes_over_damage_in_silence.md)
 - [A repeated restore said "restored" after one of its results had been renamed](restore_says_restored_after_a_rename.md)
 - [A result that was held while an older back-up was restored gave other rows](result_outlives_a_restore.md)
@@ -739,6 +738,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A sender that may not read lost words, and stored a grown folder twice](sender_that_cannot_read_loses_words.md)
 - [A store that root had served first could not be served by its owner](serve_by_root_locks_the_owner_out.md)
 - [A served store was unhealthy while another process ingested](server_is_unhealthy_beside_a_writer.md)
+- [A server that is behind cannot mend its ledger](server_that_is_behind_cannot_mend_its_ledger.md)
 - [A folder's sexagesimal file was skipped as invalid](sexagesimal_file_of_a_folder_is_skipped.md)
 - [A slash between remarks hid their units](slash_between_remarks_hides_their_units.md)
 - [An election can be slow just after a slow spell](slow_election_after_a_slow_spell.md)

@@ -19,9 +19,10 @@ def lone(tmp_path):
 
 def test_every_metric_in_the_manual_is_one_that_the_servers_have():
     code = "".join(path.read_text() for path in ROOT.glob("crates/*/src/**/*.rs"))
-    named = set(
-        re.findall(r"`(skyweave_\w+)`", (ROOT / "docs/operating/operations.md").read_text())
-    )
+    pages = ["operations.md", "monitoring.md", "monitoring/rules.yml", "monitoring/dashboard.json"]
+    manual = "".join((ROOT / "docs/operating" / page).read_text() for page in pages)
+    # The series that the rules record have colons in their names.
+    named = set(re.findall(r"(?<![:\w])(skyweave_\w+?)(?:_bucket|_count)?\b", manual))
     assert len(named) > 40
     assert [name for name in sorted(named) if f'"{name}"' not in code] == []
 

@@ -126,3 +126,11 @@ def test_no_few_addresses_can_take_every_connection(store, addresses):
         assert not all(map(is_answered, crowd))
         assert is_answered(early)
         assert is_answered(open_from("127.0.0.3"))
+
+
+def test_serve_says_that_it_is_well_without_a_token_and_has_the_gauges(store):
+    with serve(store) as served:
+        assert requests.get(served["http"] + "/healthz").text == "ok\n"
+        page = requests.get(served["http"] + "/metrics", auth=("", served["token"])).text
+        assert "\nskyweave_serving 1\n" in page
+        assert "\nskyweave_unreachable_segments 0\n" in page

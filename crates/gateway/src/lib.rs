@@ -28,7 +28,9 @@ mod view;
 mod write;
 
 pub use limits::Limits;
-pub use service::{CatalogOverview, Density, Gateway, Guarded, Host, NodeOverview, Overview};
+pub use service::{
+    CatalogOverview, Density, Gateway, Guarded, Host, NodeOverview, NodeVitals, Overview, Vitals,
+};
 pub use settings::{DirectRoute, Settings, Upkeep};
 pub use upkeep::Keeper;
 pub use view::{Opening, digests_at};

@@ -93,6 +93,11 @@ impl Ledger {
         self.log.absent_members().await
     }
 
+    /// As [`Log::members`].
+    pub fn members(&self) -> Vec<String> {
+        self.log.members()
+    }
+
     /// As [`Log::last_mark`]. A cluster's log has no marks, so its state gives them.
     pub async fn last_mark(&self) -> Result<Option<Mark>> {
         let state = self.known();

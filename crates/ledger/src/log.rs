@@ -60,6 +60,11 @@ pub trait Log: Send + Sync {
     /// Those of the machines that should have a copy of the log which are not serving it just now.
     async fn absent_members(&self) -> Vec<String>;
 
+    /// The addresses of the members that this process was told of.
+    fn members(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// The last entry that did more than tidy, if this log can tell its entries from those of a copy.
     async fn last_mark(&self) -> Result<Option<Mark>> {
         Ok(None)

@@ -38,6 +38,8 @@ pub enum Right {
     Ingest,
     /// Ingest, and write to every catalog outside the private spaces, whoever owns it.
     Curate,
+    /// Ask for the health and the metrics, and nothing else.
+    Monitor,
     /// Anything.
     Admin,
 }
@@ -48,6 +50,7 @@ impl Right {
             Self::Read => "read",
             Self::Ingest => "ingest",
             Self::Curate => "curate",
+            Self::Monitor => "monitor",
             Self::Admin => "admin",
         }
     }
@@ -63,11 +66,11 @@ impl FromStr for Right {
     type Err = Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        [Self::Read, Self::Ingest, Self::Curate, Self::Admin]
+        [Self::Read, Self::Ingest, Self::Curate, Self::Monitor, Self::Admin]
             .into_iter()
             .find(|right| right.name() == name)
             .ok_or_else(|| {
-                invalid!("{name:?} is not a right; choose read, ingest, curate or admin")
+                invalid!("{name:?} is not a right; choose read, ingest, curate, monitor or admin")
             })
     }
 }
@@ -154,7 +157,8 @@ impl Principal {
         self.covers(name) && !self.needs_grant(name)
     }
 
-    pub(crate) fn covers(&self, name: &str) -> bool {
+    /// Whether the token is good for the catalog of this `name`.
+    pub fn covers(&self, name: &str) -> bool {
         let fits = |allowed: &String| match allowed.strip_suffix('*') {
             Some(beginning) => name.starts_with(beginning),
             None => allowed == name || allowed == governing_name(name),

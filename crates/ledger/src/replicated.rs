@@ -50,4 +50,8 @@ impl Log for ReplicatedLog {
     async fn absent_members(&self) -> Vec<String> {
         self.0.absent_members().await
     }
+
+    fn members(&self) -> Vec<String> {
+        self.0.members()
+    }
 }

@@ -13,6 +13,14 @@ const BUCKETS_SECONDS: [f64; 13] =
 const MEMORY_GAUGES: [(&str, &str); 2] =
     [("VmHWM:", "skyweave_peak_resident_bytes"), ("RssAnon:", "skyweave_anonymous_bytes")];
 
+/// An alarm on a counter's rise needs to have seen it at zero.
+const COUNTERS_WITH_ALARMS: [&str; 4] = [
+    "skyweave_overloads_total",
+    "skyweave_stand_ins_total",
+    "skyweave_merges_unseen_total",
+    "skyweave_merges_disagreed_total",
+];
+
 static RECORDED: OnceLock<PrometheusHandle> = OnceLock::new();
 
 /// Starts recording this process's metrics. Call it once, inside the runtime.
@@ -23,8 +31,9 @@ pub fn install() -> Result<()> {
     let recorded = RECORDED.get_or_init(|| handle);
     // Only two readings with the same number here can be subtracted: a restart resets the counters.
     metrics::gauge!("skyweave_incarnation").set(uuid::Uuid::new_v4().as_fields().0);
-    // An alarm on a counter's rise needs to have seen it at zero.
-    metrics::counter!("skyweave_overloads_total").increment(0);
+    for counter in COUNTERS_WITH_ALARMS {
+        metrics::counter!(counter).increment(0);
+    }
     // Samples pile up until they are folded into their buckets, even if nobody ever asks for them.
     tokio::spawn(async {
         loop {

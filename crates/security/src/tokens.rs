@@ -106,7 +106,7 @@ impl Tokens {
             ));
         }
         if rights.is_empty() {
-            return Err(invalid!("a token needs a right; choose read, ingest or admin"));
+            return Err(invalid!("a token needs a right; choose read, ingest, monitor or admin"));
         }
         if self.is_revoked(user)? {
             let list = self.revoked.display();

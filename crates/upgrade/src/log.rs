@@ -137,6 +137,10 @@ impl Log for UpgradingLog {
         self.log.absent_members().await
     }
 
+    fn members(&self) -> Vec<String> {
+        self.log.members()
+    }
+
     async fn last_mark(&self) -> Result<Option<Mark>> {
         self.log.last_mark().await
     }

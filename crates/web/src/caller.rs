@@ -18,7 +18,7 @@ use skyweave_security::{Place, Principal, Right, token_in};
 use tracing::Instrument;
 
 use crate::origin::{has_fixed_host, header, refuse_other_sites};
-use crate::{Answer, Refusal, Site, upload};
+use crate::{Answer, Refusal, Site, metrics, upload};
 
 /// No token can have this name, for it has a space.
 const ANONYMOUS: &str = "(no token)";
@@ -26,7 +26,7 @@ const ANONYMOUS: &str = "(no token)";
 /// All the pages are under this and a token too, for clients that can be given only an address.
 const TOKEN_PATH: &str = "/token/";
 
-/// The sender of a request that was admitted, and so may read.
+/// The sender of a request that was admitted, and so may read, unless it is for the metrics.
 #[derive(Clone)]
 pub(crate) struct Caller {
     /// Whose share of the gateway their work takes.
@@ -116,6 +116,9 @@ pub(crate) async fn admit(
         None => return Ok(challenge("the token is missing; give it as the password of any user")),
         Some(_) => match tokens.identify(token) {
             Err(Error::Denied(reason)) => return Ok(challenge(&reason)),
+            Ok(holder) if request.uri().path() == metrics::PATH && holder.has(Right::Monitor) => {
+                holder
+            }
             _ => tokens.check(token, Right::Read)?,
         },
     };

@@ -1,4 +1,5 @@
 //! A gateway's HTTP port. All its data needs a token with the read right, unless reading is open.
+//! The monitor right opens `/metrics` alone, and `/healthz` needs no token.
 //!
 //! A handler takes a `Caller`, who asks the gateway as that user, and the request's
 //! `Parameters`. It sends an `Answer` through an `Encoder`, or fails with a `Refusal`.
@@ -17,6 +18,7 @@ mod port;
 mod refusal;
 mod tap;
 mod upload;
+mod vitals;
 mod xmatch;
 
 use std::sync::Arc;
@@ -66,16 +68,18 @@ pub async fn serve_web(
     let (bodies, uploads, jobs) = (parameters::bodies(), upload::places(), tap::Jobs::start());
     let site = Arc::new(Site { readers, is_encrypted, bodies, uploads, jobs });
     let pages = Router::new()
-        .route("/metrics", get(metrics::page))
+        .route(metrics::PATH, get(metrics::page))
         .route("/scs/{catalog}", get(cone_search::page).post(cone_search::page))
         .merge(console::routes())
         .merge(tap::routes())
         .merge(xmatch::routes());
+    let open = Router::new().route("/healthz", get(vitals::healthz)).with_state(gateway.clone());
     // Admitting comes before routing, for it may take a token out of the path.
     let pages = Router::new()
         .fallback_service(pages)
         .layer(from_fn_with_state((site, gateway), caller::admit));
-    let pages = console::files().fallback_service(pages).layer(from_fn(port::announce_parting));
+    let pages =
+        console::files().merge(open).fallback_service(pages).layer(from_fn(port::announce_parting));
     let listener = listener.into_std().map_err(Error::internal)?;
     let port = Priority::Low.runtime().spawn(port::serve(listener, pages, tls));
     AbortOnDropHandle::new(port).await.map_err(Error::internal)?

@@ -6,10 +6,18 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use skyweave_protocol::Metrics;
 
-use crate::{Caller, Parameters, Refusal};
+use crate::{Caller, Parameters, Refusal, vitals};
+
+pub(crate) const PATH: &str = "/metrics";
 
 pub(crate) async fn page(caller: Caller, wanted: Parameters) -> Result<impl IntoResponse, Refusal> {
-    let processes = caller.gateway().metrics(wanted.get("nodes")?.unwrap_or(true)).await?;
+    let with_nodes = wanted.get("nodes")?.unwrap_or_else(|| caller.guarded.scrapes_nodes());
+    let with_cluster = wanted.get("cluster")?.unwrap_or(true);
+    let gauges = async {
+        Ok(if with_cluster { Some(vitals::gauges(&caller.guarded.vitals().await?)) } else { None })
+    };
+    let (mut processes, gauges) = tokio::try_join!(caller.gateway().metrics(with_nodes), gauges)?;
+    processes.extend(gauges);
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], merge(&processes)))
 }
 
@@ -32,13 +40,18 @@ fn merge(processes: &[Metrics]) -> String {
     families.into_values().collect()
 }
 
+pub(crate) fn label(name: &str, value: &str) -> String {
+    let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+    format!("{name}=\"{value}\"")
+}
+
 fn labelled(sample: &str, node: Option<&str>) -> String {
     let Some(node) = node else { return format!("{sample}\n") };
-    let node = node.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+    let node = label("node", node);
     let (name, rest) = sample.split_at(sample.find(['{', ' ']).unwrap_or(sample.len()));
     match rest.strip_prefix('{') {
-        Some(labels) => format!("{name}{{node=\"{node}\",{labels}\n"),
-        None => format!("{name}{{node=\"{node}\"}}{rest}\n"),
+        Some(labels) => format!("{name}{{{node},{labels}\n"),
+        None => format!("{name}{{{node}}}{rest}\n"),
     }
 }
 

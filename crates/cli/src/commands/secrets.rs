@@ -38,7 +38,7 @@ pub(crate) struct Token {
     /// Who it is for, as the logs will show
     #[arg(long, value_name = "NAME")]
     user: String,
-    /// Any of read, ingest, curate and admin
+    /// Any of read, ingest, curate, monitor and admin
     #[arg(long, value_name = "RIGHT,...", value_delimiter = ',', required = true)]
     rights: Vec<Right>,
     /// The only catalogs that it is good for. A last * stands for any ending, as in 'vera~*'

@@ -90,7 +90,7 @@ fn metrics_need_the_read_right_and_name_each_node() {
     let all = metrics(&site, "", Some(&reader));
     assert_eq!(all.matches("# TYPE skyweave_rows_staged_total ").count(), 1, "{all}");
     assert_eq!(all.matches("\nskyweave_rows_staged_total{node=\"node-").count(), 3);
-    let own = metrics(&site, "?nodes=false", Some(&reader));
+    let own = metrics(&site, "?nodes=false&cluster=false", Some(&reader));
     assert!(own.contains("\nprocess_cpu_seconds_total ") && !own.contains("node="));
 }
 

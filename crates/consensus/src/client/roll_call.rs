@@ -13,6 +13,11 @@ const ROLL_CALL: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 impl Client {
+    /// The names of the members that it was given.
+    pub fn members(&self) -> Vec<String> {
+        self.reads.links().iter().map(|link| link.name().to_owned()).collect()
+    }
+
     /// The names of the members that do not vote, cannot keep up with the log, or cannot be asked.
     pub async fn absent_members(&self) -> Vec<String> {
         let links = self.reads.links();

@@ -84,8 +84,9 @@ impl Receipts {
         ingest: &Ingest,
         mut stored: Stored,
         settled: Settled<'_>,
-        Arrival { mut stopwatch, wait, place }: Arrival,
+        Arrival { mut stopwatch, mut wait, place }: Arrival,
     ) -> Result<Acknowledgement> {
+        wait.note_stored();
         let _lease = self.view.roster.lease(&stored.state);
         let catalog = (&ingest.catalog[..], stored.version);
         let recalled = self.view.keys.recall_receipt(&stored.state, catalog, &ingest.key).await;

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 use super::Receipts;
 
+const HISTOGRAM: &str = "skyweave_visit_seconds";
+
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 /// The waits that this gateway has seen, and the ledger has not.
@@ -18,19 +20,37 @@ pub(super) struct Waits(Mutex<Vec<(Version, Duration)>>);
 pub(crate) struct Wait {
     before: Duration,
     arrived: Instant,
+    is_stored: bool,
 }
 
 impl Wait {
     /// That of a batch which arrives now, and had waited `before` that.
     pub(crate) fn begin(before: Duration) -> Self {
-        Self { before, arrived: Instant::now() }
+        Self { before, arrived: Instant::now(), is_stored: false }
+    }
+
+    /// From now on it is counted, however it ends. Its sender may leave before the last pair.
+    pub(super) fn note_stored(&mut self) {
+        self.is_stored = true;
+    }
+
+    fn so_far(&self) -> Duration {
+        self.before.saturating_add(self.arrived.elapsed())
+    }
+}
+
+impl Drop for Wait {
+    fn drop(&mut self) {
+        if self.is_stored {
+            metrics::histogram!(HISTOGRAM).record(self.so_far());
+        }
     }
 }
 
 impl Waits {
     /// Notes that the batch of `version` has had its last pair.
-    pub(super) fn end(&self, Wait { before, arrived }: Wait, version: Version) {
-        self.note(version, before.saturating_add(arrived.elapsed()));
+    pub(super) fn end(&self, wait: Wait, version: Version) {
+        self.note(version, wait.so_far());
     }
 
     fn note(&self, version: Version, wait: Duration) {
@@ -42,6 +62,11 @@ impl Waits {
 }
 
 impl Receipts {
+    /// Makes the histogram of waits show before the first batch, so that a scraper sees that one too.
+    pub(crate) fn measure(&self) {
+        drop(metrics::histogram!(HISTOGRAM));
+    }
+
     /// Reports its batches' waits for every gateway's [`Tonight`], while the process lives.
     pub(crate) async fn report_waits(&self) {
         loop {

@@ -27,10 +27,13 @@ use super::admin::summary::as_recipient;
 use super::history::end_of;
 use crate::Gateway;
 use crate::view::latest::Latest;
-use crate::{Density, Overview};
+use crate::{Density, Overview, Vitals};
 
 /// Rows take less room once they are stored, but a batch of this many quotas will not fit.
 const MOST_QUOTAS_SENT: u64 = 8;
+
+/// What `health` calls a table that its caller may not know of.
+const HIDDEN: &str = "(hidden)";
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -55,6 +58,16 @@ impl Guarded {
     /// `gateway` as `who` may use it.
     pub fn new(gateway: Arc<Gateway>, who: Principal) -> Arc<Self> {
         Arc::new(Self { gateway, who: Arc::new(who) })
+    }
+
+    /// How the cluster is, for whoever may read the metrics.
+    pub async fn vitals(&self) -> Result<Vitals> {
+        self.with_either(Right::Monitor, Right::Read)?.vitals().await
+    }
+
+    /// As [`Gateway::scrapes_nodes`].
+    pub fn scrapes_nodes(&self) -> bool {
+        self.gateway.scrapes_nodes()
     }
 
     /// [`Gateway::overview`], without the catalogs and the batches that the caller may not see.
@@ -149,6 +162,8 @@ impl Guarded {
     /// A change touches only what there was `as_of` some version, so nothing that is created after
     /// this check can suffer from it.
     async fn check_change(&self, change: &Change, as_of: Version) -> Result<()> {
+        // Either of these lets a user manage their own space, but a monitor's token must not.
+        self.with_either(Right::Ingest, Right::Read)?;
         let uses = match change {
             _ if self.who.has(Right::Admin) => return Ok(()),
             Change::Retract { catalog, .. } => vec![(catalog, Use::Write)],
@@ -230,6 +245,11 @@ impl Guarded {
     /// The gateway itself, for a call that takes this right and names no catalog.
     fn with(&self, right: Right) -> Result<Arc<Gateway>> {
         self.who.require(right).map(|()| self.gateway.clone())
+    }
+
+    /// The same, for a call that takes one of two rights. A refusal names the `first`.
+    fn with_either(&self, first: Right, second: Right) -> Result<Arc<Gateway>> {
+        self.with(second).or_else(|_| self.with(first))
     }
 
     /// Without the `latest` state, the caller may read only what takes no grant.
@@ -421,7 +441,7 @@ impl Service for Guarded {
         if user != self.who.user {
             self.who.require(Right::Admin)?;
         }
-        self.gateway.clone().space(Some(user)).await
+        self.with_either(Right::Read, Right::Ingest)?.space(Some(user)).await
     }
 
     async fn now(self: Arc<Self>) -> Result<Moment> {
@@ -446,7 +466,7 @@ impl Service for Guarded {
             Some(batch) => self.check(&batch.catalog, Use::Write).await.is_ok().then_some(batch),
             None => None,
         };
-        self.gateway.clone().settle(call, as_of, batch).await
+        self.with_either(Right::Ingest, Right::Read)?.settle(call, as_of, batch).await
     }
 
     async fn change_in_call(
@@ -491,11 +511,22 @@ impl Service for Guarded {
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {
-        self.with(Right::Admin)?.health().await
+        let mut health = self.with(Right::Monitor)?.health().await?;
+        // A monitor is shown no private table, not even one in its own user's space.
+        let is_hidden = |name: &str| {
+            !self.who.has(Right::Admin) && (split_name(name).0.is_some() || !self.who.covers(name))
+        };
+        for name in health.slowed_catalogs.iter_mut().filter(|name| is_hidden(name)) {
+            *name = HIDDEN.into();
+        }
+        for load in health.unfinished_loads.iter_mut().filter(|(name, _)| is_hidden(name)) {
+            *load = (HIDDEN.into(), HIDDEN.into());
+        }
+        Ok(health)
     }
 
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
-        self.with(Right::Read)?.metrics(with_nodes).await
+        self.with_either(Right::Monitor, Right::Read)?.metrics(with_nodes).await
     }
 
     async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {

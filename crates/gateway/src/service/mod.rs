@@ -25,6 +25,8 @@ use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use self::admin::lookout::Lookout;
 use self::admin::summary::{as_recipient, summarise};
 use self::admin::tally::Tally;
+use self::admin::vitals::LastCount;
+pub use self::admin::vitals::{NodeVitals, Vitals};
 pub use self::guarded::Guarded;
 use self::history::LastLook;
 pub use self::host::Host;
@@ -51,6 +53,7 @@ pub struct Gateway {
     host: OnceLock<Box<dyn Host>>,
     last_look: LastLook,
     lookout: Lookout,
+    last_count: LastCount,
     assessments: Tally<Health>,
     summaries: Tally<Vec<CatalogSummary>>,
 }
@@ -85,7 +88,7 @@ impl Gateway {
             receipts.clone(),
             keeper.flushing.clone(),
         ));
-        let (host, last_look, lookout, assessments, summaries) = Default::default();
+        let (host, last_look, lookout, last_count, assessments, summaries) = Default::default();
         Arc::new(Self {
             view,
             desk,
@@ -96,6 +99,7 @@ impl Gateway {
             host,
             last_look,
             lookout,
+            last_count,
             assessments,
             summaries,
         })
@@ -276,6 +280,7 @@ impl Service for Gateway {
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
         let mut metrics = if with_nodes { self.node_metrics().await } else { Vec::new() };
         self.desk.measure();
+        self.receipts.measure();
         self.view.roster.measure();
         metrics.push(Metrics { node: None, text: telemetry::render() });
         Ok(metrics)

@@ -124,6 +124,19 @@ impl Census {
         Ok(Some(took))
     }
 
+    /// What this found on the disks, with who answers and how full they are taken from later `sightings`.
+    pub(crate) fn as_greeted(&self, members: &Members, sightings: &Sightings) -> Self {
+        let mut census = self.clone();
+        census.0.resize_with(members.iter().len(), Finding::default);
+        for ((node, member), finding) in members.iter().zip(&mut census.0) {
+            match sighted(member, members.status(node), sightings) {
+                Ok(greeting) => (finding.absence, finding.usage) = (None, greeting.usage),
+                Err((error, since)) => finding.note_absence(error, since),
+            }
+        }
+        census
+    }
+
     /// Whether it has a finding for each of `members`.
     pub(crate) fn covers(&self, members: &Members) -> bool {
         self.0.len() >= members.iter().len()

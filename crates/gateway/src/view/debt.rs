@@ -163,6 +163,10 @@ impl Debt {
         self.scattered
     }
 
+    pub(crate) fn most_scattered(&self) -> usize {
+        self.most_scattered
+    }
+
     /// How many log segments wait to be flushed, and their bytes.
     pub(crate) fn tails(&self) -> (usize, u64) {
         self.tails

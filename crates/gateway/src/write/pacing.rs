@@ -85,6 +85,7 @@ impl Writer {
             };
             metrics::gauge!("skyweave_unmerged_segments").set(debt.unmerged() as f64);
             metrics::gauge!("skyweave_scattered_segments").set(debt.scattered() as f64);
+            metrics::gauge!("skyweave_scattered_segments_limit").set(debt.most_scattered() as f64);
             metrics::gauge!("skyweave_tail_segments").set(debt.tails().0 as f64);
             metrics::gauge!("skyweave_tail_bytes").set(debt.tails().1 as f64);
             metrics::gauge!("skyweave_slowed_catalogs").set(debt.slowed().count() as f64);

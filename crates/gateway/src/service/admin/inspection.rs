@@ -18,7 +18,7 @@ const LONGEST_REST: Duration = Duration::from_secs(120);
 /// A census that takes longer goes on by itself, and the last one is used meanwhile.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The last census that was taken for an overview. None is taken while nobody watches.
+/// The last census that was taken for an overview or a scrape. None is taken while nobody watches.
 #[derive(Default)]
 pub(super) struct Inspection {
     last: Mutex<Arc<Census>>,

@@ -35,7 +35,7 @@ type Shared = (Arc<Overview>, Instant);
 pub(crate) struct Lookout {
     last: Arc<Mutex<Option<Shared>>>,
     mapping: Arc<Mutex<()>>,
-    inspection: Arc<Inspection>,
+    pub(super) inspection: Arc<Inspection>,
 }
 
 impl Gateway {
@@ -52,8 +52,7 @@ impl Gateway {
         let sum = move || {
             let overview =
                 Arc::new(overview(&state, (&sightings, &census), is_following, absent.len()));
-            let rest = (RESTS_PER_SUM * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST);
-            *last = Some((overview.clone(), Instant::now() + rest));
+            *last = Some((overview.clone(), Instant::now() + rest_after(began)));
             Ok(overview)
         };
         self.view.workers.in_background(sum).await
@@ -77,6 +76,11 @@ impl Gateway {
             _ => (self.view.roster.ledger.known(), false),
         }
     }
+}
+
+/// For how long a sum that `began` then, and has just ended, is shared.
+pub(super) fn rest_after(began: Instant) -> Duration {
+    (RESTS_PER_SUM * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST)
 }
 
 fn overview(

@@ -55,10 +55,8 @@ impl Gateway {
         );
         let state = state?;
         self.view.check_founded(&state)?;
-        let mut faulty_disks = faulty_disks(&state, &self.view.roster.sightings());
-        // Nodes may have been restarted in other racks.
-        let too_few_racks = state.members.check_racks(self.view.racks_needed()).err();
-        faulty_disks.extend(too_few_racks.map(|error| format!("racks: {error}")));
+        let faulty_disks =
+            faulty_disks(&state, &self.view.roster.sightings(), self.view.racks_needed());
         let (roster, workers) = (self.view.roster.clone(), self.view.workers.clone());
         let upkeep = self.view.settings.upkeep;
         let assessment =
@@ -68,12 +66,22 @@ impl Gateway {
     }
 }
 
-fn faulty_disks(State { members, .. }: &State, sightings: &Sightings) -> Vec<String> {
+pub(super) fn faulty_disks(
+    State { members, .. }: &State,
+    sightings: &Sightings,
+    racks_needed: usize,
+) -> Vec<String> {
     let fault = |(node, member): (NodeId, &Member)| {
         let greeting = sighted(member, members.status(node), sightings).ok()?;
         Some(format!("node {}: {}", member.name, greeting.condition.fault()?))
     };
-    members.iter().filter_map(fault).collect()
+    // Nodes may have been restarted in other racks.
+    let too_few_racks = members.check_racks(racks_needed).err();
+    members
+        .iter()
+        .filter_map(fault)
+        .chain(too_few_racks.map(|error| format!("racks: {error}")))
+        .collect()
 }
 
 /// Takes a census, which cannot see rows that are staged and not yet committed. So before the
@@ -111,7 +119,7 @@ pub(crate) async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) 
     }
 }
 
-fn health(state: &State, census: &Census, debt: &Debt) -> Health {
+pub(super) fn health(state: &State, census: &Census, debt: &Debt) -> Health {
     let members = &state.members;
     let node_health = |(node, member): (NodeId, &Member)| NodeHealth {
         member: member.clone(),

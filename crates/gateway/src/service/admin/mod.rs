@@ -6,3 +6,4 @@ pub(super) mod lookout;
 pub(crate) mod membership;
 pub(super) mod summary;
 pub(super) mod tally;
+pub(super) mod vitals;

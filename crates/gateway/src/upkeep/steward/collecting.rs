@@ -69,6 +69,7 @@ impl Steward {
             awaited.iter().map(|of| of.id).filter(|id| !seen.contains(id)).collect();
         if let Some(first) = missing.first() {
             let count = missing.len();
+            metrics::counter!("skyweave_merges_unseen_total").increment(1);
             tracing::warn!(count, %first, "merged segments are sound on no disk that answers, so their originals are kept");
         }
         if !state.frees_any_without(&missing) {

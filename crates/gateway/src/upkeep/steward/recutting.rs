@@ -145,6 +145,7 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
     if made.iter().any(|other| !other.iter().map(shape).eq(first.iter().map(shape)))
         || (recipe.purged.is_empty() && rows_after != rows_before)
     {
+        metrics::counter!("skyweave_merges_disagreed_total").increment(1);
         tracing::error!(cell = ?recipe.old[0].cell, "rewritten segments do not tally, and are not used");
         return None;
     }

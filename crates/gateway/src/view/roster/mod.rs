@@ -25,7 +25,7 @@ use skyweave_runtime::workers::start_at;
 use skyweave_store::{ClusterId, DiskCondition};
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::rounds::ROUND;
+pub(crate) use self::rounds::{NODES_PER_ROUND, ROUND};
 use super::leases::{Lease, Leases};
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
@@ -143,6 +143,15 @@ impl Roster {
     /// Whether it follows the ledger, but has not heard from it for some seconds.
     pub(crate) fn is_adrift(&self) -> bool {
         self.last_followed.lock().is_some_and(|at| at.elapsed() > IN_TOUCH_FOR / 2)
+    }
+
+    pub(crate) fn has_followed(&self) -> bool {
+        self.last_followed.lock().is_some()
+    }
+
+    /// Whether it has been adrift for longer than the ledger takes to elect a leader.
+    pub(crate) fn has_lost_the_ledger(&self) -> bool {
+        self.last_followed.lock().is_some_and(|at| at.elapsed() > IN_TOUCH_FOR)
     }
 
     pub(crate) fn is_out_of_touch(&self) -> bool {

@@ -17,7 +17,7 @@ use super::Roster;
 pub(crate) const ROUND: Duration = Duration::from_secs(1);
 
 /// About how many nodes that are well a round greets. A cluster no larger is greeted whole.
-const NODES_PER_ROUND: usize = 32;
+pub(crate) const NODES_PER_ROUND: usize = 32;
 
 impl Roster {
     /// Greets the nodes in turn, until something calls for the whole roll: a node that is not as the
