@@ -293,7 +293,8 @@ def test_a_file_without_a_key_gets_its_receipt_though_it_is_retracted_by_then(
         site.vera.retract(scene.catalog, site.vera.batches(scene.catalog)[-1].key)
 
     (path := tmp_path / "stars.csv").write_text("id,ra,dec\n2,10.0,20.0\n")
-    scene.ambush.set("1-rows-", retract, holds=False)
+    # The first request with such a key only asks whether release 0.5 stored these rows.
+    scene.ambush.set("1-rows-", retract, holds=False, after=1)
     assert scene.vera.ingest(scene.catalog, path, replaces="first").retracted
 
 
