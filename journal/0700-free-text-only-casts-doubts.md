@@ -56,4 +56,20 @@ About 50 cases in the tests pinned the old guesses, either that a comment gives 
 - "A whole declination followed by `m`" refused a magnitude, and "followed by a column with no name" refused a comma at the end of each line.
 - A part of a load whose RA fills 0 to 24 is now taken if its catalog declares degrees. If the catalog declares nothing, the part still needs `unit="deg"`. Its values are just those of the whole sky in hours,
   and the first part arrives before any other could show that the load is cut by RA. To let it in would bring back a wrong answer.
-- An upload to TAP or xMatch has its comments judged, but not a column `Equinox`. Comments after the first 2 MiB of an ECSV file, and an `INFO` after a VOTable's rows, are not heard.
+
+## Remarks that come late
+
+At first three remarks went unheard: a column `Equinox` in an upload to TAP or xMatch, a comment past the first 2 MiB of an ECSV file, and an `INFO` after a VOTable's rows.
+They had one cause. The mark is on the columns, which are fixed before the first row is read, and these readers made only one pass. The 19 tests for them all failed, with answers where refusals were due.
+
+1. **Refuse when the reader meets the remark.** This costs no pass. But a reader knows neither the options nor which columns are the position, so `frame="icrs"` could not settle it. It would be a second rule.
+2. **Read only the file's end.** A gzipped file has no end to seek, and a comment may be anywhere among the rows.
+3. **Look through the whole file when it is opened,** as CSV already does for its types. We chose this, and the rule itself did not change.
+
+The price is a second reading of each ECSV file and VOTable, with a second unpacking or download, even for a call that wants only the columns. That pass converts no value. We have not timed it.
+A later `TABLE` of a VOTable is about itself, so it is passed over. If the pass over a VOTable fails, its error waits until the rows have been read, because they can say which row is at fault.
+
+An upload is now a `Table` that can be read again, and goes through the same `judged` as a statement's tables do. So its values can also rule hours out, which in TAP they could not.
+That reading comes before the gateway admits the query. An empty cell may stand for an array of 1 MiB, so the VOTable reader no longer fills the columns that were not asked for.
+
+On the way we found that a comment inside ECSV's YAML, as in `# # RA in hours`, was dropped by the YAML parser. It is now heard.

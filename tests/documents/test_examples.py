@@ -84,6 +84,7 @@ def test_the_examples_of_files_run(reader):
     boto3.resource("s3").create_bucket(Bucket="survey").upload_file("targets.fits", "dr2/0.fits")
     Path("ztf_public_20240101").mkdir()
     write_alerts(Path("ztf_public_20240101/1.avro"), [1])
+    Path("targets.csv").write_text("# RA in hours\nid,ra,dec\n1,12.5,0.5\n")
     reader.follow(ROOT / "docs/reference/files.md")
 
 

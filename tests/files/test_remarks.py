@@ -356,3 +356,41 @@ def test_a_line_of_totals_that_has_more_than_sums_is_refused(select, tmp_path, n
     (path := tmp_path / "a.csv").write_text(f"{names}\na,1,1,2\nb,2,2,3\n{last}\n")
     with pytest.raises(skyweave.InvalidInput, match="totals"):
         select(path).count()
+
+
+LATE_FORMS = ["ecsv", "vot TABLE", "vot RESOURCE", "vot VOTABLE", "vot binary2 TABLE", "vot TR"]
+
+
+def saved_with_late(remark, form, folder, ra):
+    """A table of one position, in which this remark comes only after the rows."""
+    path, (*_, place) = folder / f"late.{form.split()[0]}", form.split()
+    if form == "ecsv":
+        Table({"ra": [ra], "dec": [0.5], "note": ["x" * 100_000]}).write(path, overwrite=True)
+        text = path.read_text()
+        path.write_text(text + text.splitlines(keepends=True)[-1] * 30 + f"# {remark}\n")
+        return path
+    document = votable.from_table(Table({"ra": [ra], "dec": [0.5]}))
+    document.to_xml(str(path), tabledata_format="binary2" if "binary2" in form else "tabledata")
+    note = f"<!-- {remark} -->" if place == "TR" else f'<INFO name="note" value="{remark}"/>'
+    path.write_text(path.read_text().replace(f"</{place}>", f"{note}</{place}>"))
+    return path
+
+
+@pytest.mark.parametrize("form", LATE_FORMS)
+def test_a_remark_after_the_rows_is_judged_like_any_other(tmp_path, form):
+    path = saved_with_late("RA in hours", form, tmp_path, 12.5)
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+        count(path, 12.5)
+    assert count(path, 187.5, unit="hour") == count(path, 12.5, unit="deg") > 0
+    assert count(saved_with_late("RA in hours", form, tmp_path, 187.5), 187.5) > 0
+    path = saved_with_late("Positions are B1950", form, tmp_path, 187.5)
+    with pytest.raises(skyweave.InvalidInput, match="set frame to 'icrs'"):
+        count(path, 187.5)
+    assert count(path, 187.5, frame="icrs") > 0
+
+
+def test_a_comment_inside_the_yaml_of_ecsv_is_heard(tmp_path):
+    Table({"ra": [12.5], "dec": [0.5]}).write(path := tmp_path / "a.ecsv")
+    path.write_text(path.read_text().replace("# ---\n", "# ---\n# # RA in hours\n"))
+    with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+        count(path, 12.5)

@@ -77,10 +77,8 @@ impl Answer {
     ) -> Result<Self> {
         // A statement is judged by its tables' headings, so they must say what the values show.
         let judged = |Input { table, names }| {
-            let position = names.positions(&table.schema());
-            let judge =
-                move || table.with_frame_columns_heard()?.with_remarked_units_judged(&position);
-            Ok(Input { table: sky.wait_for_copy(judge, &mut call)?, names })
+            let roles = names.clone();
+            Ok(Input { table: sky.wait_for_copy(move || table.judged(&roles), &mut call)?, names })
         };
         let uploads = match question {
             Question::Query(_) => uploads,

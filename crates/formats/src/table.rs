@@ -118,6 +118,12 @@ impl Table {
         Self::whole(Arc::new(Generated { schema, rows, generate }))
     }
 
+    /// All of a `source` that reads this one `file`.
+    pub(crate) fn of_file(source: Arc<dyn Source>, file: InputFile) -> Self {
+        let origin = Arc::new(Origin { files: vec![file], ..Origin::default() });
+        Self { origin, ..Self::whole(source) }
+    }
+
     pub(crate) fn whole(source: Arc<dyn Source>) -> Self {
         let schema = source.schema();
         let columns = (0..schema.fields().len()).collect();

@@ -1,13 +1,11 @@
 //! A table that came with a request, as VOTable, CSV or TSV, decoded as fast as the gateway takes it.
 
-use std::io::Cursor;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_formats::{Batches, read_csv, votable};
+use skyweave_formats::{Batches, read_upload};
 use skyweave_protocol::{Priority, User};
 
 use crate::Answer;
@@ -41,22 +39,13 @@ pub(crate) async fn read(name: &str, file: File, mut place: Holding<User>) -> Re
         return Err(Error::overloaded("too many uploads are waiting just now; try again"));
     }
     // The thread has the place, for it goes on even if the sender hangs up.
-    let opened = off_the_runtime(move || Ok((open(file)?, place))).await;
+    let opened =
+        off_the_runtime(move || Ok((read_upload(file.bytes, file.delimiter)?, place))).await;
     let ((schema, batches), place) = opened.map_err(|error| error.within(name))?;
     let next = |(mut batches, _place): (Batches, Option<Holding<User>>)| {
         off_the_runtime(move || Ok(batches.next().transpose()?.map(|rows| (rows, (batches, None)))))
     };
     Ok(Answer { schema, batches: stream::try_unfold((batches, Some(place)), next).boxed() })
-}
-
-/// Unless the format is known, the first character tells it, since clients call every file `.csv`.
-fn open(File { bytes, delimiter }: File) -> Result<(SchemaRef, Batches)> {
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-    if delimiter.is_some() || !text.trim_ascii_start().starts_with(b"<") {
-        return read_csv(bytes, delimiter);
-    }
-    let reader = votable::Reader::new(Cursor::new(bytes))?;
-    Ok((reader.schema(), Box::new(reader)))
 }
 
 async fn off_the_runtime<T: Send + 'static>(

@@ -67,23 +67,23 @@ impl Sheet {
         // astropy leaves a missing value empty, and does not quote a text that happens to be `null`.
         let reads_null_words = layout.declared.as_ref().is_none_or(|ecsv| !ecsv.is_from_astropy);
         let is_empty = is_all && layout.header_bytes == head.len();
-        // ECSV is not surveyed, so the comments under the names are heard here.
         let mut remarks = Remarks::default();
-        let below =
-            head.get(layout.comments.len()..).unwrap_or_default().split(|&byte| byte == b'\n');
-        below
-            .filter(|line| line.starts_with(b"#"))
-            .for_each(|it| layout.hear(&as_text(it), &mut remarks));
+        let under_names = head.get(layout.comments.len()..layout.header_bytes).unwrap_or_default();
+        comments_in(under_names).for_each(|it| layout.hear(&as_text(it), &mut remarks));
         let (is_vizier, remarks) = (layout.is_vizier(), Mutex::new(remarks));
         Ok(Self { file, is_vizier, is_empty, layout, remarks, reads_null_words, limits })
     }
 
-    /// What the plain comments at the top of an ECSV file speak of.
-    pub(crate) fn remarks_beside_yaml(&self) -> Remarks {
+    /// What the comments of an ECSV file speak of, apart from its YAML. This reads the whole file.
+    pub(crate) fn remarks_beside_yaml(&self) -> Result<Remarks> {
         let mut remarks = self.remarks.lock().clone();
-        let plain = self.layout.comments.lines().filter(|line| !line.starts_with("# "));
-        plain.for_each(|line| remarks.hear(line));
-        remarks
+        let is_yaml =
+            |line| str::strip_prefix(line, "# ").is_some_and(|it| !it.trim().starts_with('#'));
+        self.layout.comments.lines().filter(|line| !is_yaml(line)).for_each(|it| remarks.hear(it));
+        for block in self.blocks() {
+            comments_in(&block?.text).for_each(|it| self.layout.hear(&as_text(it), &mut remarks));
+        }
+        Ok(remarks)
     }
 
     fn records_of<'text>(&self, text: &'text str) -> Records<'text> {
@@ -292,6 +292,15 @@ impl Block {
         let flaw = format!("does not end within {mebibytes} MiB; look for an unclosed quote");
         Err(flawed(file, self.first_line, flaw))
     }
+}
+
+/// The lines of `text` that start with `#`, after any spaces.
+fn comments_in(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    memchr_iter(b'#', text).filter_map(|start| {
+        let before = text[..start].iter().rfind(|byte| !b" \t".contains(byte));
+        let line = || text[start..].split(|&byte| byte == b'\n').next();
+        before.is_none_or(|&byte| byte == b'\n').then(line)?
+    })
 }
 
 /// Adds `bytes` to `buffer`, or else all that is left, and says whether it was the latter.

@@ -22,7 +22,7 @@ mod write;
 use std::path::Path;
 
 pub(crate) use blocks::{Block, Sheet};
-pub use memory::read_csv;
+pub(crate) use memory::upload;
 pub(crate) use read::Files;
 pub(crate) use survey::{COMMENT_OR_ROW, looks_like_a_row};
 pub(crate) use typing::field_for;

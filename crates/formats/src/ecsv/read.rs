@@ -1,4 +1,4 @@
-//! Reads a file in one pass, since its header has given the types.
+//! Parses a file only once, since its header has given the types. Opening it looks for its comments.
 
 use std::iter::zip;
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl Part {
                  `{declared}`; give both the same names in the same order"
             ));
         }
-        header.remarks.join(&sheet.remarks_beside_yaml());
+        header.remarks.join(&sheet.remarks_beside_yaml()?);
         let schema = Arc::new(Schema::new(header.fields.clone()));
         let (sheet, columns) = (Arc::new(sheet), astropy::columns(&schema, &header));
         Ok(Self { sheet, columns, schema, are_json: header.are_json })

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, Float64Type};
-use skyweave_batch::{RemarkedUnits, Remarks, VALUES_ALLOW, unit_of};
+use skyweave_batch::{ColumnNames, RemarkedUnits, Remarks, VALUES_ALLOW, unit_of};
 use skyweave_error::Result;
 
 use super::sexagesimal::{as_numbers, as_type};
@@ -17,9 +17,15 @@ const FRAME_COLUMNS: [&str; 7] =
     ["frame", "radesys", "radecsys", "coordsys", "coosys", "system", "coordinates"];
 
 impl Table {
+    /// The same table, whose heading says all that its values show about its remarks. A statement needs that.
+    pub fn judged(&self, names: &ColumnNames) -> Result<Self> {
+        let position = names.positions(&self.schema());
+        self.with_frame_columns_heard()?.with_remarked_units_judged(&position)
+    }
+
     /// The same table, whose RA notes if the values of its `position` allow a unit that remarks speak
     /// of. Each file of a folder is judged alone, because one in degrees says nothing of the others.
-    pub fn with_remarked_units_judged(&self, position: &[usize]) -> Result<Self> {
+    pub(crate) fn with_remarked_units_judged(&self, position: &[usize]) -> Result<Self> {
         let (schema, &[ra, dec]) = (self.schema(), position) else { return Ok(self.clone()) };
         let halves = [ra, dec].map(|column| schema.field(column));
         let remarked = RemarkedUnits::of(halves);
@@ -87,7 +93,7 @@ impl Table {
 
     /// The same table, in which the values of a column such as `Equinox` count as remarks. A stream
     /// that has such a column is copied.
-    pub fn with_frame_columns_heard(&self) -> Result<Self> {
+    pub(super) fn with_frame_columns_heard(&self) -> Result<Self> {
         let columns = self.frame_columns();
         if columns.is_empty() {
             return Ok(self.clone());

@@ -28,7 +28,7 @@ pub(super) struct Definitions {
     /// Where the GROUP or the COOSYS that is now open leads.
     enclosing: Option<String>,
     /// What the free text outside the FIELDs speaks of.
-    remarks: Remarks,
+    pub(super) remarks: Remarks,
     is_in_field: bool,
 }
 

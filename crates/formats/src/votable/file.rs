@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use skyweave_error::{Error, Result};
 
-use super::{Reader, Serialization, Writer};
-use crate::batch::{BATCH_BYTES, assemble};
+use super::{LateRemarks, Reader, Serialization, Writer};
+use crate::batch::BATCH_BYTES;
 use crate::input::{Contents, InputFile};
 use crate::parallel::Job;
 use crate::sequential::{Jobs, SequentialFile};
@@ -19,12 +19,14 @@ const BATCHES_AHEAD: usize = 4;
 pub(crate) struct Part {
     file: InputFile,
     schema: SchemaRef,
+    late: LateRemarks,
 }
 
 impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
-        let schema = reader(&file, &[])?.schema();
-        Ok(vec![Self { file, schema }])
+        let late = LateRemarks::of(file.contents()?, file.opening.hdu.as_deref());
+        let schema = reader(&file, &late)?.schema();
+        Ok(vec![Self { file, schema, late }])
     }
 
     fn file(&self) -> &InputFile {
@@ -39,24 +41,19 @@ impl SequentialFile for Part {
         None
     }
 
-    fn jobs(self: Arc<Self>, Selection { columns, schema }: Selection) -> Result<Jobs> {
-        let reader = reader(&self.file, &columns)?;
+    fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs> {
+        let reader = reader(&self.file, &self.late)?;
         if reader.schema() != self.schema {
             return Err(self.file.changed());
         }
-        let batches = reader.map(move |batch| {
-            let batch = batch.map_err(|error| error.within(&self.file))?;
-            let selected = columns.iter().map(|&column| batch.column(column).clone());
-            assemble(&schema, selected.collect(), batch.num_rows())
-        });
+        let batches = reader.select(selection).map_err(|error| error.within(&self.file))?;
+        let batches = batches.map(move |batch| batch.map_err(|error| error.within(&self.file)));
         Ok(Box::new([Job::new(BATCHES_AHEAD * BATCH_BYTES, BATCHES_AHEAD, batches)].into_iter()))
     }
 }
 
-/// A reader of these `columns`, which are in order.
-fn reader(file: &InputFile, columns: &[usize]) -> Result<Reader<Contents>> {
-    Reader::of_table(file.contents()?, file.opening.hdu.as_deref())
-        .and_then(|reader| reader.wanting(|column| columns.binary_search(&column).is_ok()))
+fn reader(file: &InputFile, late: &LateRemarks) -> Result<Reader<Contents>> {
+    Reader::of_table(file.contents()?, file.opening.hdu.as_deref(), late)
         .map_err(|error| error.within(file))
 }
 

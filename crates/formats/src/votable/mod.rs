@@ -15,6 +15,7 @@ mod xml;
 
 pub use field::Declaration;
 pub(crate) use file::{Part, write};
+pub(crate) use read::LateRemarks;
 pub use read::Reader;
 pub use write::{Info, Pieces, Serialization, Writer};
 pub use xml::escape;

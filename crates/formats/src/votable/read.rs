@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
+use skyweave_batch::Remarks;
 use skyweave_error::Result;
 
 use super::binary::Stream;
@@ -16,6 +17,7 @@ use super::{flawed, tabledata};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::packed::{Packed, Shape};
 use crate::positions::count_axes;
+use crate::source::Selection;
 use crate::text::decode;
 
 const COLUMNS: usize = 10_000;
@@ -29,6 +31,9 @@ pub struct Reader<R> {
     xml: Xml<R>,
     schema: SchemaRef,
     columns: Vec<Column>,
+    /// The columns of each batch.
+    selection: Selection,
+    late: LateRemarks,
     /// Gone after the last row or an error.
     data: Option<Data>,
     /// Whether the caller has named the table, so that any others do not matter.
@@ -43,16 +48,32 @@ enum Data {
     Binary(Stream),
 }
 
+/// What a document's free text speaks of from a table's first row on, outside any other table. It is
+/// needed before the rows are, so it takes a pass of its own. If that fails, the rows end in its error,
+/// unless they have a better one.
+#[derive(Clone)]
+pub(crate) struct LateRemarks(Result<Remarks>);
+
+impl LateRemarks {
+    pub(crate) fn of(input: impl Read, chosen: Option<&str>) -> Self {
+        Self(Reader::of_table(input, chosen, &Self::none()).and_then(Reader::hear_the_rest))
+    }
+
+    fn none() -> Self {
+        Self(Ok(Remarks::default()))
+    }
+}
+
 impl<R: Read> Reader<R> {
-    /// Reads as far as the first row. `input` need not be buffered.
+    /// Reads as far as the first row. `input` need not be buffered. Remarks after that are not heard.
     pub fn new(input: R) -> Result<Self> {
-        Self::of_table(input, None)?.wanting(|_| true)
+        Self::of_table(input, None, &LateRemarks::none())?.wanting(|_| true)
     }
 
     /// The same for the table with this name or number, if one is given. Its flawed columns are not
     /// refused yet.
-    pub(crate) fn of_table(input: R, chosen: Option<&str>) -> Result<Self> {
-        Self::open(input, true, chosen)
+    pub(crate) fn of_table(input: R, chosen: Option<&str>, late: &LateRemarks) -> Result<Self> {
+        Self::open(input, true, chosen, late)
     }
 
     /// The same reader, which need not give the values of any other columns.
@@ -64,12 +85,18 @@ impl<R: Read> Reader<R> {
         Ok(self)
     }
 
-    /// The columns that a document declares, wherever its rows are.
-    pub(crate) fn declared_schema(input: R) -> Result<SchemaRef> {
-        Ok(Self::open(input, false, None)?.schema)
+    /// The same reader, whose batches have only these columns.
+    pub(crate) fn select(self, selection: Selection) -> Result<Self> {
+        let reader = self.wanting(|column| selection.columns.contains(&column))?;
+        Ok(Self { selection, ..reader })
     }
 
-    fn open(input: R, wants_rows: bool, chosen: Option<&str>) -> Result<Self> {
+    /// The columns that a document declares, wherever its rows are.
+    pub(crate) fn declared_schema(input: R) -> Result<SchemaRef> {
+        Ok(Self::open(input, false, None, &LateRemarks::none())?.schema)
+    }
+
+    fn open(input: R, wants_rows: bool, chosen: Option<&str>, late: &LateRemarks) -> Result<Self> {
         let (mut xml, mut definitions) = (Xml::new(input), Definitions::default());
         if !xml.next().is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
             return Err(flawed("does not start with a VOTABLE element; check its format"));
@@ -103,17 +130,20 @@ impl<R: Read> Reader<R> {
             row_bytes if row_bytes > Shape::ROW_BYTES => return Err(too_large()),
             _ => {}
         }
+        late.0.iter().for_each(|remarks| definitions.remarks.join(remarks));
         definitions.apply(&mut columns)?;
         let fields: Fields = columns.iter().map(|column| column.field.clone()).collect();
         let schema = Arc::new(Schema::new(fields));
         // The place of each binary value depends on the sizes of all those before it.
         let is_binary = matches!(data, Data::Binary(_));
         let (data, is_chosen) = (Some(data), chosen.is_some());
-        Self { xml, schema, columns, data, is_chosen, promised_rows, rows: 0 }
+        let (selection, late) =
+            (Selection::of(&schema, (0..columns.len()).collect())?, late.clone());
+        Self { xml, schema, columns, selection, late, data, is_chosen, promised_rows, rows: 0 }
             .wanting(|_| is_binary)
     }
 
-    /// The schema of every batch.
+    /// The table's columns.
     pub fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
@@ -140,9 +170,13 @@ impl<R: Read> Reader<R> {
             self.rows += 1;
             bytes = values.iter().map(|values| values.bytes.len()).sum();
         };
-        let arrays = zip(values, &self.columns).map(|(values, column)| column.unpack(values));
-        let arrays = arrays.collect::<Result<_>>()?;
-        let batch = assemble(&self.schema, arrays, (self.rows - first) as usize)?;
+        let unpack = |(values, column): (Packed, &Column)| {
+            column.is_wanted.then(|| column.unpack(values)).transpose()
+        };
+        let arrays = zip(values, &self.columns).map(unpack).collect::<Result<Vec<_>>>()?;
+        let selected = self.selection.columns.iter().filter_map(|&column| arrays[column].clone());
+        let batch =
+            assemble(&self.selection.schema, selected.collect(), (self.rows - first) as usize)?;
         self.data = (!is_last).then_some(data);
         Ok(batch)
     }
@@ -173,8 +207,28 @@ impl<R: Read> Reader<R> {
                 "has {} rows but says that it has {promised}; copy it again",
                 self.rows
             ))),
-            _ => Ok(()),
+            _ => self.late.0.clone().map(drop),
         }
+    }
+
+    fn hear_the_rest(self) -> Result<Remarks> {
+        let (Self { mut xml, data, .. }, mut later) = (self, Definitions::default());
+        match data {
+            Some(Data::Binary(_)) => drop(pass_stream(&mut xml)?),
+            Some(Data::Elements) => {
+                while xml.tag() != Tag::Close(b"TABLEDATA") {
+                    xml.allow_more();
+                    xml.next()?;
+                    later.remarks.hear(&decode(&xml.comments));
+                }
+            }
+            _ => {}
+        }
+        xml.allow_more();
+        while find_table(&mut xml, &mut later)? {
+            pass_table(&mut xml, &mut Definitions::default())?;
+        }
+        Ok(later.remarks)
     }
 }
 
@@ -241,18 +295,24 @@ fn pass_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result
             Tag::Open(b"TR" | b"FITS" | b"PARQUET") => has_rows = true,
             Tag::Open(b"STREAM") => {
                 has_rows |= xml.attribute("href").is_some();
-                let mut text = Vec::new();
-                while xml.stream_into(&mut text)? {
-                    has_rows |= !text.is_empty();
-                    text.clear();
-                    xml.allow_more();
-                }
+                has_rows |= pass_stream(xml)?;
             }
             Tag::Open(b"INFO") => check_info(xml)?,
             Tag::Close(b"TABLE") => return Ok(has_rows.then(|| Schema::new(fields))),
             _ => {}
         }
     }
+}
+
+/// Reads past the text of the STREAM that has just been opened, and says whether it has any.
+fn pass_stream(xml: &mut Xml<impl Read>) -> Result<bool> {
+    let (mut text, mut has_text) = (Vec::new(), false);
+    while xml.stream_into(&mut text)? {
+        has_text |= !text.is_empty();
+        text.clear();
+        xml.allow_more();
+    }
+    Ok(has_text)
 }
 
 /// Refuses a document if the INFO that has just been opened says that rows are missing. TAP says so

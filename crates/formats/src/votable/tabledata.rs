@@ -36,7 +36,10 @@ pub(super) fn read_row(
         } else if xml.next()? != Tag::Close(b"TD") {
             return Err(ragged());
         }
-        let text = decode(if column.is_wanted { &xml.text } else { &[] });
+        if !column.is_wanted {
+            continue;
+        }
+        let text = decode(&xml.text);
         parse(&text, column, values).ok_or_else(|| {
             let name = column.field.name();
             flawed(format_args!(
