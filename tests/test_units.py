@@ -70,7 +70,7 @@ def test_the_files_of_a_folder_may_not_differ_in_unit(sky, name, tmp_path, endin
     for stem, unit in [("a", None), ("b", "Jy"), ("c", "mJy")]:
         table = Table(fluxes("").to_pydict(), units={"flux": unit})
         table.write(tmp_path / f"{stem}.{ending}")
-    with pytest.raises(InvalidInput, match=rf"Jy in .*b\.{ending} but mJy in .*c\.{ending}"):
+    with pytest.raises(InvalidInput, match=rf"c\.{ending} is mJy there but Jy in .*b\.{ending}"):
         sky.ingest(name, tmp_path)
 
 
