@@ -275,6 +275,8 @@
 - 0743 [The ids of objects leap at a restore](0743-object-ids-leap.md)
 - 0744 [Bytes that change and change back](0744-bytes-that-change-and-change-back.md)
 - 0750 [Old formats are read once, by a frozen copy of the ledger](0750-old-formats-are-read-once.md)
+- 0751 [Fields that can be added](0751-fields-that-can-be-added.md)
+- 0752 [Fewer kinds of entry](0752-fewer-kinds-of-entry.md)
 - 0760 [One build for all the tests, and a phase for those that time nothing](0760-one-build-for-the-tests.md)
 - 0761 [The figures from before release 0.5](0761-figures-from-before-0-5.md)
 - 0770 [Where the time goes at full size](0770-where-the-time-goes.md)
@@ -282,6 +284,7 @@
 - 0780 [The gateway in parts](0780-the-gateway-in-parts.md)
 - 0781 [One entry publishes, and verdicts are types](0781-one-entry-publishes.md)
 - 0782 [Cheaper handshakes, and a sender that leaves its program some files](0782-handshakes-and-a-senders-links.md)
+- 0790 [Testing the storage core against the release](0790-testing-the-storage-core-against-the-release.md)
 - 0800 [Alarms come from what a gateway knows already](0800-alarms-from-what-a-gateway-knows.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -202,6 +203,34 @@ def test_a_reader_is_refused_once_its_mirror_has_been_refreshed_in_place(tmp_pat
             with pytest.raises(skyweave.Unavailable, match="open the store again"):
                 sky.catalogs()
     assert rows_in(mirror) == 100 * (BATCHES + 10)
+
+
+@pytest.mark.parametrize("share_copied", [0, 0.5])
+@pytest.mark.parametrize("is_ledger_first", [True, False])
+def test_a_query_in_the_middle_of_a_refresh_does_not_spoil_the_mirror(
+    tmp_path, share_copied, is_ledger_first
+):
+    def copy_the_rest():
+        ledger = shutil.ignore_patterns("ledger.sqlite")
+        shutil.copytree(original, mirror, ignore=ledger, dirs_exist_ok=True)
+
+    original, mirror = tmp_path / "original", tmp_path / "mirror"
+    fill(original, 3)
+    shutil.copytree(original, mirror)
+    fill(original, 2)
+    ledger = (original / "ledger.sqlite").read_bytes()
+    cut = int(share_copied * len(ledger))
+    with skyweave.open(mirror) as sky:
+        if not is_ledger_first:
+            copy_the_rest()
+        with open(mirror / "ledger.sqlite", "wb", buffering=0) as copy:
+            copy.write(ledger[:cut])
+            with suppress(skyweave.Unavailable):
+                sky.catalogs()
+            assert (mirror / "ledger.sqlite").read_bytes() == ledger[:cut]
+            copy.write(ledger[cut:])
+        copy_the_rest()
+    assert rows_in(mirror) == 500
 
 
 def test_a_server_writes_nothing_to_a_mirror_that_has_been_replaced(tmp_path):

@@ -30,7 +30,7 @@ use self::checking::check_entries;
 use self::database::{DURABLE, Database, TEMPORARY};
 use self::failure::{Failure, Outcome};
 pub use self::files::Guard;
-use self::files::Intent::{Read, Write};
+use self::files::Intent::{Check, Read, Write};
 use self::files::{Files, Intent};
 use self::spare::Spare;
 use self::tables::{entries_between, newest};
@@ -82,7 +82,7 @@ impl EmbeddedLog {
         files.witness = Some(Witness::new(store, folder, Access::like(path)));
         (files.lock, files.guard) = (Some(Arc::downgrade(lock) as _), guard);
         // Whatever stays wrong is met again by the first call that it matters to.
-        let _ = files.mend_if_damaged(Read);
+        let _ = files.mend_if_damaged(Check);
         Ok(Self::on(files))
     }
 
@@ -106,7 +106,7 @@ impl EmbeddedLog {
                     let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
                 }
             }
-            let spare = files.mend_if_damaged(Read).map_err(|failure| failure.of(&files.path))?;
+            let spare = files.mend_if_damaged(Check).map_err(|failure| failure.of(&files.path))?;
             spare.map_err(|error| error.within("its newest entries have no second copy"))
         };
         spawn_blocking(check).await.map_err(Error::internal)?

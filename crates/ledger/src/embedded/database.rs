@@ -19,7 +19,8 @@ use skyweave_store::hard_links::{self, is_linked};
 use skyweave_store::{NoFork, byte_locks};
 
 use super::failure::{Failure, Outcome, replaced, unavailable};
-use super::tables::{FORMAT, format_of, set_up};
+use super::files::Intent;
+use super::tables::{FORMAT, damaged, format_of, set_up};
 
 /// A rollback journal holds no lock between transactions. A write-ahead log would save two syncs a
 /// commit, but its standing locks do not survive `fork`, which Python's users call freely.
@@ -122,6 +123,7 @@ impl Database {
     /// The same, without the pages that SQLite has cached. It also says which file that was.
     pub(super) fn with_new_connection<T>(
         &self,
+        intent: Intent,
         work: impl FnOnce(&mut Connection) -> Outcome<T>,
     ) -> (Option<u64>, Outcome<T>) {
         let _no_fork = NoFork::begin();
@@ -130,6 +132,10 @@ impl Database {
             let new = Opened::at(&self.path)?;
             if new.inode != opened.inode {
                 return Err(replaced(&self.path).into());
+            }
+            // An empty file would get tables, in the middle of whatever is being copied into it.
+            if intent == Intent::Read && format_of(&new.connection)?.is_none() {
+                return Err(damaged("been cut to nothing"));
             }
             *opened = new;
             work(opened.ready(&self.path, self.settings)?)

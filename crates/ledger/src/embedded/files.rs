@@ -1,5 +1,5 @@
-//! An embedded ledger's file and its spare, as blocking calls. Work that meets damage mends it, and
-//! is then done again.
+//! An embedded ledger's file and its spare, as blocking calls. A write that meets damage mends it, and
+//! is then done again. A read is answered from the spare.
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -40,7 +40,10 @@ pub(super) struct Files {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Intent {
+    /// It leaves a damaged file as it is, for one that is being copied over looks damaged too.
     Read,
+    /// It mends the file, unless that would give it another owner.
+    Check,
     Write,
 }
 
@@ -51,8 +54,8 @@ impl Files {
         Self { path, database, spare, witness, lock, guard, is_damaged, synced }
     }
 
-    /// Does `work`, and if that fails from damage, does it again on a mended file. If the file cannot
-    /// be replaced, as on a full disk, the spare answers reads, and writes are refused.
+    /// Does `work`, and if that fails from damage, does it again: a read on the spare, and a write on a
+    /// mended file. If the file cannot be replaced, as on a full disk, writes are refused.
     pub(super) fn run<T>(
         &self,
         intent: Intent,

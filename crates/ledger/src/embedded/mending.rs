@@ -24,7 +24,7 @@ impl Files {
     /// mended, and the inner error that the spare cannot be written.
     pub(super) fn mend_if_damaged(&self, intent: Intent) -> Outcome<Result<()>> {
         self.check_segments_in_place()?;
-        let examine = || self.database.with_new_connection(|ledger| self.examine(ledger));
+        let examine = || self.database.with_new_connection(intent, |ledger| self.examine(ledger));
         let (inode, examined) = examine();
         let damage = match examined {
             Err(damage) if damage.is_damage() => damage.of(&self.path),
@@ -49,11 +49,15 @@ impl Files {
     }
 
     fn mend(&self, inode: Option<u64>, intent: Intent) -> Outcome<()> {
+        if intent == Intent::Read {
+            self.load_spare(Connection::open_in_memory()?)?;
+            return Err(Error::unavailable("that is left to the next write or check").into());
+        }
         let _held = self.held_lock()?;
         self.check_guard()?;
         let write = |draft: &Path| {
             let owner = |path: &Path| path.metadata().ok().map(|file| file.uid());
-            if intent == Intent::Read && owner(draft) != owner(&self.path) {
+            if intent == Intent::Check && owner(draft) != owner(&self.path) {
                 return Err(Error::Unavailable("it belongs to another user".into()).into());
             }
             self.load_spare(Connection::open(draft)?)?;
