@@ -17,6 +17,8 @@ The missing rule is that **a read leaves a damaged ledger as it is**. It is answ
 | Say that nobody may have the mirror open | The manual advises that already, but the release forgave it |
 | **Let reads use the spare** | Chosen. Each read of a damaged store loads the whole spare until something mends it, which is slow but right |
 
+The first fix looked whether the file was empty, and then went on as before. 3 of 120 refreshes were still spoilt, most likely by a cut just after that look, so a read now never makes tables at all. After that, none of 240 was spoilt.
+
 A served mirror's own check, or a process that opens the mirror, can still fall into the moment of a copy. That was so in the release too.
 
 The manual also said that a store which you may not write is converted in memory. Such a store cannot be opened at all, by either release, for its lock must be written. The sentence is gone.

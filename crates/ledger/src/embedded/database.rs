@@ -85,12 +85,25 @@ impl Opened {
 
     /// The connection, once it has its `settings`. A new file at `path` gets its tables.
     fn ready(&mut self, path: &Path, settings: &str) -> Outcome<&mut Connection> {
+        self.ready_for(Intent::Write, path, settings)
+    }
+
+    /// The same, but a read gives an empty file no tables, for something may be being copied into it.
+    fn ready_for(
+        &mut self,
+        intent: Intent,
+        path: &Path,
+        settings: &str,
+    ) -> Outcome<&mut Connection> {
         if !self.is_ready {
             if format_of(&self.connection)?.is_none_or(|format| format == FORMAT) {
                 self.connection.execute_batch(settings)?;
-                set_up(&mut self.connection)?;
+                if intent != Intent::Read {
+                    set_up(&mut self.connection)?;
+                }
             }
-            let format = format_of(&self.connection)?.unwrap_or_default();
+            let format =
+                format_of(&self.connection)?.ok_or_else(|| damaged("been cut to nothing"))?;
             if format != FORMAT {
                 let remedy = if format > FORMAT { "upgrade Skyweave" } else { "make a new store" };
                 let path = path.display();
@@ -129,13 +142,12 @@ impl Database {
         let _no_fork = NoFork::begin();
         let mut opened = self.opened.lock();
         let done = self.enter(&mut opened, false).map_err(Failure::from).and_then(|_gate| {
-            let new = Opened::at(&self.path)?;
+            let mut new = Opened::at(&self.path)?;
             if new.inode != opened.inode {
                 return Err(replaced(&self.path).into());
             }
-            // An empty file would get tables, in the middle of whatever is being copied into it.
-            if intent == Intent::Read && format_of(&new.connection)?.is_none() {
-                return Err(damaged("been cut to nothing"));
+            if intent == Intent::Read {
+                new.ready_for(intent, &self.path, self.settings)?;
             }
             *opened = new;
             work(opened.ready(&self.path, self.settings)?)
