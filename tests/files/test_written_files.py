@@ -120,3 +120,24 @@ def test_pandas_reads_long_ids_beside_nulls_exactly(sky, tmp_path):
     assert list(map(str, frame.dtypes[:5])) == ["Int64", "UInt64", "Int16", "int64", "float32"]
     pd.testing.assert_frame_equal(frame.iloc[:, 3:], table.to_pandas().iloc[:, 3:])
     assert pq.read_table(path).equals(result.to_arrow())
+
+
+def test_pandas_is_told_of_no_type_that_would_spoil_a_column(sky, tmp_path):
+    """Its other engine, fastparquet, makes each column the NumPy type that the note gives."""
+    times = {
+        "seen": pa.array([1, None], pa.timestamp("ns")),
+        "night": pa.array([1, 2], pa.date32()),
+    }
+    table = pa.table({"id": [1, None], "flag": [True, None]} | times)
+    sky.sql("SELECT * FROM t", tables={"t": table}).write(path := tmp_path / "a.parquet")
+    noted = [column["numpy_type"] for column in pq.read_schema(path).pandas_metadata["columns"]]
+    assert noted == ["Int64", "object", "datetime64[ns]", "datetime64[ms]"]
+
+
+def test_a_link_to_a_read_only_file_is_refused_and_left_alone(stars, tmp_path):
+    (cached := tmp_path / "0cc175b9").write_text("the only copy")
+    cached.chmod(0o444)
+    (link := tmp_path / "a.csv").symlink_to(cached)
+    with pytest.raises(skyweave.InvalidInput, match="delete the link"):
+        stars.write(link)
+    assert link.read_text() == "the only copy"

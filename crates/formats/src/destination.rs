@@ -54,6 +54,16 @@ impl<'a> Destination<'a> {
                 self.named.display()
             ));
         }
+        // DVC and git-annex keep the only copy of a file so, and a rename would not heed its mode.
+        if self.named.is_symlink()
+            && self.old.as_ref().is_some_and(|it| it.permissions().readonly())
+        {
+            return Err(invalid!(
+                "cannot write {}, which is a link to the read-only {}; delete the link, or make that file writable",
+                self.named.display(),
+                self.path.display()
+            ));
+        }
         let draft = self.builder(0o666).tempfile_in(folder_of(&self.path));
         draft
             .and_then(|draft| self.pass_access_to(draft.as_file()).map(|()| draft))

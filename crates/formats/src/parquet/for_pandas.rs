@@ -4,7 +4,7 @@
 //! types. Which columns have nulls is known only at the end, so the Arrow schema is written then too.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, encode_arrow_schema};
 use parquet::file::metadata::KeyValue;
 use serde_json::{Value, json};
@@ -49,10 +49,13 @@ impl NullableIntegers {
 }
 
 /// Arrow spells the types of numbers as pandas spells its nullable ones, and NumPy has them in lower case.
+/// fastparquet casts each column to the type that is given, so a time must not be called an object.
 fn describe(field: &Field, is_nullable: bool) -> Value {
     let plain = match field.data_type() {
         kind if kind.is_integer() || kind.is_floating() => kind.to_string().to_lowercase(),
-        DataType::Boolean => "bool".into(),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => "datetime64[ns]".into(),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => "datetime64[us]".into(),
+        DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 => "datetime64[ms]".into(),
         _ => "object".into(),
     };
     json!({
