@@ -121,3 +121,36 @@ def test_a_conversion_may_be_written_anywhere(sky, sides, count, condition):
 def test_a_conversion_may_come_from_a_subquery(sky, sides):
     left = f"(SELECT * FROM {sides[0]}, (SELECT 1000.0 AS per_arcsec))"
     assert in_a_statement(sky, (left, sides[1]), "sep_arcsec < 3 * mas / per_arcsec") == 1
+
+
+@pytest.fixture(scope="module")
+def timed(stored):
+    times = {"hours": [2.0] * u.h, "seconds": [60.0] * u.s, "mjd": [60000.0] * u.d}
+    place = {"id": [1], "ra": [10.0], "dec": [0.0], "error": [1.0] * u.arcsec}
+    return stored(QTable(place | times)), stored({"id": [1], "ra": [10.0], "dec": [50 / 3600]})
+
+
+@pytest.mark.parametrize("count", [in_a_statement, in_a_match])
+def test_an_hour_is_a_time_unless_it_stands_for_an_angle(sky, timed, count):
+    for wrong in "hours > seconds", "mjd + hours > 60001", "hours > sep_arcsec":
+        with pytest.raises(skyweave.InvalidInput, match="convert it"):
+            count(sky, timed, wrong)
+    for right in "hours * 3600 > seconds", "sep_arcsec / hours < 30", "sep_arcsec < 30 * hours":
+        assert count(sky, timed, right) == 1
+
+
+def test_a_conversion_may_be_rounded(sky, timed):
+    assert in_a_statement(sky, timed, "distance(a.ra, a.dec, b.ra, b.dec) > 0.00028 * error") == 1
+
+
+def test_a_scatter_has_the_unit_of_its_values(sky, sides):
+    with pytest.raises(skyweave.InvalidInput, match=r"'mas / 1000\.0'"):
+        in_a_statement(sky, sides, f"sep_arcsec < 3 * (SELECT stddev(mas) FROM {sides[0]})")
+
+
+def test_ergs_and_watts_measure_the_same(sky):
+    units = {"cgs": "erg / (s cm2)", "milli": "mW / m2", "si": "W / m2"}
+    tables = {"t": QTable({name: [1.0] * u.Unit(unit) for name, unit in units.items()})}
+    assert sky.sql("SELECT * FROM t WHERE cgs = milli AND cgs < si * 1e3", tables=tables).count()
+    with pytest.raises(skyweave.InvalidInput, match=r"'si \* 1000\.0'"):
+        sky.sql("SELECT * FROM t WHERE cgs < si", tables=tables)

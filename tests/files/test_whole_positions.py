@@ -69,3 +69,8 @@ def test_a_comment_may_name_a_position_twice_or_above_letters(tmp_path):
     text += "1 12:30:48 -10:30:36 187.7 -10.51\n"
     assert count(tmp_path, text, ra="ra_deg_cont", dec="dec_deg_cont") == 1
     assert count(tmp_path, "# name ra dec\nstar 12h30m48s -10d30m36s\n") == 1
+
+
+def test_a_position_for_another_year_is_no_part_of_this_one():
+    star = {"ra": [187.5], "ra1950": [186.9], "mag": [9.5], "dec": [0.5], "dec1950": [0.8]}
+    assert skyweave.match(star, {"ra": [187.5], "dec": [0.5]}, 1).count() == 1

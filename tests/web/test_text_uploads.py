@@ -54,3 +54,11 @@ def test_xmatch_takes_a_table_of_vizier(site):
     reply = site.session().post(f"{site.http}/xmatch/api/v1/sync", options, files={"cat1": text})
     wanted = site.sky.search("infrared", region=Cone(0, 90, 5 / 3600)).count()
     assert len(reply.json()["data"]) == wanted > 0
+
+
+@pytest.mark.parametrize(("ra", "status"), [(150.5, 200), (15.5, 400)])
+def test_an_uploads_values_can_rule_out_the_unit_of_a_remark(anonymous, ra, status):
+    text = f"# exposures in hours\nra,dec\n10.5,2\n{ra},2\n"
+    reply = ask(anonymous, text, "DISTANCE(ra, dec, 10.5, 3)")
+    assert reply.status_code == status
+    assert "speaks of hours" in reply.text or reply.json()["data"][0] == [pytest.approx(1)]

@@ -4,11 +4,17 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::Field;
 
-use crate::units::factors;
+use crate::units::{HOURS, factors};
 use crate::{degrees_per_unit, is_degrees, unit_of};
 
 /// The base in which angles are counted.
 pub const DEGREE: &str = "deg";
+
+/// The base in which times are counted.
+pub const SECOND: &str = "s";
+
+/// An hour, in that base.
+pub const HOUR_SECONDS: f64 = 3600.0;
 
 const DAY_SECONDS: f64 = 86_400.0;
 const YEAR_SECONDS: f64 = 365.25 * DAY_SECONDS;
@@ -29,9 +35,12 @@ const PREFIXES: [(&str, f64); 9] = [
 ];
 
 /// The unit of `field` as a size times some powers of bases. So `mJy` is 0.001 times `Jy` to the
-/// power 1. A name that is not known is a base of its own.
+/// power 1. A name that is not known is a base of its own. An hour is a time, though an RA may be in hours.
 pub fn dimension_of(field: &Field) -> Option<(f64, BTreeMap<String, i32>)> {
     let unit = unit_of(field)?;
+    if HOURS.contains(&&*unit.to_lowercase()) {
+        return Some((HOUR_SECONDS, [(SECOND.into(), 1)].into()));
+    }
     if let Some(degrees) = if is_degrees(unit) { Some(1.0) } else { degrees_per_unit(field) } {
         return Some((degrees, [(DEGREE.into(), 1)].into()));
     }
@@ -39,11 +48,15 @@ pub fn dimension_of(field: &Field) -> Option<(f64, BTreeMap<String, i32>)> {
     for (name, power) in &names {
         let (own_size, base) = in_base(name);
         size *= own_size.powi(*power);
-        *powers.entry(base.to_owned()).or_default() += power;
+        for base in base.split('*') {
+            *powers.entry(base.to_owned()).or_default() += power;
+        }
     }
+    powers.retain(|_, power| *power != 0);
     (size.is_normal() && size > 0.0).then_some((size, powers))
 }
 
+/// The size of the unit with this `name`, and the base or the product of bases that it is counted in.
 fn in_base(name: &str) -> (f64, &str) {
     match name {
         "rad" => (1_f64.to_degrees(), DEGREE),
@@ -53,9 +66,11 @@ fn in_base(name: &str) -> (f64, &str) {
         "uas" => (1.0 / 3.6e9, DEGREE),
         "sec" | "second" | "seconds" => (1.0, "s"),
         "min" => (60.0, "s"),
-        "h" => (3600.0, "s"),
+        _ if HOURS.contains(&name) => (HOUR_SECONDS, "s"),
         "d" | "day" | "days" => (DAY_SECONDS, "s"),
-        "yr" | "a" => (YEAR_SECONDS, "s"),
+        "yr" | "a" | "year" | "years" => (YEAR_SECONDS, "s"),
+        "J" => (1.0, "W*s"),
+        "erg" | "ergs" => (1e-7, "W*s"),
         "Angstrom" | "AA" => (1e-10, "m"),
         _ => {
             let split = |(prefix, size): (&str, f64)| {

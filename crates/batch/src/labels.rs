@@ -140,7 +140,10 @@ pub(crate) fn minutes_after<'a>(position: [&Field; 2], schema: &'a Schema) -> Op
         (field.data_type().is_numeric() || is_whole(field)).then_some(&**field)
     };
     let stem_after = |at: usize| {
-        Some(words_in(next(at)?.name()).concat().trim_end_matches(char::is_numeric).to_owned())
+        let name = words_in(next(at)?.name()).concat();
+        let stem = name.trim_end_matches(char::is_numeric);
+        // Four digits are a year, as in `ra1950`, and not a column's number.
+        (name.len() - stem.len() != 4).then(|| stem.to_owned())
     };
     // These are what Skyweave, pandas, Polars and astropy call a column that has no name.
     let is_unnamed = |at: usize| {

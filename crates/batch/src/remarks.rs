@@ -187,6 +187,26 @@ pub fn check_remarked_frame(half: &Field) -> Result<()> {
     ))
 }
 
+/// Puts the doubts that are left on a column into its description, for a file that has no other place
+/// for them. Any float that is not half of the position may be an error or a motion.
+pub fn describe_doubts(field: &mut Field, is_position: bool) {
+    use Topic::*;
+    let is_open = |topic: &Topic| match topic {
+        Equinox | Galactic | Ecliptic => {
+            is_position && !field.metadata().contains_key(STATED_FRAME)
+        }
+        _ if unit_of(field).is_some() => false,
+        Hours | Radians | RaInDegrees => is_position,
+        SmallAngles | ErrorsInDegrees | Rates => !is_position && field.data_type().is_floating(),
+    };
+    let open = Remarks::marked_on(field).topics.into_iter().filter(is_open);
+    let open = Vec::from_iter(open.map(Topic::name)).join(", ");
+    if !open.is_empty() {
+        let text = field.metadata_mut().entry("description".into()).or_default();
+        *text = format!("{text} (its source speaks of {open})").trim_start().into();
+    }
+}
+
 /// The units that remarks speak of for a position that declares none, as far as its values allow them.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct RemarkedUnits {

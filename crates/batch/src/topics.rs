@@ -63,6 +63,10 @@ pub(crate) const OLD_EQUINOXES: [&str; 5] = ["1855", "1875", "1900", "1950", "19
 /// The words that show a line to be about a frame.
 const FRAMES: &str = "coordinate coordinates coord coords coordsys coosys frame system radesys";
 
+/// Words that may come just before a year without naming it. The first are the keys of remarks.
+const BEFORE_A_YEAR: &str =
+    "comment comments description history note notes are at for in is of to";
+
 /// What may follow "galactic" where it is no adjective of something else, such as clusters.
 const AFTER_A_FRAME: &str = "l b lon long longitude longitudes lat latitude latitudes position \
     positions in not and or rather with for deg degrees j2000";
@@ -120,7 +124,10 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
     let (is_of_frames, is_of_ra) = (has(FRAMES), has(RA));
     let is_of_errors =
         ["err", "sigma", "uncert", "accura", " e "].iter().any(|it| text.contains(it));
-    let is_of_positions = is_of_frames || is_of_ra || has("dec de declination epoch eq equinox");
+    let is_of_positions = is_of_frames
+        || is_of_ra
+        || has("dec de declination eq equi precessed radeceq")
+        || words.iter().any(|word| word.ends_with("epoch") || word.contains("equin"));
     let has_short_hours =
         ["h", "hr"].iter().any(|word| words.contains(word) && is_written_as_unit(&line, word));
     let (mut topics, mut degrees) = (Vec::new(), 0);
@@ -136,9 +143,12 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
         degrees += usize::from(is_in(DEGREES, word) && !is_amount);
         let is_date =
             is_amount || rest.first().is_some_and(|it| it.parse::<u16>().is_ok_and(|it| it > 0));
-        // The two usual old years need less: a decimal, as in `1950.0`, or a line of next to nothing else.
-        let stands_out =
-            rest.first().is_some_and(|it| is_in("0 00", it)) || (words.len() <= 4 && !is_date);
+        // The two usual old years need less, but `EXPTIME = 1900.0` and `NGC 1900` say whose number it is.
+        let before = words[..at].iter().rfind(|it| **it != ",").copied().unwrap_or_default();
+        let is_named = before.starts_with(char::is_alphabetic) && !is_in(BEFORE_A_YEAR, before);
+        let stands_out = !is_named
+            && (rest.first().is_some_and(|it| is_in("0 00", it))
+                || (words.len() <= 4 && !is_date && rest.iter().all(|it| *it == ",")));
         let is_an_equinox =
             (is_of_positions && !is_date) || (is_in("1900 1950", word) && stands_out);
         topics.extend(match (angle_called(word), is_yearly(rest)) {

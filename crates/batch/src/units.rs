@@ -12,6 +12,9 @@ use crate::stated::{CONVERTED_FROM, SEXAGESIMAL_IN};
 /// A longer unit is compared only as text.
 const LONGEST_BYTES: usize = 200;
 
+/// The spellings of the hour, which may be a time or an angle.
+pub(crate) const HOURS: [&str; 6] = ["h", "hr", "hrs", "hour", "hours", "decimal hours"];
+
 /// Words that leave a degree what it is.
 const BESIDE_DEGREES: &str = "angle angular arc dec decimal east fk5 icrs in j2000 j2000.0 \
     latitude longitude north of ra";
@@ -131,7 +134,7 @@ fn frequency_of(field: &Field) -> Option<&str> {
 pub fn degrees_per_unit(field: &Field) -> Option<f64> {
     let unit = unit_of(field).filter(|unit| !is_degrees(unit))?;
     match unit.to_lowercase().as_str() {
-        "h" | "hr" | "hrs" | "hour" | "hours" | "decimal hours" => return Some(15.0),
+        hours if HOURS.contains(&hours) => return Some(15.0),
         "rad" | "radian" | "radians" | "angle[rad]" => return Some(180.0 / PI),
         _ => {}
     }

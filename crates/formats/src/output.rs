@@ -4,7 +4,8 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use skyweave_batch::{ColumnNames, describe_doubts};
 use skyweave_error::{Cause, Error, Result};
 
 use crate::batch::bounded;
@@ -39,13 +40,27 @@ pub fn write_file_while(
     let destination = Destination::new(path)?;
     let mut partial = destination.draft_file()?;
     let mut rows = 0;
-    let written = if format == Format::Parquet { schema.clone() } else { spelt_schema(&schema) };
+    let written = if format == Format::Parquet {
+        schema.clone()
+    } else {
+        with_doubts_described(&spelt_schema(&schema))
+    };
     let batches = counted([&schema, &written], batches, &mut rows);
     format.write(partial.as_file_mut(), path, &written, batches, may_go_on)?;
     partial.as_file().sync_all().map_err(|cause| destination.failure(&cause))?;
     destination.replace_with(partial.path())?;
     partial.disable_cleanup(true);
     Ok(rows)
+}
+
+/// Only Parquet keeps the marks of remarks, and a copy must not lose a doubt.
+fn with_doubts_described(schema: &Schema) -> SchemaRef {
+    let mut fields = Vec::from_iter(schema.fields().iter().map(|field| Field::clone(field)));
+    let position = ColumnNames::default().positions(schema);
+    for (column, field) in fields.iter_mut().enumerate() {
+        describe_doubts(field, position.contains(&column));
+    }
+    Schema::new_with_metadata(fields, schema.metadata().clone()).into()
 }
 
 /// Writes CSV with a header, even for no rows, and returns the number of rows. Floats are written

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
-use skyweave_batch::{DEGREE, dimension_of, unit_of};
+use skyweave_batch::{DEGREE, HOUR_SECONDS, SECOND, dimension_of, unit_of};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::coercion::is_comparison;
@@ -19,7 +19,7 @@ use crate::{SkyFunction, carry, explain};
 /// The functions whose results are in the unit of their arguments. `named` only gives one a name.
 const KEEPING: &str = "abs avg ceil coalesce first_value floor greatest ifnull lag last_value lead \
     least max median min named nanvl nth_value nullif nvl percentile_cont round round_whole sum trunc \
-    truncate_whole exact_double double_below double_above among_integers";
+    stddev stddev_pop truncate_whole exact_double double_below double_above among_integers";
 
 const ARCSECOND: f64 = 1.0 / 3600.0;
 
@@ -32,8 +32,8 @@ const ANGLES: [(f64, &str); 5] = [
     (180.0 / std::f64::consts::PI, "radians"),
 ];
 
-/// People write 365 days for a year, and 57.3 degrees for a radian.
-const TOLERANCE: f64 = 1e-3;
+/// People write 365 days for a year, and 0.00028 degrees for an arcsecond.
+const TOLERANCE: f64 = 1e-2;
 
 /// Nobody means so many sigma. A factor beyond this is a conversion, perhaps times a small whole number.
 const LARGEST_MULTIPLE: f64 = 100.0;
@@ -156,7 +156,7 @@ impl Units {
             (E::ScalarFunction(call), _) if let Some(function) = SkyFunction::of(&call.func) => {
                 let degrees = Term::angle(1.0);
                 let given = operands.iter().flat_map(|operand| &operand.terms);
-                given.into_iter().try_for_each(|term| term.check_meets(&degrees))?;
+                given.into_iter().try_for_each(|term| term.among_angles().check_meets(&degrees))?;
                 match function {
                     SkyFunction::Distance => Self::of(degrees),
                     SkyFunction::SeparationArcsec => Self::of_separation(),
@@ -227,7 +227,10 @@ impl Units {
     }
 
     /// Refuses terms that measure the same thing in different units.
-    fn check_alike(self) -> Result<Self> {
+    fn check_alike(mut self) -> Result<Self> {
+        if self.terms.iter().any(|term| term.measures(DEGREE)) {
+            self.terms = Vec::from_iter(self.terms.iter().map(Term::among_angles));
+        }
         for term in &self.terms {
             let alike = self.terms.iter().filter(|other| other.powers == term.powers);
             let wanted = alike.min_by_key(|other| other.column.is_some());
@@ -249,6 +252,18 @@ impl Term {
         Self { size: degrees, powers, factors: vec![1.0], column: None }
     }
 
+    fn measures(&self, base: &str) -> bool {
+        self.powers.len() == 1 && self.powers.get(base) == Some(&1.0)
+    }
+
+    /// Hours that stand for an angle are those of an RA. With a factor, they may be a time at some rate.
+    fn among_angles(&self) -> Self {
+        match self.measures(SECOND) && self.size == HOUR_SECONDS && self.factors == [1.0] {
+            true => Self { column: self.column.clone(), ..Self::angle(15.0) },
+            false => self.clone(),
+        }
+    }
+
     /// Whether it may meet just the terms that `other` may.
     fn is_like(&self, other: &Self) -> bool {
         let [ours, theirs] =
@@ -258,7 +273,7 @@ impl Term {
 
     /// The usual unit of angle that it would be in after a conversion by `factor`.
     fn angle_after(&self, factor: f64) -> Option<(f64, &'static str)> {
-        let is_angle = self.powers.len() == 1 && self.powers.get(DEGREE) == Some(&1.0);
+        let is_angle = self.measures(DEGREE);
         ANGLES.into_iter().find(|(size, _)| is_angle && are_close(self.size / factor, *size))
     }
 

@@ -257,7 +257,8 @@ fn analyse(
         let mut field = Field::clone(field).with_nullable(true);
         // It speaks of an upload's values, and would outlive their conversion.
         field.metadata_mut().remove(FILLS_SKY_IN);
-        field.metadata_mut().remove(VALUES_ALLOW);
+        // A doubt about one file must stay, for the other files' rows would seem to rule it out.
+        field.metadata_mut().retain(|key, unit| key != VALUES_ALLOW || !unit.is_empty());
         field
     };
     let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));

@@ -121,7 +121,15 @@ impl Table {
                 if is_epoch && !matches!(year, Ok(1950.0 | 2000.0)) {
                     return Ok(Remarks::default());
                 } else if seen.len() < 1000 && seen.insert(value.to_owned()) {
-                    remarks.hear(&format!("{name}: {value}"));
+                    // A `system` may be TOI-1855, and a `frame` the name of an image.
+                    let is_numbered = year.is_err()
+                        && value.contains(char::is_numeric)
+                        && FRAME_COLUMNS.contains(&&*name.to_lowercase());
+                    remarks.hear(&if is_numbered {
+                        value.into()
+                    } else {
+                        format!("{name}: {value}")
+                    });
                 }
             }
         }

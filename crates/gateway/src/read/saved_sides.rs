@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::{ColumnNames, DeclaredMotion};
+use skyweave_batch::{ColumnNames, DeclaredMotion, RemarkedUnits};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{AtEpoch, State, Version};
 use skyweave_protocol::{Heading, Rows, Stopwatch, Want};
@@ -67,10 +67,13 @@ fn heading(name: &str, schema: &Schema) -> Result<Heading> {
             "'{name}' is a saved result with no id and position that can be found; save it with columns called id, ra and dec, or join it on a distance in SQL"
         )
     })?;
-    // A result may be any slice of the sky, so its values say nothing of its unit.
+    // A result may be any slice of the sky, so its values say nothing of its unit, unless a remark does.
+    let [of_ra, of_dec] =
+        [&ra, &dec].map(|half| schema.field_with_name(half).map_err(Error::internal));
+    let is_remarked = RemarkedUnits::of([of_ra?, of_dec?]).first().is_some();
     let in_degrees = |field: &Arc<Field>| {
         let mut field = Field::clone(field);
-        if [&ra, &dec].contains(&field.name()) {
+        if !is_remarked && [&ra, &dec].contains(&field.name()) {
             field.metadata_mut().entry("unit".into()).or_insert_with(|| "deg".into());
         }
         field
