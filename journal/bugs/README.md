@@ -13,6 +13,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
+- [A slice of a catalog is doubted again for its RA's description](slice_of_a_described_catalog_is_doubted_again.md)
 
 ## Checked independently
 
