@@ -46,4 +46,4 @@ Only `Unavailable` asks its caller to choose how to go on, so only it got one, a
 - **A direct visit has its own admission.** It has no heading and no rows, and its usual answer to anything odd is "relay it", so it shares only the checks of names.
 - **There are still three ways to copy rows:** the nodes' chain for a direct visit, one node passing a log segment on, and the gateway sending to each. Where log segments lie is about to change, and they should be joined then.
 - **A lone batch's receipt and a group's are found by different short cuts,** for the same reason.
-- **Three decisions outside the write path still compare messages:** a statement's lack of memory, the row that a bad value was in, and the name of a match that must be kept private.
+- **Four decisions still compare messages:** a statement's lack of memory, the row that a bad value was in, the name of a match that must be kept private, and a client's test of whether rows came while it looked at an empty catalog.

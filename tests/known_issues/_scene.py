@@ -4,14 +4,11 @@ import sys
 import tempfile
 import time
 import traceback
-from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
-from adbc_driver_flightsql import dbapi
 
 import skyweave
-from tests.web.sites import serve
 
 FIXED, STANDS, NO_SCENE = 0, 1, 2
 
@@ -45,22 +42,3 @@ def fails(what, call):
     outcome = repr(error) if error else "done"
     print(f"{what}, after {time.monotonic() - began:.1f} s: {outcome}\n", end="", flush=True)
     return error is not None
-
-
-@contextmanager
-def flight_sql(store):
-    """Serves a store, and gives a connection to it through ADBC's driver."""
-    with serve(store) as site:
-        login = {"username": "anything", "password": site["token"]}
-        with dbapi.connect(site["url"], db_kwargs=login, autocommit=True) as connection:
-            yield connection
-
-
-def stored_csv(folder, text, **options):
-    """Ingests a CSV, and prints and gives the stored rows. There are none if it is refused."""
-    (path := folder / "stars.csv").write_text(text)
-    with skyweave.open(folder / "sky") as sky:
-        if fails("the ingest", lambda: sky.ingest("stars", path, **options)):
-            return []
-        print(stored := sky.search("stars").to_arrow().to_pylist())
-        return stored
