@@ -213,4 +213,8 @@ impl Log for Waylaid {
     async fn absent_members(&self) -> Vec<String> {
         self.log.absent_members().await
     }
+
+    fn members(&self) -> Vec<String> {
+        self.log.members()
+    }
 }

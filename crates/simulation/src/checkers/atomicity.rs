@@ -107,7 +107,13 @@ pub(crate) fn on_result(
             history.was_saved_since(&parcel.catalog, asked_at)
                 || ingest.matches.iter().any(|of| history.was_saved_since(&of.catalog, since))
         }
-        Err(Error::Denied(_) | Error::Cancelled(_)) => false,
+        Err(Error::Cancelled(why)) => {
+            let search = format!("associate batch '{key}' of {}", parcel.catalog);
+            !is_stored
+                && history.cancelled_work.contains(&search)
+                && history.cancelled.iter().any(|id| why.contains(id))
+        }
+        Err(Error::Denied(_)) => false,
     };
     if !is_true {
         let told = result.as_ref().map(|receipt| (receipt.version, receipt.rows));
@@ -115,7 +121,7 @@ pub(crate) fn on_result(
     }
     // A part that lingers may begin its load again, if that has been given up meanwhile.
     let is_final = match result {
-        Ok(_) | Err(Error::Unavailable(_)) => parcel.part.is_none(),
+        Ok(_) | Err(Error::Unavailable(_) | Error::Cancelled(_)) => parcel.part.is_none(),
         Err(_) => false,
     };
     history.sendings.entry(parcel.name()).and_modify(|sending| sending.may_commit = !is_final);

@@ -61,9 +61,13 @@ pub(crate) struct Roster {
     out_of_reach: Mutex<BTreeSet<NodeId>>,
     last_followed: Mutex<Option<Instant>>,
     /// When the last greeting began that a node answered.
-    last_answered: Mutex<Option<Instant>>,
+    last_answered: Arc<Mutex<Option<Instant>>>,
     /// When the last roll began that was called for being out of touch.
     last_return: tokio::sync::Mutex<Option<Instant>>,
+}
+
+fn is_long_ago(last_answered: &Mutex<Option<Instant>>) -> bool {
+    last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
 }
 
 impl Roster {
@@ -155,7 +159,7 @@ impl Roster {
     }
 
     pub(crate) fn is_out_of_touch(&self) -> bool {
-        self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
+        is_long_ago(&self.last_answered)
     }
 
     /// Greets the nodes once the ledger has answered, and so once the network is back.
@@ -198,8 +202,15 @@ impl Roster {
         if self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
-        let entry = entry.clone();
-        self.with_ledger(|ledger| async move { Ok(ledger.propose(&entry).await) }).await?
+        let (entry, silence) = (entry.clone(), self.silence());
+        self.with_ledger(|ledger| async move {
+            tokio::select! {
+                biased;
+                cause = silence => Ok(Err(WriteError::InDoubt(cause))),
+                proposed = ledger.propose(&entry) => Ok(proposed),
+            }
+        })
+        .await?
     }
 
     /// Calls to the ledger wait for one another, so one on a low thread would hold up visits.

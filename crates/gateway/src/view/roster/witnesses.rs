@@ -4,12 +4,14 @@
 //! the nodes can tell, by the positions that they remember, and only until new entries pass those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
 use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, Status};
 
-use super::Roster;
+use super::{Roster, is_long_ago};
 
 impl Roster {
     /// Takes note of the answers to a roll. What was heard before a long silence no longer counts.
@@ -34,6 +36,21 @@ impl Roster {
         }
         self.has_heard_enough.store(true, SeqCst);
         Ok(())
+    }
+
+    /// Ends once what the witnesses have said is too old, as after a pause. It wakes nobody, so it is
+    /// to be polled before each step of a proposal. A store's own log has other witnesses.
+    pub(super) fn silence(&self) -> impl Future<Output = Error> + use<> {
+        let (last_answered, ledger) = (self.last_answered.clone(), self.ledger.clone());
+        // A cluster that is being founded has had no answers yet.
+        let was_in_touch = !self.is_out_of_touch();
+        poll_fn(move |_| {
+            if was_in_touch && is_long_ago(&last_answered) && !ledger.members().is_empty() {
+                Poll::Ready(Error::unavailable("the gateway lost touch with the nodes meanwhile"))
+            } else {
+                Poll::Pending
+            }
+        })
     }
 
     /// Whether enough nodes to be witnesses answered their last greeting, and half of all the nodes too.
