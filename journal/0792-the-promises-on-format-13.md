@@ -40,6 +40,19 @@ The embedded ledger's files were deleted, emptied, cut short or filled with nois
 
 In the five nights that began on the release, it acknowledged 15,230 ingests, and had 236 keys in flight when it was killed. The new build gave 423 receipts of the release's batches again, and 196 answers at the release's versions. All were right.
 
+### Again on `c45c3cac`
+
+Meanwhile the mending of an embedded ledger changed, so that a query leaves a damaged file as it is. Three more nights ran on that build. They are not in the other counts of this entry.
+
+| seed | night | nodes | seconds | faults | ingests acknowledged | answers | checks that held | alarms |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 79214 | embedded | | 80 | 51 | 2,954 | 657 | 33,196 | 0 |
+| 79215 | embedded, begun by the release | | 80 | 40 | 3,219 | 616 | 34,711 | 0 |
+| 79216 | upgrade | 6 | 70 | 28 | 3,578 | 404 | 36,587 | 0 |
+
+Both cases under [What is broken](#what-is-broken) are the same there.
+The changelog now also says that an old receipt's `where` follows the new rules for numbers, which is listed as L57. The nights' filters compare only integers, so they could not show it.
+
 ## The results
 
 | promises | result | what it rests on |
@@ -59,7 +72,7 @@ In the five nights that began on the release, it acknowledged 15,230 ingests, an
 | Mending an embedded ledger: P345 | **Broken** | See below |
 | Resending what a release before 0.5 misread: P255 | **Broken** on purpose | The changelog withdraws it. It was not tried |
 | Files and numbers: P347, P350 to P354, P356, P358 to P360, P364, P365 | Held | One to five direct cases of each. The list says which parts |
-| The other new promises: P342, P346, P348, P349, P355, P357, P362, P363, P366 to P369 | Not checked | They rest on their tests, which this check did not run |
+| The other new promises: P342, P346, P348, P349, P355, P357, P362, P363, P366 to P371 | Not checked | They rest on their tests, which this check did not run |
 | Time: P57, P59 to P65, P157, P204, P335 to P340 | Not judged | See below |
 | Lost power and clocks (P17, P18), security, the console, TAP's details, and all that is not named here | Not checked | |
 
@@ -80,7 +93,7 @@ The lie about groups found no answer to falsify.
 
 ## What is broken
 
-The manual says that a damaged or missing file of the ledger is made again from the other, and that a call which runs into damage mends it and goes on. There are two exceptions. Both refuse, and lose nothing.
+The manual says that a damaged or missing file of the ledger is made again from the other, and that a write which runs into damage mends it and goes on. There are two exceptions. Both refuse, and lose nothing.
 
 **A ledger that is deleted under an open store is not made again by that process.** Its calls still failed after 24 s. They work again once any process opens the store.
 

@@ -284,8 +284,10 @@
 - 0780 [The gateway in parts](0780-the-gateway-in-parts.md)
 - 0781 [One entry publishes, and verdicts are types](0781-one-entry-publishes.md)
 - 0782 [Cheaper handshakes, and a sender that leaves its program some files](0782-handshakes-and-a-senders-links.md)
+- 0784 [A proposal that slept through a rollback](0784-a-proposal-that-slept-through-a-rollback.md)
 - 0790 [Testing the storage core against the release](0790-testing-the-storage-core-against-the-release.md)
 - 0791 [An independent check of what users put in and get out](0791-what-users-put-in-and-get-out.md)
+- 0792 [The promises, checked on the ledger's format 13](0792-the-promises-on-format-13.md)
 - 0800 [Alarms come from what a gateway knows already](0800-alarms-from-what-a-gateway-knows.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
