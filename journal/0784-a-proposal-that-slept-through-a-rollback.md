@@ -18,7 +18,8 @@ The first guess was that proposals wait in a queue after their check. They do no
 - The members could refuse a proposal that was made in an earlier epoch. That alone would close the gap wholly, but it changes the consensus protocol for a last defence.
 - **Chosen:** before each step of a proposal, the gateway asks whether the nodes have now been silent for ten seconds. If so, it drops the proposal, whose outcome is then in doubt.
 
-A pause between that question and the write to the socket still gets through. A store's own log is left out, for it has its own witness, and its disk may rightly take longer.
+A pause between that question and the write to the socket still gets through, and so does a proposal that wakes only after the nodes have answered again.
+Only that seed shows the bug, so a later change of timing may leave it untested. A store's own log is left out, for it has its own witness, and its disk may rightly take longer.
 
 ## The checker
 

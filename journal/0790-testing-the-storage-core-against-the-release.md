@@ -56,7 +56,7 @@ None has a looser limit, a smaller workload or other seeds.
 | `embedded/test_wrong_ledger.py`, `cli/tests/commands/failures.rs` | A misfiled checkpoint must be mended, and refused without a spare. Both files are ruined to get the error | As strict |
 | `cluster/test_lost_answers.py` | A hidden table must be listed as unread and raise, where it had to be absent | Stricter, and announced |
 | The same file's keyless batch | The ambush lets the new look-up of a former key pass, and strikes the batch | As strict. Its check passes only if the batch was struck |
-| `cluster/test_benchmark.py` | Its test of a cluster that goes away is new in this round. Its load was later made 15 s long instead of 6, and starts 2 s later | Its timing changed, but not its checks. It tests the benchmark's record, and no promise of the store |
+| `cluster/test_benchmark.py` | Its test of a cluster that goes away is new in this round. Its load was later made 15 s long instead of 6, and starts 2 s later | Its timing changed, but not its checks. A second review rejected that, for no reason had been recorded. The first timing is back, and passed three runs of three at a load of 300 |
 | `cluster/test_objects.py` | New ids after a restore must be higher by just the leap | As strict |
 | `cluster/test_moving_from_etcd.py` | No `--etcd` | As strict, and announced |
 | `backup/test_files.py`, `cluster/test_metrics.py`, `test_cold_start.py`, `embedded/test_large_statements.py` | The next format's number, the pages' places, and the oracle's nulls | As strict |

@@ -75,13 +75,10 @@ def test_a_camera_catches_up_beside_another_user(tmp_path):
 
 
 def test_a_record_is_kept_and_says_what_failed_when_the_cluster_goes_away(tmp_path):
-    load, record = (
-        "visits --batches-per-second 5 --seconds 15 --timeout 5",
-        tmp_path / "record.json",
-    )
+    load, record = "visits --batches-per-second 5 --seconds 6 --timeout 5", tmp_path / "record.json"
     with Cluster(tmp_path / "cluster", "--nodes=3", "--accept-weaker-promise") as cluster:
         assert bench(tmp_path, f"{load} {at_cluster(cluster)} --load").returncode == 0
-        options = f"{load} {SMALL} {at_cluster(cluster)} --start-at {time.time() + 10}"
+        options = f"{load} {SMALL} {at_cluster(cluster)} --start-at {time.time() + 8}"
         line = [BINARY, "bench", *options.split(), "--json", record]
         with cluster.connect() as sky, subprocess.Popen(line, stderr=subprocess.PIPE) as sender:
             loaded = rows_in(sky)

@@ -401,7 +401,7 @@ fn a_drop_that_is_sent_again_succeeds_though_the_catalog_is_forgotten() {
 fn a_copy_goes_only_if_the_rest_are_safe_and_then_only_after_a_lease() {
     let mut cluster = Cluster::new();
     let segment = cluster.commit("a");
-    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[], &[0]))).unwrap();
+    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[1, 2], &[0]))).unwrap();
     assert!(!cluster.0.has_retired());
     cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[1, 2, 3], &[0]))).unwrap();
     assert_eq!(cluster.keepers(segment.id), [1, 2, 3, 0]);

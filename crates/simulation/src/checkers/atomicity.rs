@@ -109,9 +109,8 @@ pub(crate) fn on_result(
         }
         Err(Error::Cancelled(why)) => {
             let search = format!("associate batch '{key}' of {}", parcel.catalog);
-            !is_stored
-                && history.cancelled_work.contains(&search)
-                && history.cancelled.iter().any(|id| why.contains(id))
+            let mut runs = history.cancelled.iter().zip(&history.cancelled_work);
+            !is_stored && runs.any(|(id, work)| why.contains(id) && *work == search)
         }
         Err(Error::Denied(_)) => false,
     };

@@ -43,9 +43,9 @@ impl Roster {
     pub(super) fn silence(&self) -> impl Future<Output = Error> + use<> {
         let (last_answered, ledger) = (self.last_answered.clone(), self.ledger.clone());
         // A cluster that is being founded has had no answers yet.
-        let was_in_touch = !self.is_out_of_touch();
+        let has_had_answers = last_answered.lock().is_some();
         poll_fn(move |_| {
-            if was_in_touch && is_long_ago(&last_answered) && !ledger.members().is_empty() {
+            if has_had_answers && is_long_ago(&last_answered) && !ledger.members().is_empty() {
                 Poll::Ready(Error::unavailable("the gateway lost touch with the nodes meanwhile"))
             } else {
                 Poll::Pending
