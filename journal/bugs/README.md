@@ -8,6 +8,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
+- [Damage to five bytes of the ledger's header is believed, and not mended](damaged_header_of_a_ledger_is_believed.md)
+- [A ledger's file that is deleted under an open store is not made again by that process](deleted_ledger_is_not_made_again_while_open.md)
 - [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
 - [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
