@@ -284,6 +284,7 @@
 - 0780 [The gateway in parts](0780-the-gateway-in-parts.md)
 - 0781 [One entry publishes, and verdicts are types](0781-one-entry-publishes.md)
 - 0782 [Cheaper handshakes, and a sender that leaves its program some files](0782-handshakes-and-a-senders-links.md)
+- 0783 [The rebuilt write path, timed against the release](0783-the-rebuilt-write-path-timed.md)
 - 0784 [A proposal that slept through a rollback](0784-a-proposal-that-slept-through-a-rollback.md)
 - 0790 [Testing the storage core against the release](0790-testing-the-storage-core-against-the-release.md)
 - 0791 [An independent check of what users put in and get out](0791-what-users-put-in-and-get-out.md)
