@@ -69,7 +69,7 @@ def test_files_that_share_only_a_row_are_all_stored_though_they_come_at_once(sky
 @pytest.mark.parametrize(
     ("as_misread", "text", "dec"),
     [
-        ("id,ra,dec\n1,1.5,-0.5\n", "#,rad,rad\nid,ra,dec\n1,1.5,-0.5\n", -29),
+        ("id,ra,dec\n1,1.5,-0.5\n", "id,ra,dec\n,rad,rad\n1,1.5,-0.5\n", -29),
         ("id,ra,dec\n1,10 20 30,30 15 10\n", "id,ra,dec\n1,10 20 30,30 15 10 S\n", -30),
     ],
     ids=["unit", "sign"],
