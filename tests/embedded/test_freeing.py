@@ -25,10 +25,15 @@ def rows_with_notes(notes, seed):
 
 
 def send_with_a_secret(sky):
-    """Sends batches that will be merged, and gives a value that only the batch `bad` has."""
+    """Sends batches that will be merged, and gives bytes that only the batch `bad` has.
+
+    They are the start of a long random note. That makes any block that has it incompressible, so a
+    search of the files sees every copy.
+    """
     random = np.random.default_rng(1)
-    secret = random.bytes(24)
-    sky.ingest("stars", rows_with_notes([secret], 99), key="bad")
+    note = random.bytes(8192)
+    secret = note[:24]
+    sky.ingest("stars", rows_with_notes([note], 99), key="bad")
     for number in range(40):
         sky.ingest("stars", rows_with_notes([random.bytes(24) for _ in range(300)], number))
     return secret
