@@ -4,6 +4,7 @@
 //! cross the wire, and neither side can tell.
 
 mod abridged;
+mod backoff;
 mod backup;
 mod chores;
 mod direct;
@@ -26,6 +27,7 @@ pub mod stock;
 mod timings;
 mod user;
 
+pub use backoff::Backoff;
 pub use backup::{SegmentRows, Shipment};
 pub use chores::{Errand, Made, RowsDigest, SegmentList, Stock, Sweep, WRITES_AT_ONCE};
 pub use direct::{
