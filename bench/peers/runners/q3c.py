@@ -57,25 +57,35 @@ def create_table(connection, name, schema):
     connection.execute(f"CREATE TABLE {name} ({columns})")
 
 
-def copy_rows(connection, name, table):
-    """Append an Arrow table through binary COPY."""
+def records_of(rows):
+    """Arrow rows in the layout of binary COPY."""
     kinds = {
         field.name: np.dtype(field.type.to_pandas_dtype()).newbyteorder(">")
-        for field in table.schema
+        for field in rows.schema
     }
     layout = [("fields", ">i2")]
     for column, kind in kinds.items():
         layout += [(f"{column}_bytes", ">i4"), (column, kind)]
+    records = np.empty(len(rows), layout)
+    records["fields"] = len(kinds)
+    for column, kind in kinds.items():
+        records[f"{column}_bytes"] = kind.itemsize
+        records[column] = rows[column].to_numpy()
+    return records
+
+
+def copy_records(connection, name, parts):
+    """Append what `records_of` has made."""
     with connection.cursor().copy(f"COPY {name} FROM STDIN (FORMAT binary)") as stream:
         stream.write(b"PGCOPY\n\xff\r\n\0" + bytes(8))
-        for batch in table.to_batches(100_000):
-            rows = np.empty(len(batch), layout)
-            rows["fields"] = len(kinds)
-            for column, kind in kinds.items():
-                rows[f"{column}_bytes"] = kind.itemsize
-                rows[column] = batch[column].to_numpy()
-            stream.write(rows.tobytes())
+        for records in parts:
+            stream.write(records.tobytes())
         stream.write(b"\xff\xff")
+
+
+def copy_rows(connection, name, table):
+    """Append an Arrow table through binary COPY."""
+    copy_records(connection, name, map(records_of, table.to_batches(100_000)))
 
 
 def unpack(packed):
@@ -83,8 +93,8 @@ def unpack(packed):
     return np.frombuffer(packed or b"", ">i8").astype(np.int64).reshape(-1, 2).T
 
 
-def _create(connection, name, path):
-    table = pq.read_table(path, columns=[*COLUMNS, "mag"])
+def _create(connection, name, path, columns):
+    table = pq.read_table(path, columns=list(columns))
     create_table(connection, name, table.schema)
     copy_rows(connection, name, table)
 
@@ -95,10 +105,11 @@ class Runner(Peer):
     packages = ("psycopg",)
     shares_pages = True
     server = None
+    columns = (*COLUMNS, "mag")
 
     def load(self, sky):
         def load_one(name, connection):
-            _create(connection, name, sky / name)
+            _create(connection, name, sky / name, self.columns)
             connection.execute(f"CREATE INDEX {name}_q3c ON {name} (q3c_ang2ipix(ra, dec))")
             connection.execute(f"CLUSTER {name} USING {name}_q3c")
             connection.execute(f"VACUUM ANALYZE {name}")
@@ -124,7 +135,7 @@ class Runner(Peer):
     def visit(self, path, cone, radius_arcsec):
         name = path.stem.replace("-", "_")
         with self.connections[0].transaction():
-            _create(self.connections[0], name, path)
+            _create(self.connections[0], name, path, self.columns)
         return concatenate(self._match(name, catalog, radius_arcsec) for catalog in CATALOGS)
 
     def versions(self):
