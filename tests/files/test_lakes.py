@@ -1,6 +1,7 @@
 """In a folder that has a table format's log, only the files that the log lists are rows."""
 
 import json
+import os
 import shutil
 from urllib.parse import quote
 
@@ -120,3 +121,66 @@ def test_folders_that_are_only_named_so_are_no_log(table, ids_in):
         (table / name).parent.mkdir()
         (table / name).write_text("{}")
     assert ids_in("lake/stars/band=g") == [1, 2, 3, 4]
+
+
+def linked(folder, files, relative=False):
+    folder.mkdir(parents=True)
+    for number, file in enumerate(sorted(files)):
+        target = os.path.relpath(file, folder) if relative else file
+        (folder / f"{number}.pq").symlink_to(target)
+    return folder
+
+
+def ids_of(rows):
+    return sorted(rows.to_arrow()["id"].to_pylist())
+
+
+@pytest.mark.parametrize("relative", [False, True])
+def test_links_to_its_files_give_no_deleted_row(table, select, tmp_path, relative):
+    links = linked(tmp_path / "links", table.rglob("*.parquet"), relative)
+    again = linked(tmp_path / "again", links.iterdir(), relative)
+    for path in links, links / "*.pq", again:
+        assert ids_of(select(path)) == [2, 3]
+
+
+@pytest.mark.parametrize("moved", ["band=g", "band=g/*"])
+def test_nor_do_they_if_the_table_is_itself_made_of_links(table, select, tmp_path, moved):
+    files = list(table.glob("band=g/*"))
+    for number, path in enumerate(list(table.glob(moved))):
+        path.symlink_to(path.rename(tmp_path / f"cached {number}"))
+    assert ids_of(select(table)) == [2, 3]
+    assert ids_of(select(linked(tmp_path / "links", files))) == [2, 3]
+
+
+def test_links_to_an_older_version_are_refused(table, select, tmp_path):
+    with pytest.raises(InvalidInput, match="make the links again"):
+        select(linked(tmp_path / "old", table.glob("band=g/part [12].parquet")))
+    assert ids_of(select(linked(tmp_path / "some", table.glob("band=g/part 3.parquet")))) == [3]
+
+
+def test_a_link_that_only_passes_through_a_table_is_not_in_it(table, select, tmp_path):
+    write(tmp_path / "lake/other.parquet", 7)
+    assert ids_of(select(linked(tmp_path / "links", [table / "../other.parquet"]))) == [7]
+
+
+@pytest.mark.parametrize(
+    ("sign", "file"),
+    [
+        ("metadata/v2.metadata.json", "data/a.parquet"),
+        (".hoodie/hoodie.properties", "a.parquet"),
+        ("schema/schema-0", "bucket-0/a.parquet"),
+        ("notes", "ducklake-0197.parquet"),
+    ],
+)
+def test_links_into_any_other_table_are_refused(select, tmp_path, sign, file):
+    for name in sign, file:
+        write(tmp_path / "stars" / name, 1)
+    with pytest.raises(InvalidInput, match="belongs to a table of"):
+        select(linked(tmp_path / "links", [tmp_path / "stars" / file]))
+
+
+def test_so_is_a_streams_output_in_csv(ids_in, tmp_path):
+    write(tmp_path / "stars/_spark_metadata/0", 1)
+    (tmp_path / "stars/part-0.csv").write_text("id\n1\n")
+    with pytest.raises(InvalidInput, match="table of Spark"):
+        ids_in("stars")

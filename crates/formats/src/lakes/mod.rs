@@ -2,17 +2,19 @@
 //!
 //! Such a folder keeps files whose rows were deleted, rewritten or never committed. So a file that was
 //! found under one counts only if its log has been read and lists it. That holds for a part of the
-//! folder and for a pattern too. Only a file that is named by itself is taken as it is.
+//! folder, for a pattern and for links too: a file is judged by the first of its names that lies in
+//! a table. Only a file that is named by itself is taken as it is.
 
 mod delta;
+mod links;
 
-use std::collections::HashSet;
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use skyweave_error::{Error, Result, invalid};
 
+use self::links::{Links, Name};
 use crate::format::extension;
 use crate::input::InputFile;
 
@@ -46,35 +48,51 @@ pub(crate) fn without_dead_files(
     files_in: FilesIn<'_>,
 ) -> Result<Vec<InputFile>> {
     let (mut kept, mut logs, mut last_dead) = (Vec::new(), HashMap::new(), None);
-    let mut is_dead = |path: &Path| {
+    let (mut links, mut reached, mut picked) = (Links::default(), HashSet::new(), BTreeMap::new());
+    let mut table_of = |path: &Path| {
         for folder in path.ancestors().skip(1) {
-            let live = match logs.entry(folder.to_owned()) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new.insert(live_files(folder, whole_root, files_in)?),
-            };
-            if let Some(live) = live {
-                return Ok(!live.contains(path));
+            if !logs.contains_key(folder) {
+                logs.insert(folder.to_owned(), live_files(folder, whole_root, files_in)?);
+            }
+            if let Some(live) = &logs[folder] {
+                return Ok(Some((folder.to_owned(), live.contains(path))));
             }
         }
-        Ok::<_, Error>(false)
+        Ok::<_, Error>(None)
     };
-    for file in files {
-        if matches!(extension(&file.path).as_str(), "parquet" | "avro" | "orc") {
-            if name_of(&file).starts_with(DUCKLAKE_START) {
-                return Err(unread(&file, "DuckLake", "keeps its log in a database"));
+    'files: for file in files {
+        let path = whole_root.join(file.path.strip_prefix(root).map_err(Error::internal)?);
+        let names = links.names_of(path);
+        let is_columnar = names.iter().any(|name| is_columnar(&name.path));
+        let is_ducklakes = |name: &Name| last_step(&name.path).starts_with(DUCKLAKE_START);
+        if is_columnar && names.iter().any(is_ducklakes) {
+            return Err(unread(&file, "DuckLake", "keeps its log in a database"));
+        }
+        for Name { path, is_target } in names {
+            match table_of(&path)? {
+                None => continue,
+                Some((_, true)) => drop(reached.insert(path)),
+                // Delta Lake has only Parquet, so this is something else that is kept beside it.
+                Some((_, false)) if !is_columnar => {}
+                Some((table, false)) => {
+                    picked.extend(is_target.then(|| (table, file.to_string())));
+                    last_dead = Some(file);
+                    continue 'files;
+                }
             }
-            let path = whole_root.join(file.path.strip_prefix(root).map_err(Error::internal)?);
-            // A link to a folder may lead into a table, as well as out of one.
-            let folder =
-                path.parent().filter(|it| it.is_absolute()).and_then(|it| it.canonicalize().ok());
-            if is_dead(&path)?
-                || folder.map_or(Ok(false), |it| is_dead(&it.join(name_of(&file))))?
-            {
-                last_dead = Some(file);
-                continue;
-            }
+            break;
         }
         kept.push(file);
+    }
+    // Links may have been made for an older version, whose rows have since moved to other files.
+    for (table, link) in picked {
+        if !logs[&table].iter().all(|live| live.is_subset(&reached)) {
+            return Err(invalid!(
+                "{link} is a link to a file that the {DELTA} table {} does not list, and not all \
+                 that it lists are linked; name the table's folder, or make the links again",
+                table.display()
+            ));
+        }
     }
     match last_dead.filter(|_| kept.is_empty()) {
         Some(dead) => Err(invalid!(
@@ -83,6 +101,10 @@ pub(crate) fn without_dead_files(
         )),
         None => Ok(kept),
     }
+}
+
+fn is_columnar(path: &Path) -> bool {
+    matches!(extension(path).as_str(), "parquet" | "avro" | "orc")
 }
 
 /// The files of the table whose log is in `folder`, if there is one. All that lie under `root` exist.
@@ -123,7 +145,11 @@ fn live_files(
 }
 
 fn name_of(file: &InputFile) -> String {
-    file.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    last_step(&file.path)
+}
+
+fn last_step(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
 fn unread(place: &dyn std::fmt::Display, format: &str, reason: &str) -> Error {
