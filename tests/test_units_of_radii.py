@@ -154,3 +154,50 @@ def test_ergs_and_watts_measure_the_same(sky):
     assert sky.sql("SELECT * FROM t WHERE cgs = milli AND cgs < si * 1e3", tables=tables).count()
     with pytest.raises(skyweave.InvalidInput, match=r"'si \* 1000\.0'"):
         sky.sql("SELECT * FROM t WHERE cgs < si", tables=tables)
+
+
+LENGTHS = {"a": 206264.806 * u.AU, "d": 1 * u.pc, "k": 1e-3 * u.kpc, "ly": 3.26156 * u.lyr}
+LENGTHS |= {"sep": 2 * u.arcsec, "small": 2 * u.mas, "pm": 1 * u.mas / u.yr, "v": 1 * u.km / u.s}
+LENGTHS |= {"star": 1 * u.solRad, "planet": 1 * u.jupiterRad, "m": 1 * u.Msun, "mp": 1 * u.Mjup}
+
+
+def among_lengths(sky, condition):
+    table = QTable({name: [value] for name, value in LENGTHS.items()})
+    return sky.sql(f"SELECT * FROM t WHERE {condition}", tables={"t": table}).count()
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "a > d",
+        "a + k > 1",
+        "ly > d",
+        "a > small * d",
+        "planet / star < 0.2",
+        "mp < m",
+        "v > pm * d",
+    ],
+)
+def test_lengths_and_masses_in_different_units_do_not_meet(sky, condition):
+    with pytest.raises(skyweave.InvalidInput, match="convert it"):
+        among_lengths(sky, condition)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "a / 206265 < 2 * d",
+        "a / d > 0.1",
+        "a / d > sep",
+        "a / (d + 1000 * k) > sep",
+        "a > sep * d",
+        "a > small * k",
+        "d > sep / 206265 * d",
+        "d < 2000 / small * 2",
+        "v > 4.74 * pm * k",
+        "v > 4.74 * pm * d / 1000",
+        "planet * 0.10276 / star < 0.2",
+    ],
+)
+def test_the_usual_formulas_for_them_pass(sky, condition):
+    assert among_lengths(sky, condition) == 1

@@ -31,7 +31,7 @@ def test_its_values_can_still_rule_that_out(sky, name, tmp_path):
     assert sky.match(STAR | {"ra": [150.5]}, name, 1).count() == 1
 
 
-@pytest.mark.parametrize("ending", ["parquet", "fits", "ecsv", "vot"])
+@pytest.mark.parametrize("ending", ["parquet", "fits", "ecsv", "vot", "csv", "tsv", "csv.gz"])
 @pytest.mark.parametrize("remark", REMARKS)
 def test_a_written_file_keeps_a_doubt(sky, tmp_path, remark, ending):
     selected(sky, remarked(tmp_path, remark)).write(copy := tmp_path / f"copy.{ending}")
@@ -48,6 +48,43 @@ def test_so_it_does_about_an_error(sky, name, tmp_path, remark, ending):
     with pytest.raises(skyweave.InvalidInput, match="name it with its unit"):
         sky.ingest(name, copy, error="err")
     assert sky.ingest(name, copy, error="err:mas").rows == 1
+
+
+@pytest.mark.parametrize("unit", ["hourangle", "rad"])
+def test_a_csv_does_not_pass_a_declared_unit_for_degrees(sky, tmp_path, unit):
+    tables = {"t": Table(STAR | {"other": [1.5]}, units={"other": unit})}
+    sky.sql("SELECT id, other AS ra, dec FROM t", tables=tables).write(copy := tmp_path / "a.csv")
+    with pytest.raises(skyweave.InvalidInput, match="set unit"):
+        skyweave.match(copy, STAR, 1).count()
+    assert Table.read(copy, comment="#")["ra"] == [1.5]
+
+
+@pytest.mark.parametrize("frame", ["FK4", "GALACTIC"])
+def test_nor_a_declared_frame_for_icrs(sky, tmp_path, frame):
+    Table(STAR, meta={"RADESYS": frame}).write(path := tmp_path / "a.fits")
+    selected(sky, path).write(copy := tmp_path / "copy.csv")
+    with pytest.raises(skyweave.InvalidInput, match="set frame"):
+        skyweave.match(copy, STAR, 1).count()
+
+
+@pytest.mark.parametrize(("remark", "ra"), [("exposures in hours", 150.5), ("errors in mas", 1.5)])
+def test_a_csv_whose_position_is_in_no_doubt_has_no_comment(sky, tmp_path, remark, ra):
+    selected(sky, remarked(tmp_path, remark, ra)).write(copy := tmp_path / "copy.csv")
+    assert copy.read_text() == f"id,ra,dec\n1,{ra},0.5\n"
+
+
+@pytest.mark.parametrize("ending", ["parquet", "fits", "ecsv", "vot", "csv"])
+def test_no_copy_lets_one_files_degrees_clear_anothers_hours(sky, tmp_path, ending):
+    (folder := tmp_path / "parts").mkdir()
+    remarked(folder, "RA in hours")
+    (folder / "b.csv").write_text("id,ra,dec\n2,150.5,0.5\n")
+
+    def match_a_copy():
+        selected(sky, folder).write(copy := tmp_path / f"copy.{ending}")
+        skyweave.match(copy, STAR, 1).count()
+
+    with pytest.raises(skyweave.InvalidInput, match="speaks of hours"):
+        match_a_copy()
 
 
 def test_a_statement_keeps_a_doubt_about_one_file_of_a_folder(sky, tmp_path):

@@ -16,6 +16,10 @@ pub const SECOND: &str = "s";
 /// An hour, in that base.
 pub const HOUR_SECONDS: f64 = 3600.0;
 
+/// The base in which lengths are counted.
+pub const METRE: &str = "m";
+
+const AU_METRES: f64 = 149_597_870_700.0;
 const DAY_SECONDS: f64 = 86_400.0;
 const YEAR_SECONDS: f64 = 365.25 * DAY_SECONDS;
 
@@ -48,7 +52,9 @@ pub fn dimension_of(field: &Field) -> Option<(f64, BTreeMap<String, i32>)> {
     for (name, power) in &names {
         let (own_size, base) = in_base(name);
         size *= own_size.powi(*power);
-        for base in base.split('*') {
+        let (above, below) = base.split_once('/').map_or((base, None), |(a, b)| (a, Some(b)));
+        let bases = above.split('*').map(|base| (base, *power));
+        for (base, power) in bases.chain(below.map(|base| (base, -power))) {
             *powers.entry(base.to_owned()).or_default() += power;
         }
     }
@@ -56,7 +62,7 @@ pub fn dimension_of(field: &Field) -> Option<(f64, BTreeMap<String, i32>)> {
     (size.is_normal() && size > 0.0).then_some((size, powers))
 }
 
-/// The size of the unit with this `name`, and the base or the product of bases that it is counted in.
+/// The size of the unit with this `name`, and the base, or the product or quotient of bases, that it is counted in.
 fn in_base(name: &str) -> (f64, &str) {
     match name {
         "rad" => (1_f64.to_degrees(), DEGREE),
@@ -71,7 +77,20 @@ fn in_base(name: &str) -> (f64, &str) {
         "yr" | "a" | "year" | "years" => (YEAR_SECONDS, "s"),
         "J" => (1.0, "W*s"),
         "erg" | "ergs" => (1e-7, "W*s"),
-        "Angstrom" | "AA" => (1e-10, "m"),
+        "Angstrom" | "angstrom" | "AA" => (1e-10, METRE),
+        "micron" => (1e-6, METRE),
+        "AU" | "au" => (AU_METRES, METRE),
+        // A parsec is an AU for each arcsecond. So an angle times a distance is a size, as people write it.
+        "pc" | "parsec" => (AU_METRES * 3600.0, "m/deg"),
+        "lyr" | "ly" => (299_792_458.0 * YEAR_SECONDS, METRE),
+        // The IAU's nominal values of 2015.
+        "solRad" | "Rsun" | "R_sun" => (6.957e8, METRE),
+        "jupiterRad" | "Rjup" | "R_jup" => (7.1492e7, METRE),
+        "earthRad" | "Rgeo" | "Rearth" | "R_earth" => (6.3781e6, METRE),
+        "solMass" | "Msun" | "M_sun" => (1.988_41e33, "g"),
+        "jupiterMass" | "Mjup" | "M_jup" => (1.898_12e30, "g"),
+        "earthMass" | "Mgeo" | "Mearth" | "M_earth" => (5.972_17e27, "g"),
+        "solLum" | "Lsun" | "L_sun" => (3.828e26, "W"),
         _ => {
             let split = |(prefix, size): (&str, f64)| {
                 let rest = name.strip_prefix(prefix)?;

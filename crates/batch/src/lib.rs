@@ -52,7 +52,7 @@ pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{
     Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
 };
-pub use dimensions::{DEGREE, HOUR_SECONDS, SECOND, dimension_of};
+pub use dimensions::{DEGREE, HOUR_SECONDS, METRE, SECOND, dimension_of};
 pub use doubts::{
     FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
     needs_latest_columns, unit_by_range,
@@ -76,7 +76,8 @@ pub use parts::{check_rows, for_sending, small_parts};
 pub use placeholders::{is_label, is_placeholder, is_sure_placeholder, names_an_id};
 pub use recut::{OldSegments, Recipe, Recut};
 pub use remarks::{
-    MAY_BE_IN, RemarkedUnits, Remarks, VALUES_ALLOW, check_remarked_frame, describe_doubts,
+    MAY_BE_IN, RemarkedUnits, Remarks, VALUES_ALLOW, bare_doubts, check_remarked_frame,
+    describe_doubts,
 };
 pub use roles::{marked_role, metadata_without_role, with_roles_marked};
 pub use run::Run;

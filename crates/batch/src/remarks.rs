@@ -7,15 +7,15 @@
 //! journal/0700-free-text-only-casts-doubts.md.
 
 use std::collections::{BTreeSet, HashSet};
-use std::f64::consts::{FRAC_PI_2, TAU};
+use std::f64::consts::{FRAC_PI_2, PI, TAU};
 
 use arrow::datatypes::Field;
 use skyweave_error::{Error, Result, invalid};
 
-use crate::frames::{STATED_FRAME, implied_frame, says_icrs};
+use crate::frames::{STATED_FRAME, check_frame, implied_frame, labelled_frame, says_icrs};
 use crate::stated::PositionUnit;
 use crate::topics::{Topic, names_beside_degrees, topics_in};
-use crate::units::unit_of;
+use crate::units::{degrees_per_unit, is_degrees, unit_of};
 
 /// The key of a field's metadata that lists what its table's remarks speak of. It is not stored.
 pub const MAY_BE_IN: &str = "may_be_in";
@@ -128,7 +128,7 @@ impl Remarks {
     pub fn mark_table<'a>(&self, fields: impl IntoIterator<Item = &'a mut Field>) {
         let (mut fields, mut left) = (Vec::from_iter(fields), self.clone());
         if left.frame().is_some() {
-            for frame in fields.iter().filter_map(|field| crate::frames::labelled_frame(field)) {
+            for frame in fields.iter().filter_map(|field| labelled_frame(field)) {
                 left.topics
                     .retain(|topic| !(topic.is_frame() && topics_in(&frame).contains(topic)));
             }
@@ -207,6 +207,28 @@ pub fn describe_doubts(field: &mut Field, is_position: bool) {
     }
 }
 
+/// What must be said of a `position` in a file that keeps only its names and values, which allow these `units`.
+pub fn bare_doubts(position: [&Field; 2], units: RemarkedUnits) -> Vec<&'static str> {
+    let ra = position[0];
+    let is_in_degrees =
+        unit_of(ra).map_or(Remarks::of_column(ra).has(Topic::RaInDegrees), is_degrees);
+    let has_lost_frame = |half: &Field| {
+        let bare = Field::new(half.name(), half.data_type().clone(), true);
+        (check_frame(half).is_err()
+            || check_remarked_frame(half).is_err()
+            || implied_frame(half).is_some())
+            && labelled_frame(&bare).is_none()
+    };
+    let doubts = [
+        (units.hours, Topic::Hours.name()),
+        (units.radians, Topic::Radians.name()),
+        // Sexagesimal text is taken for hours.
+        (is_in_degrees && !ra.data_type().is_numeric(), Topic::RaInDegrees.name()),
+        (position.into_iter().any(has_lost_frame), "another frame than ICRS, as FK4 is"),
+    ];
+    doubts.into_iter().filter_map(|(is_open, name)| is_open.then_some(name)).collect()
+}
+
 /// The units that remarks speak of for a position that declares none, as far as its values allow them.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct RemarkedUnits {
@@ -224,6 +246,14 @@ impl RemarkedUnits {
         let [of_ra, of_dec] = [ra, dec].map(Remarks::of_column);
         let radians = of_ra.has(Topic::Radians) || of_dec.has(Topic::Radians);
         Self { hours: of_ra.has(Topic::Hours), radians }
+    }
+
+    /// The same for a copy that declares nothing, so that a declared unit is only a remark there.
+    pub fn of_bare(position: [&Field; 2]) -> Self {
+        match degrees_per_unit(position[0]).filter(|_| position[0].data_type().is_numeric()) {
+            Some(degrees) => Self { hours: degrees == 15.0, radians: degrees == 180.0 / PI },
+            None => Self::of(position),
+        }
     }
 
     /// Rules out each unit in which one of these rows, as it was given, would not be on the sky.

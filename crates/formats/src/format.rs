@@ -55,7 +55,9 @@ impl Format {
         let failed = |cause| Error::writing(path, &cause);
         let write = |out: &mut (dyn Write + Send)| match self {
             Self::Parquet => parquet::write(out, path, schema, batches),
-            Self::Csv => csv::write(out, csv::delimiter_of(path), schema, batches, failed),
+            Self::Csv => {
+                csv::write_with_doubts(out, csv::delimiter_of(path), schema, batches, failed)
+            }
             Self::Ecsv => ecsv::write(out, schema, batches, failed),
             Self::Fits => fits::write(out, schema, batches, may_go_on, failed),
             Self::VoTable => votable::write(out, schema, batches, failed),

@@ -11,6 +11,7 @@ mod batch;
 mod blanks;
 mod bucket;
 mod columns;
+mod copies;
 mod csv;
 mod decimals;
 mod degrees;

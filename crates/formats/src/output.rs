@@ -4,11 +4,11 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
-use skyweave_batch::{ColumnNames, describe_doubts};
+use arrow::datatypes::SchemaRef;
 use skyweave_error::{Cause, Error, Result};
 
 use crate::batch::bounded;
+use crate::copies::{unmixed, with_doubts_described};
 use crate::csv;
 use crate::destination::Destination;
 use crate::format::Format;
@@ -46,21 +46,13 @@ pub fn write_file_while(
         with_doubts_described(&spelt_schema(&schema))
     };
     let batches = counted([&schema, &written], batches, &mut rows);
+    // Only Parquet keeps the verdict on the values.
+    let batches = unmixed(Some(&*written).filter(|_| format != Format::Parquet), batches);
     format.write(partial.as_file_mut(), path, &written, batches, may_go_on)?;
     partial.as_file().sync_all().map_err(|cause| destination.failure(&cause))?;
     destination.replace_with(partial.path())?;
     partial.disable_cleanup(true);
     Ok(rows)
-}
-
-/// Only Parquet keeps the marks of remarks, and a copy must not lose a doubt.
-fn with_doubts_described(schema: &Schema) -> SchemaRef {
-    let mut fields = Vec::from_iter(schema.fields().iter().map(|field| Field::clone(field)));
-    let position = ColumnNames::default().positions(schema);
-    for (column, field) in fields.iter_mut().enumerate() {
-        describe_doubts(field, position.contains(&column));
-    }
-    Schema::new_with_metadata(fields, schema.metadata().clone()).into()
 }
 
 /// Writes CSV with a header, even for no rows, and returns the number of rows. Floats are written
@@ -74,8 +66,8 @@ pub fn write_csv(
 ) -> Result<u64> {
     let mut rows = 0;
     let written = spelt_schema(&schema);
-    let batches = counted([&schema, &written], batches, &mut rows);
-    csv::write(out, b',', &written, batches, |cause| match cause.kind() {
+    let batches = unmixed(Some(&written), counted([&schema, &written], batches, &mut rows));
+    csv::write_with_doubts(out, b',', &written, batches, |cause| match cause.kind() {
         ErrorKind::BrokenPipe => {
             Error::because(Cause::ClosedPipe, "the output was closed before its last row")
         }

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
-use skyweave_batch::{DEGREE, HOUR_SECONDS, SECOND, dimension_of, unit_of};
+use skyweave_batch::{DEGREE, HOUR_SECONDS, METRE, SECOND, dimension_of, unit_of};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::coercion::is_comparison;
@@ -231,8 +231,9 @@ impl Units {
         if self.terms.iter().any(|term| term.measures(DEGREE)) {
             self.terms = Vec::from_iter(self.terms.iter().map(Term::among_angles));
         }
-        for term in &self.terms {
-            let alike = self.terms.iter().filter(|other| other.powers == term.powers);
+        let terms = Vec::from_iter(self.terms.iter().map(Term::among_lengths));
+        for term in &terms {
+            let alike = terms.iter().filter(|other| other.powers == term.powers);
             let wanted = alike.min_by_key(|other| other.column.is_some());
             wanted.map_or(Ok(()), |wanted| term.check_meets(wanted))?;
         }
@@ -262,6 +263,12 @@ impl Term {
             true => Self { column: self.column.clone(), ..Self::angle(15.0) },
             false => self.clone(),
         }
+    }
+
+    /// A parsec is counted as a length for each angle, and beside any other length that angle is a radian.
+    fn among_lengths(&self) -> Self {
+        let in_metres = self.times(&Self::angle(1_f64.to_degrees()));
+        if in_metres.measures(METRE) { in_metres } else { self.clone() }
     }
 
     /// Whether it may meet just the terms that `other` may.

@@ -28,6 +28,7 @@ pub(crate) use survey::{COMMENT_OR_ROW, looks_like_a_row};
 pub(crate) use typing::field_for;
 pub(crate) use values::{Column, Fit, has_decimal_comma, is_placeholder, number};
 pub(crate) use write::write;
+pub(crate) use write::write_with_doubts;
 pub use write::{csv_header, csv_rows};
 
 pub(crate) fn delimiter_of(path: &Path) -> u8 {

@@ -10,11 +10,25 @@ use skyweave_store::batch_bytes;
 use super::layout::DELIMITERS;
 use super::records::{NULL_WORDS, is_rule};
 use super::subheading::is_number;
+use crate::copies::doubts_in_comments;
 use crate::parallel::{Job, in_order};
 use crate::printed::{PRINTED_BYTES, Printer};
 
 /// About how many bytes a batch and its text take together, for each byte of the batch.
 const GROWTH: usize = 4;
+
+/// Writes the table under a comment, if its position would otherwise pass for ICRS degrees and may not be.
+pub(crate) fn write_with_doubts(
+    mut out: impl Write,
+    delimiter: u8,
+    schema: &Schema,
+    mut batches: impl Iterator<Item = Result<RecordBatch>>,
+    failed: impl Fn(io::Error) -> Error,
+) -> Result<()> {
+    let (comments, first) = doubts_in_comments(schema, &mut batches)?;
+    out.write_all(comments.as_bytes()).map_err(&failed)?;
+    write(out, delimiter, schema, first.map(Ok).into_iter().chain(batches), failed)
+}
 
 pub(crate) fn write(
     mut out: impl Write,

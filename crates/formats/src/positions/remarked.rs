@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Float64Type};
 use skyweave_batch::{ColumnNames, RemarkedUnits, Remarks, VALUES_ALLOW, unit_of};
 use skyweave_error::Result;
@@ -15,6 +15,22 @@ use crate::{Table, kind};
 /// The names of columns that give each row's frame in words.
 const FRAME_COLUMNS: [&str; 7] =
     ["frame", "radesys", "radecsys", "coordsys", "coosys", "system", "coordinates"];
+
+/// Rules out the `units` that the `position` in a `batch` does not allow, and says if it saw any.
+pub(crate) fn see_positions(
+    units: &mut RemarkedUnits,
+    batch: &RecordBatch,
+    position: [usize; 2],
+) -> Result<bool> {
+    let [ra, dec] = position.map(|column| as_numbers(batch.column(column)));
+    let (ra, dec, mut has_rows) = (ra?, dec?, false);
+    let rows = ra.as_primitive::<Float64Type>().iter().zip(dec.as_primitive::<Float64Type>());
+    // A value such as -999 stands for a missing one, and shows nothing.
+    let rows = rows.filter_map(|(ra, dec)| ra.zip(dec));
+    let rows = rows.filter(|(ra, dec)| ra.abs() <= 360.0 && dec.abs() <= 90.0);
+    units.see(rows.inspect(|_| has_rows = true));
+    Ok(has_rows)
+}
 
 impl Table {
     /// The same table, whose heading says all that its values show about its remarks. A statement needs that.
@@ -63,14 +79,7 @@ impl Table {
     fn allowed_of(&self, mut remarked: RemarkedUnits, names: [&str; 2]) -> Result<RemarkedUnits> {
         let mut has_rows = false;
         for batch in self.select(&names)?.read()? {
-            let batch = batch?;
-            let [ra, dec] = [as_numbers(batch.column(0))?, as_numbers(batch.column(1))?];
-            let rows =
-                ra.as_primitive::<Float64Type>().iter().zip(dec.as_primitive::<Float64Type>());
-            // A value such as -999 stands for a missing one, and shows nothing.
-            let rows = rows.filter_map(|(ra, dec)| ra.zip(dec));
-            let rows = rows.filter(|(ra, dec)| ra.abs() <= 360.0 && dec.abs() <= 90.0);
-            remarked.see(rows.inspect(|_| has_rows = true));
+            has_rows |= see_positions(&mut remarked, &batch?, [0, 1])?;
             if remarked.first().is_none() {
                 break;
             }
