@@ -184,7 +184,8 @@ impl Racks {
         for order in orders {
             let read = order.read()?;
             let rows = read.segments.iter().flat_map(|of| segments.get(of.id.number as usize));
-            let (brief, disk, rows) = (brief.clone(), read.stops[0].disk, rows.cloned().collect());
+            let (brief, disk, rows) =
+                (brief.clone(), read.chain.stops[0].disk, rows.cloned().collect());
             deliveries.push(Delivery {
                 brief,
                 order,
@@ -201,7 +202,7 @@ impl Racks {
 
     /// Makes a delivery to its order's stop with this `number`.
     pub async fn deliver(&self, delivery: &Delivery, number: usize) -> Result<Delivered> {
-        let stop = &delivery.order.read()?.stops[number];
+        let stop = &delivery.order.read()?.chain.stops[number];
         self.node(stop).deliver(Delivery { disk: stop.disk, ..delivery.clone() }).await
     }
 

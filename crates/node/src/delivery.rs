@@ -4,19 +4,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
-use futures::future::{FutureExt, try_join_all};
+use futures::future::FutureExt;
 use parking_lot::Mutex;
 use skyweave_batch::{Audit, with_keys};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Holders, Segment};
-use skyweave_protocol::{
-    Brief, Delivered, Delivery, Hedge, Order, Patience, Stage, Stop, Stopwatch, User, Voucher,
-};
+use skyweave_ledger::Segment;
+use skyweave_protocol::{Brief, Delivered, Delivery, Order, Stage, Stopwatch, User, Voucher};
 use skyweave_query::{Task, Unit};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_runtime::shelf::{Fetched, Shelf};
@@ -24,11 +21,6 @@ use skyweave_sky::Tiling;
 use skyweave_store::{SegmentId, StagingId, batch_bytes};
 
 use super::StorageNode;
-
-/// A copy takes a round trip and two syncs, about 10 ms. A gateway takes over from silent nodes.
-pub(super) const fn hedge() -> Hedge {
-    Hedge::new(Duration::from_millis(30), Patience::BRIEF.silence)
-}
 
 /// A visit that names so many catalogs that its pairs may take more than this is matched by a gateway.
 const MOST_PAIRS_BYTES: usize = 128 << 20;
@@ -69,9 +61,7 @@ impl StorageNode {
         delivery.stored_as = Some(staging);
         let disk = delivery.disk;
         self.check_disk(disk)?;
-        let stand_ins = order.stand_ins().filter(|_| !delivery.is_first);
-        let here = order.stops.iter().chain(stand_ins).find(|stop| stop.disk == disk);
-        let here = here.ok_or_else(|| self.other_disk())?;
+        let here = order.chain.find(disk, delivery.is_first).ok_or_else(|| self.other_disk())?;
         let occupant = delivery.is_first.then(|| self.occupancy.enter());
         let matching = if delivery.is_first { self.matching(&brief, &order).await } else { None };
         let pairs_bytes = matching.as_deref().map_or(0, pairs_bytes);
@@ -106,15 +96,15 @@ impl StorageNode {
             );
             stored.and(audit).map(|audit| (rows, matches, audit))
         };
-        let passed_on = self.pass_on(&delivery, &order, here).inspect(|_| lap("copy")).map(Ok);
-        let (holders, (rows, matches, mut audit)) = tokio::try_join!(passed_on, done_here)?;
-        let holders = match holders {
-            Ok(holders) => holders,
-            Err(error) => {
-                tracing::warn!(%error, "cannot pass a delivery on");
-                return Ok(Delivered::default());
-            }
+        let copy = |peer: NodePeer, disk| {
+            let copy = Delivery { disk, is_first: false, ..delivery.clone() };
+            async move { peer.far.deliver(copy).await.map(drop) }
         };
+        let (hedge, bytes) = (&self.passing_on.visits, delivery.rows.iter().map(batch_bytes).sum());
+        let passed_on = self.pass_on((&order.chain, here), &delivery.slow, (hedge, bytes), copy);
+        let passed_on = passed_on.inspect(|_| lap("copy")).map(Ok);
+        let (holders, (rows, matches, mut audit)) = tokio::try_join!(passed_on, done_here)?;
+        let Some(holders) = holders else { return Ok(Delivered::default()) };
         let held = |(segment, rows): (&Segment, &RecordBatch)| Segment {
             id: staging.segment(segment.id.number),
             bytes: batch_bytes(rows) as u64,
@@ -185,46 +175,6 @@ impl StorageNode {
             return work();
         }
         self.workers.lane(true).compute(work).await
-    }
-
-    /// Has each of the other stops store the rows, or else a spare, or else its rack mate.
-    /// Gives all the holders.
-    async fn pass_on(&self, delivery: &Delivery, order: &Order, here: &Stop) -> Result<Holders> {
-        let taken = &Mutex::new(Vec::new());
-        let fill = |mut candidates: Vec<Stop>| {
-            candidates.sort_by_key(|of| delivery.slow.contains(&of.disk));
-            async move {
-                loop {
-                    let Stop { holder, is_own, .. } =
-                        *self.copy_to_any(&candidates, delivery).await?;
-                    let mut taken = taken.lock();
-                    if !taken.contains(&holder) {
-                        taken.push(holder);
-                        metrics::counter!("skyweave_stand_ins_total").increment((!is_own).into());
-                        return Ok::<_, Error>(holder);
-                    }
-                    candidates.retain(|of| !taken.contains(&of.holder));
-                }
-            }
-        };
-        let seats: Vec<_> = order.candidates_beside(here).map(fill).collect();
-        Ok([here.holder].into_iter().chain(try_join_all(seats).await?).collect())
-    }
-
-    /// The first of `candidates` to store the rows. Each is asked once those before it are slow.
-    async fn copy_to_any<'a>(
-        &self,
-        candidates: &'a [Stop],
-        delivery: &Delivery,
-    ) -> Result<&'a Stop> {
-        let reach = |stop: &Stop| self.fetcher.peers.get(&stop.address);
-        let peers = candidates.iter().map(reach).collect::<Result<Vec<_>>>()?;
-        let copy = |peer: NodePeer| async move {
-            let stop = Stop::at(candidates, &peer)?;
-            let copy = Delivery { disk: stop.disk, is_first: false, ..delivery.clone() };
-            peer.far.deliver(copy).await.map(|_| stop)
-        };
-        self.passing_on.race(peers, delivery.rows.iter().map(batch_bytes).sum(), copy).await
     }
 
     /// All the pairs of each task, unless a segment is not here or they are too many for a piece.

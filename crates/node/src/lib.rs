@@ -32,12 +32,11 @@ use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use skyweave_batch::{Recipe, hash_in_any_order};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Position, Segment, disk_in_calls};
+use skyweave_ledger::{Holders, Position, Segment, disk_in_calls};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hedge, Hello, Made, Node,
-    Ping, Priority, RowsDigest, Seal, SegmentList, SkyRows, Stage, Stock, Sweep, User, Wanted,
-    Work,
+    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
+    Priority, RowsDigest, Seal, SegmentList, SkyRows, Stage, Stock, Sweep, User, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Task, Unit, units_in_a_turn};
 use skyweave_runtime::lane::Lane;
@@ -59,6 +58,7 @@ use self::incarnation::Incarnation;
 use self::merging::Unmergeable;
 use self::occupancy::Occupancy;
 use self::queue::Queue;
+use self::relaying::PassingOn;
 use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
 use self::tail::KeptExcerpts;
@@ -100,7 +100,7 @@ pub struct StorageNode {
     fence: AtomicU64,
     /// See [`Greeting::swept`].
     swept: AtomicU64,
-    passing_on: Hedge,
+    passing_on: PassingOn,
     occupancy: Occupancy,
     traffic: Traffic,
     /// Chores give way while these come.
@@ -148,7 +148,7 @@ impl StorageNode {
             compiler: Compiler::default(),
             fence: AtomicU64::default(),
             swept: AtomicU64::default(),
-            passing_on: delivery::hedge(),
+            passing_on: PassingOn::default(),
             traffic: Traffic::default(),
             occupancy: Occupancy::default(),
             visits: Arc::default(),
@@ -323,7 +323,7 @@ impl Node for StorageNode {
         self.take_delivery(delivery).await
     }
 
-    async fn stage(&self, stage: Stage) -> Result<()> {
+    async fn stage(&self, stage: Stage) -> Result<Option<Holders>> {
         self.stage_and_relay(stage).await
     }
 

@@ -15,13 +15,12 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Audit;
-use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Holder, Layout, MatchList, Position, Segment, Version};
+use skyweave_ledger::{Fingerprint, Layout, MatchList, Position, Segment, Version};
 use skyweave_query::{Binding, Unit};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, DiskId, Epoch, StagingId};
 
-use crate::{Acknowledgement, Era, Ingest, Node, Peer, Sealable, Sealed, Timings};
+use crate::{Acknowledgement, Chain, Era, Ingest, Sealable, Sealed, Timings};
 
 /// What a sender needs to cut a catalog's visits, and to reach the nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,53 +132,10 @@ pub struct Order {
     /// The segments, which have no holders yet. They keep their numbers, but are stored under
     /// [another name](Delivery::stored_as).
     pub segments: Vec<Segment>,
-    /// Nodes that are safe together. The sender may deliver to any one of them.
-    pub stops: Vec<Stop>,
-    /// Stand-ins, each in a rack that no other stop or spare is in, and so as good as any stop.
-    pub spares: Vec<Stop>,
-    /// If spares are short, a node for each stop's place alone: it is in the same rack, and so as safe.
-    pub rack_mates: Vec<Option<Stop>>,
+    /// Where they are to go.
+    pub chain: Chain,
     /// For each of the visit's matches, the units for these segments.
     pub units: Vec<Vec<Unit>>,
-}
-
-impl Order {
-    /// Every node that may be given a copy in the place of a stop.
-    pub fn stand_ins(&self) -> impl Iterator<Item = &Stop> {
-        self.spares.iter().chain(self.rack_mates.iter().flatten())
-    }
-
-    /// For each stop but `here`, the nodes to ask in turn for its copy: itself, the spares, and its
-    /// rack mate. Each begins with another spare, so that two that fail seldom take the same one.
-    pub fn candidates_beside(&self, here: &Stop) -> impl Iterator<Item = Vec<Stop>> {
-        let others = self.stops.iter().enumerate().filter(|(_, stop)| stop.disk != here.disk);
-        others.enumerate().map(|(seat, (number, stop))| {
-            let spares = self.spares.iter().cycle().skip(seat).take(self.spares.len());
-            let rack_mate = self.rack_mates.get(number).into_iter().flatten();
-            [stop].into_iter().chain(spares).chain(rack_mate).cloned().collect()
-        })
-    }
-}
-
-/// A node that an order names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stop {
-    /// Where it is.
-    pub address: String,
-    /// The disk that the commit will name. A node that now has another refuses.
-    pub disk: DiskId,
-    /// The same, as the ledger numbers it.
-    pub holder: Holder,
-    /// Whether it is one of the cells' own nodes, which have what the rows are matched with.
-    pub is_own: bool,
-}
-
-impl Stop {
-    /// Which of `stops` is the one that `peer` reaches.
-    pub fn at<'a>(stops: &'a [Self], peer: &Peer<dyn Node>) -> Result<&'a Self> {
-        let stop = stops.iter().find(|stop| stop.address == peer.address());
-        stop.ok_or_else(|| Error::internal("no such stop"))
-    }
 }
 
 /// An order's rows, on their way to one of its nodes.

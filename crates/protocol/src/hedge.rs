@@ -2,17 +2,19 @@
 //!
 //! A large visit waits for hundreds of nodes, so one of them is nearly always having a bad moment.
 //! What counts as slow is learnt: each hedge raises the bar, and each call that needed none lowers
-//! it a little. So about one call in fifty is hedged at most, and when all are slow, few are.
+//! it a little. So about one call in fifty is hedged at most. Each hedge is paid for from a
+//! [`RepeatBudget`], so when all are slow, next to none is.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use tokio::time::{Instant, sleep_until};
 
 use crate::peer::race_until;
-use crate::{Patience, Peer, Ping};
+use crate::{Patience, Peer, Ping, Repeat, RepeatBudget};
 
 const RISE_PER_HEDGE: f64 = 1.1;
 const FALL_PER_CALL: f64 = 0.998;
@@ -27,14 +29,26 @@ pub struct Hedge {
     lowest_bar: Duration,
     bar_microseconds: AtomicU64,
     give_up_after: Duration,
+    budget: Arc<RepeatBudget>,
 }
 
 impl Hedge {
     /// For calls that are never hedged before `lowest_bar`, and whose caller has another way once
     /// each peer in turn has been silent for `give_up_after`.
-    pub const fn new(lowest_bar: Duration, give_up_after: Duration) -> Self {
+    pub fn new(lowest_bar: Duration, give_up_after: Duration, budget: Arc<RepeatBudget>) -> Self {
         let bar_microseconds = AtomicU64::new(lowest_bar.as_micros() as u64);
-        Self { lowest_bar, bar_microseconds, give_up_after }
+        Self { lowest_bar, bar_microseconds, give_up_after, budget }
+    }
+
+    /// The budget that pays for its hedges.
+    pub fn budget(&self) -> &Arc<RepeatBudget> {
+        &self.budget
+    }
+
+    /// The bar as it now stands, for a caller who makes calls of this kind to several peers at once.
+    pub fn patience(&self) -> Patience {
+        let per_megabyte = self.bar().mul_f64(1e6 / BYTES_THAT_DOUBLE);
+        Patience { to_store: self.bar(), per_megabyte, ..Patience::BRIEF }
     }
 
     /// The first success of a repeatable call that has `bytes` to store. It is made on one peer
@@ -48,15 +62,21 @@ impl Hedge {
         let is_suspect = |peer: &Arc<Peer<Far>>| peer.is_suspect(Patience::SHORT);
         peers.sort_by_cached_key(is_suspect);
         peers.iter().filter(|peer| is_suspect(peer)).for_each(Peer::probe);
+        let place_of =
+            |peer: &Arc<Peer<Far>>| peers.iter().take_while(|of| !Arc::ptr_eq(of, peer)).count();
+        // The place of each peer that has been late, and what was paid for asking the next.
+        let late = Mutex::new(Vec::new());
         let overdue = async |peer: Arc<Peer<Far>>| {
-            let asked = peers.iter().position(|other| Arc::ptr_eq(other, &peer));
             let is_past_the_bar = tokio::select! {
                 biased;
                 () = peer.overdue(Patience::SHORT) => false,
                 () = self.past_the_bar(bytes) => true,
             };
-            let others = &peers[asked.map_or(0, |place| place + 1)..];
-            peer.until_outdone(others, Patience::SHORT).await;
+            let place = place_of(&peer);
+            late.lock().push((place, None));
+            let has_better = || !peers[place + 1..].iter().all(is_suspect);
+            let repeat = self.budget.draw_against(&peer, Patience::SHORT, has_better).await;
+            late.lock().push((place, repeat));
             if is_past_the_bar {
                 self.scale(RISE_PER_HEDGE);
                 // A call that is overtaken is dropped, so the peer's silence is followed up apart.
@@ -64,8 +84,8 @@ impl Hedge {
             }
         };
         let call = |peer: Arc<Peer<Far>>| {
-            let call = call(peer.clone());
-            async move { peer.timed(self.past_the_bar(bytes), call).await }
+            let (place, call) = (place_of(&peer), call(peer));
+            async move { call.await.map(|answer| (place, answer)) }
         };
         let all_silent = async {
             // One after another, so that those who have not been called are not pinged for nothing.
@@ -75,11 +95,22 @@ impl Hedge {
                 peer.falls_silent(silence).await;
             }
         };
-        tokio::select! {
+        let (winner, answer) = tokio::select! {
             biased;
-            ended = race_until(peers.clone(), &overdue, call) => ended.inspect(|_| self.scale(FALL_PER_CALL)),
+            ended = race_until(peers.clone(), &overdue, call) => ended,
             () = all_silent => Err(Error::Unavailable("none of the nodes answers; try again".into())),
+        }?;
+        let late = late.into_inner();
+        if late.is_empty() {
+            self.budget.earn();
         }
+        for (place, repeat) in late.into_iter().filter(|&(place, _)| place < winner) {
+            peers[place].note_overtaken();
+            repeat.into_iter().for_each(Repeat::overtook);
+        }
+        peers[winner].note_in_time();
+        self.scale(FALL_PER_CALL);
+        Ok(answer)
     }
 
     /// Ends when a call that begins now has passed the bar, as that then stands.
@@ -129,7 +160,7 @@ mod tests {
     }
 
     fn hedge() -> Hedge {
-        Hedge::new(Duration::from_millis(30), Duration::from_millis(400))
+        Hedge::new(Duration::from_millis(30), Duration::from_millis(400), Arc::default())
     }
 
     /// How long a race took, or how long it took to fail.
@@ -183,6 +214,21 @@ mod tests {
         let (calls, _) = calls_and_longest_ms([4000; 3]).await;
         assert!(calls < 315, "{calls}");
         assert!(calls_and_longest_ms([4000, 10, 10]).await.1 <= 1010);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_stall_of_every_peer_adds_only_a_trickle_of_calls() {
+        let (calls, _) = calls_and_longest_ms([30_000; 3]).await;
+        assert!(calls < 330, "{calls}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_keeps_being_overtaken_is_asked_last_for_a_while() {
+        let (hedge, peers) = (hedge(), peers(&[900, 10]));
+        for _ in 0..100 {
+            race_ms(&hedge, &peers).await.unwrap();
+        }
+        assert!((2..12).contains(&peers[0].far.1.load(Relaxed)));
     }
 
     #[tokio::test(start_paused = true)]

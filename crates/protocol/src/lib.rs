@@ -6,12 +6,12 @@
 mod abridged;
 mod backoff;
 mod backup;
+mod chain;
 mod chores;
 mod direct;
 mod health;
 mod hedge;
 mod history;
-mod lag;
 mod moment;
 mod node;
 mod objects;
@@ -20,6 +20,7 @@ pub mod plain_schema;
 mod priority;
 mod receipt;
 mod recipient;
+mod repeats;
 mod running;
 mod seal;
 mod service;
@@ -29,24 +30,25 @@ mod user;
 
 pub use backoff::Backoff;
 pub use backup::{SegmentRows, Shipment};
+pub use chain::{Chain, Relay, Relayed, Stop};
 pub use chores::{Errand, Made, RowsDigest, SegmentList, Stock, Sweep, WRITES_AT_ONCE};
 pub use direct::{
-    Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Stop,
-    Visit, Voucher,
+    Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Visit,
+    Voucher,
 };
 pub use health::{Health, Metrics, NodeHealth};
 pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};
 pub use moment::{Era, Moment};
 pub use node::{
-    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, Relay, SkyRows, Stage, Wanted,
-    Work,
+    Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, SkyRows, Stage, Wanted, Work,
 };
 pub use objects::Objects;
 pub use peer::{Patience, Peer, Ping, race, race_until};
 pub use priority::Priority;
 pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
 pub use recipient::{KeyOfRows, Recipient};
+pub use repeats::{Repeat, RepeatBudget};
 pub use running::Running;
 pub use seal::{Seal, Sealable, Sealed};
 pub use service::{

@@ -11,15 +11,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::{Area, Circles, Recipe};
 use skyweave_error::Result;
-use skyweave_ledger::{NodeId, Position, Segment};
+use skyweave_ledger::{Holders, NodeId, Position, Segment};
 use skyweave_query::{Binding, PIECE_BYTES, Piece, Task, Unit};
 use skyweave_store::{
     ClusterId, DiskCondition, DiskId, Epoch, Packing, SegmentId, StagingId, Usage, batch_bytes,
 };
 
 use crate::{
-    Delivered, Delivery, Errand, Made, Ping, RowsDigest, Sealable, Sealed, SegmentList, Stock,
-    Sweep, User,
+    Delivered, Delivery, Errand, Made, Ping, Relayed, RowsDigest, SegmentList, Stock, Sweep, User,
 };
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
@@ -50,8 +49,9 @@ pub trait Node: Ping {
     /// Carries out an order of the [direct route](crate::Chart), for a sender or another node.
     async fn deliver(&self, delivery: Delivery) -> Result<Delivered>;
 
-    /// Stores segments, so that they survive a loss of power.
-    async fn stage(&self, stage: Stage) -> Result<()>;
+    /// Stores segments, so that they survive a loss of power. The first node of a relay gives all the
+    /// holders, unless too few others answered.
+    async fn stage(&self, stage: Stage) -> Result<Option<Holders>>;
 
     /// Says how a staging ended: with a commit that the ledger had by this position, or with none
     /// and no chance of one. Nothing depends on this arriving.
@@ -231,25 +231,10 @@ pub struct Stage {
     pub segments: Vec<(u32, RecordBatch)>,
     /// How to store each. Those that this leaves out are not compressed.
     pub packings: Vec<Packing>,
-    /// Set if several nodes are to store them. The first passes them on, and succeeds only if all do.
-    pub relay: Option<Sealed<Relay>>,
+    /// Set if several nodes are to store them. The first passes them on.
+    pub relay: Option<Relayed>,
     /// The rows as they came over a link, so that passing them on need not pack them again.
     pub packed_rows: Option<Bytes>,
-}
-
-/// A gateway's word that some nodes are to store a staging. A node takes none from another without it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Relay {
-    /// When the attempt began.
-    pub epoch: Epoch,
-    /// The attempt.
-    pub staging: StagingId,
-    /// The disk and the address of each node. The gateway sends the rows only to the first.
-    pub stops: Vec<(DiskId, String)>,
-}
-
-impl Sealable for Relay {
-    const KIND: u8 = 9;
 }
 
 /// Units to answer.

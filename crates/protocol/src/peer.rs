@@ -52,6 +52,9 @@ const PATIENCE_WITH_THE_AILING: Duration = Duration::from_secs(5);
 const SHORTEST_SHUNNING: Duration = Duration::from_secs(2);
 const LONGEST_SHUNNING: Duration = Duration::from_secs(16);
 
+/// A peer whose calls have all been overtaken for longer than this is not just having a bad moment.
+const A_BAD_MOMENT: Duration = Duration::from_millis(400);
+
 /// When a call is no longer worth waiting for alone, and another peer is asked as well.
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
@@ -118,8 +121,8 @@ pub struct Peer<Far: ?Sized> {
     /// The replies that were to real calls, and not to pings.
     results: AtomicU64,
     calls: AtomicUsize,
-    /// Those of the calls that should have ended by now.
-    pub(crate) late_calls: AtomicUsize,
+    /// Since when each of its calls has been overtaken by a repeat.
+    overtaken_since: parking_lot::Mutex<Option<Instant>>,
     /// The longest silence that has been seen since its last reply.
     silence_ms: AtomicU64,
     is_being_probed: AtomicBool,
@@ -144,7 +147,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             replies,
             results,
             calls,
-            late_calls: AtomicUsize::default(),
+            overtaken_since: None.into(),
             silence_ms,
             is_being_probed,
             has_slow_line: AtomicBool::default(),
@@ -171,6 +174,19 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             _ => SHORTEST_SHUNNING,
         };
         *shunned = Some((Instant::now(), span.min(LONGEST_SHUNNING)));
+    }
+
+    /// Notes that a repeat has ended before a call to it did, and shuns it if that keeps happening.
+    pub fn note_overtaken(self: &Arc<Self>) {
+        let since = *self.overtaken_since.lock().get_or_insert_with(Instant::now);
+        if since.elapsed() > A_BAD_MOMENT {
+            self.shun();
+        }
+    }
+
+    /// Notes that a call which stores rows has ended before any repeat of it.
+    pub fn note_in_time(&self) {
+        *self.overtaken_since.lock() = None;
     }
 
     /// Whether it has lately been [shunned](Self::shun).
@@ -372,10 +388,10 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     }
 }
 
-pub(crate) struct Counted<'a>(&'a AtomicUsize);
+struct Counted<'a>(&'a AtomicUsize);
 
 impl<'a> Counted<'a> {
-    pub(crate) fn new(count: &'a AtomicUsize) -> Self {
+    fn new(count: &'a AtomicUsize) -> Self {
         count.fetch_add(1, Relaxed);
         Self(count)
     }

@@ -1,7 +1,7 @@
 //! Counting what became of visits on the direct route.
 
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Delivered, Delivery, Handover, Ingest, Order, Remainder, Route, Stop};
+use skyweave_protocol::{Chain, Delivered, Delivery, Handover, Ingest, Remainder, Route, Stop};
 
 use crate::world::World;
 
@@ -25,7 +25,7 @@ pub(crate) fn on_relay(world: &World, ingest: &Ingest) {
 }
 
 pub(crate) fn on_delivery(world: &World, delivery: &Delivery, delivered: &Delivered) {
-    let Order { spares, rack_mates, .. } = delivery.order.read().expect("a gateway made it");
+    let Chain { spares, rack_mates, .. } = delivery.order.read().expect("a gateway made it").chain;
     let is_taker = |stop: &Stop| stop.disk == delivery.disk;
     let what = match delivery.is_first {
         true if delivered.voucher.is_some() => "deliveries vouched for",

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use skyweave_client::{Call, Error, Sky};
 use skyweave_launcher::ledger_member::connect;
 use skyweave_ledger::Log;
-use skyweave_protocol::{Relay, Seal, SegmentList, Stage, Sweep};
+use skyweave_protocol::{Relay, Relayed, Seal, SegmentList, Stage, Sweep};
 use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets};
 use skyweave_store::{Epoch, StagingId};
 use skyweave_wire::connect_to_nodes;
@@ -135,12 +135,9 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         as_gateway.stage(stage.clone()).await.unwrap();
         as_gateway.answer(work.clone()).await.unwrap();
         as_node.ping().await.unwrap();
-        let relay = Relay {
-            epoch: stage.epoch,
-            staging: stage.staging,
-            stops: vec![(disk, String::new())],
-        };
-        let relay = Some(Seal::new(b"a stranger's").close(&relay).unwrap());
+        let relay = Relay { epoch: stage.epoch, staging: stage.staging, chain: Default::default() };
+        let relay = Seal::new(b"a stranger's").close(&relay).unwrap();
+        let relay = Some(Relayed { relay, is_first: false, slow: Vec::new() });
         let refusal =
             as_node.stage(Stage { relay, ..stage.clone() }).await.unwrap_err().to_string();
         assert!(refusal.contains("seal"), "{refusal}");

@@ -72,8 +72,8 @@ impl Forgery {
     }
 
     fn delivery(&self) -> Delivery {
-        let (segments, stops, spares, rack_mates, units) = Default::default();
-        let order = Order { staging: self.1.staging, segments, stops, spares, rack_mates, units };
+        let (segments, chain, units) = Default::default();
+        let order = Order { staging: self.1.staging, segments, chain, units };
         let (brief, order) = (self.handover().brief, self.0.close(&order).unwrap());
         Delivery {
             brief,

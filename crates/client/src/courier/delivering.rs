@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use skyweave_batch::{Cuts, without_keys};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
-use skyweave_protocol::{Brief, Delivered, Delivery, Hedge, Node, Order, Peer, Sealed, Stop};
+use skyweave_protocol::{
+    Brief, Chain, Delivered, Delivery, Hedge, Node, Order, Peer, Sealed, Stop,
+};
 use skyweave_runtime::Peers;
 use skyweave_store::batch_bytes;
 use tokio::time::{Instant, timeout};
@@ -36,7 +38,7 @@ impl Round {
     /// Delivers to whichever of the order's own nodes should be quickest, and to another stop if
     /// that one is slow.
     pub(super) async fn deliver(self: Arc<Self>, order: Sealed<Order>) -> Result<Delivered> {
-        let Order { segments, stops, .. } = order.read()?;
+        let Order { segments, chain: Chain { stops, .. }, .. } = order.read()?;
         let build = |number| Ok(without_keys(self.cuts.segment(number)?, &self.layout));
         let rows = segments.iter().map(|of| build(of.id.number as usize));
         let rows = rows.collect::<Result<Vec<_>>>()?;

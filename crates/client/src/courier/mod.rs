@@ -12,14 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{
     Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline, Patience,
-    Receipt, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
+    Receipt, RepeatBudget, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
 };
 use skyweave_runtime::Workers;
-use tokio::time::timeout;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::charts::Reach;
@@ -73,8 +74,9 @@ impl Courier {
 
     /// A courier for visits of at least `least_rows`.
     pub fn new(reach: Reach, workers: Workers, least_rows: u64) -> Self {
-        let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, GIVE_UP_AFTER);
-        let delivering = Arc::new(Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER));
+        let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, GIVE_UP_AFTER, Arc::default());
+        let delivering =
+            Arc::new(Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER, Arc::default()));
         Self {
             charts: Charts::new(reach),
             workers,
@@ -181,11 +183,8 @@ impl Courier {
                 async { delivered.await.map_err(Error::internal)? }
             };
             let delivered: FuturesUnordered<_> = orders.into_iter().map(start).collect();
-            let are_all_slow = || {
-                nodes.suspects(Patience::LONG).len() + 3
-                    > nodes.room_among(chart.nodes.len()).max(3)
-            };
-            let Some(delivered) = collect(delivered, at_most, are_all_slow).await? else { break };
+            let delivered = collect(delivered, at_most, self.delivering.budget()).await?;
+            let Some(delivered) = delivered else { break };
             stopwatch.lap("link");
             return Ok(Some(Staged::new(brief, delivered, stopwatch.stop())));
         }
@@ -193,22 +192,22 @@ impl Courier {
     }
 }
 
-/// What came of all the deliveries, unless none has ended for `at_most`. While too few disks are
-/// well for three copies, they are waited for all the same, since a gateway could do no better.
+/// What came of all the deliveries, unless none has ended for `at_most`. To send the rows through a
+/// gateway is then a repeat like any other, so they are waited for until the `budget` allows one.
 async fn collect(
     mut deliveries: FuturesUnordered<impl Future<Output = Result<Delivered>>>,
     at_most: Duration,
-    are_all_slow: impl Fn() -> bool,
+    budget: &Arc<RepeatBudget>,
 ) -> Result<Option<Vec<Delivered>>> {
     let mut all = Vec::new();
     loop {
-        match timeout(at_most, deliveries.try_next()).await {
-            Ok(next) => match next? {
+        tokio::select! {
+            biased;
+            next = deliveries.try_next() => match next? {
                 Some(delivered) => all.push(delivered),
                 None => return Ok(Some(all)),
             },
-            Err(_) if are_all_slow() => {}
-            Err(_) => return Ok(None),
+            _ = sleep(at_most).then(|()| budget.draw()) => return Ok(None),
         }
     }
 }

@@ -32,7 +32,7 @@ async fn deliveries(racks: &Racks, key: &str) -> Vec<Delivery> {
 }
 
 fn stops(delivery: &Delivery) -> Vec<Stop> {
-    delivery.order.read().unwrap().stops
+    delivery.order.read().unwrap().chain.stops
 }
 
 /// The same delivery, with another column in place of one in each of its segments.
@@ -578,7 +578,7 @@ fn a_visit_gets_round_stuck_disks_though_its_order_has_no_other_stand_in() {
         session.expect_visits("night").await.unwrap();
         assert!(is_direct(&send(&session, "a").await));
         let order = deliveries(racks, "b").await[0].order.read().unwrap();
-        let mut seats = order.stops.into_iter().zip(order.rack_mates);
+        let mut seats = order.chain.stops.into_iter().zip(order.chain.rack_mates);
         let stuck = seats.find_map(|(stop, mate)| Some([stop, mate?])).unwrap();
         let _jammed = stuck.map(|stop| jam(racks, &stop.address));
         assert!(!is_direct(&send(&session, "b").await));

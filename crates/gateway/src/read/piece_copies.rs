@@ -98,6 +98,7 @@ impl Copying {
                 packed_rows: None,
             })
             .await
+            .map(drop)
     }
 }
 

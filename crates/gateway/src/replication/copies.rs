@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::{Either, FutureExt, select};
 use futures::stream::{self, BoxStream, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, Nodes, Segment, State};
-use skyweave_protocol::Patience;
+use skyweave_protocol::{Patience, Repeat};
 use skyweave_runtime::peers::NodePeer;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
 
 use super::Stager;
 use super::staging::Staging;
@@ -39,8 +39,13 @@ impl Copies {
 struct News {
     node: NodeId,
     segments: Vec<usize>,
-    /// None if the request is only overdue.
-    outcome: Option<Result<()>>,
+    outcome: Outcome,
+}
+
+enum Outcome {
+    /// It is late, and another node may be asked. That has been paid for, unless this one is silent.
+    Overdue(Option<Repeat>),
+    Ended(Result<()>),
 }
 
 impl Stager {
@@ -69,7 +74,7 @@ impl Stager {
         let mut changed: Vec<usize> = (0..group.len()).collect();
         changed.retain(|&segment| !members.is_safe(&copies[segment].confirmed));
         let mut unsettled: BTreeSet<usize> = changed.iter().copied().collect();
-        let mut failure = None;
+        let (mut failure, mut overdue) = (None, BTreeMap::<NodeId, Vec<Repeat>>::new());
         while !unsettled.is_empty() {
             let mut asks: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
             for segment in changed {
@@ -94,11 +99,19 @@ impl Stager {
                 let patience = patience.storing(segments.iter().map(|&of| group[of].bytes).sum());
                 let stored = request(node, peer.clone(), &segments);
                 let (roster, members) = (self.roster.clone(), members.clone());
-                let others = move || {
-                    let pod = members.pods().around(&[node]).iter().filter(|&&other| other != node);
-                    pod.filter_map(|&other| roster.peer(&members, other).ok()).collect()
+                let has_better = move || {
+                    let is_well = |peer: NodePeer| !peer.is_suspect(patience);
+                    let mut pod = members.pods().around(&[node]).iter();
+                    pod.any(|&other| roster.peer(&members, other).is_ok_and(is_well))
                 };
-                requests.push(ask(staging, (node, peer), others, stored, segments, patience));
+                staging.involve(node, &peer);
+                let (budget, request) =
+                    (self.budget.clone(), staging.request(peer.clone(), stored));
+                let overdue = async move {
+                    peer.overdue(patience).await;
+                    budget.draw_against(&peer, patience, has_better).await
+                };
+                requests.push(news_of(node, segments, request, overdue));
             }
             let Some(News { node, segments, outcome }) = requests.next().await else {
                 let failure = failure
@@ -107,17 +120,31 @@ impl Stager {
                     failure.within("nothing was applied, for the rows could not be stored safely")
                 );
             };
+            let is_stored = matches!(outcome, Outcome::Ended(Ok(())));
+            match outcome {
+                Outcome::Overdue(repeat) => overdue.entry(node).or_default().extend(repeat),
+                Outcome::Ended(Err(error)) => failure = failure.or(Some(error)),
+                Outcome::Ended(Ok(())) => {
+                    self.roster.peer(members, node)?.note_in_time();
+                    if overdue.remove(&node).is_none() {
+                        self.budget.earn();
+                    }
+                }
+            }
             for &segment in &segments {
                 copies[segment].expected.retain(|expected| *expected != node);
-                if outcome == Some(Ok(())) {
+                if is_stored {
                     copies[segment].confirmed.push(node);
                     if members.is_safe(&copies[segment].confirmed) {
                         unsettled.remove(&segment);
                     }
                 }
             }
-            failure = failure.or(outcome.and_then(Result::err));
             changed = segments;
+        }
+        for (node, repeats) in overdue {
+            self.roster.peer(members, node)?.note_overtaken();
+            repeats.into_iter().for_each(Repeat::overtook);
         }
         let held = |(segment, copies): (Segment, Copies)| {
             let holders = copies.confirmed.iter().map(|&node| members.holder(node)).collect();
@@ -127,41 +154,22 @@ impl Stager {
     }
 }
 
-/// Sends one request. Its news is its outcome and, before that, perhaps that it is overdue. It is
-/// not overdue while the `others`, which might stand in for the node, are all behind too.
-fn ask(
-    staging: &Arc<Staging>,
-    (node, peer): (NodeId, NodePeer),
-    others: impl Fn() -> Vec<NodePeer> + Clone + Send + Sync + 'static,
-    stored: impl Future<Output = Result<()>> + Send + 'static,
+/// The news of one `request`: its outcome and, before that, perhaps that it is `overdue`.
+fn news_of(
+    node: NodeId,
     segments: Vec<usize>,
-    patience: Patience,
+    request: JoinHandle<Result<()>>,
+    overdue: impl Future<Output = Option<Repeat>> + Send + 'static,
 ) -> BoxStream<'static, News> {
-    staging.involve(node, &peer);
-    // The request outlives its caller and delays the settlement, so that garbage goes after it.
-    let (settlement, called) = (staging.settlement.clone(), peer.clone());
-    let request = tokio::spawn(async move {
-        let stored = called.timed(sleep(patience.at_most / 2), stored);
-        called.watch(stored).await.inspect(|()| drop(settlement))
-    });
-    let next = move |(request, is_overdue): (Option<JoinHandle<Result<()>>>, bool)| {
-        let (peer, others, segments) = (peer.clone(), others.clone(), segments.clone());
-        async move {
-            let mut request = request?;
-            let overdue = async {
-                peer.overdue(patience).await;
-                peer.until_outdone(&others(), patience).await;
-            };
-            let outcome = tokio::select! {
-                biased;
-                joined = &mut request => Some(joined.map_err(Error::internal).flatten()),
-                () = overdue, if !is_overdue => None,
-            };
-            let rest = outcome.is_none().then_some(request);
-            Some((News { node, segments, outcome }, (rest, true)))
+    let ended = request.map(|joined| Outcome::Ended(joined.map_err(Error::internal).flatten()));
+    let outcomes = select(ended, overdue.boxed()).map(|first| match first {
+        Either::Left((ended, _)) => stream::iter([ended]).left_stream(),
+        Either::Right((repeat, ended)) => {
+            stream::iter([Outcome::Overdue(repeat)]).chain(ended.into_stream()).right_stream()
         }
-    };
-    stream::unfold((Some(request), false), next).boxed()
+    });
+    let news = move |outcome| News { node, segments: segments.clone(), outcome };
+    outcomes.flatten_stream().map(news).boxed()
 }
 
 #[cfg(test)]
@@ -183,14 +191,7 @@ mod tests {
         let node = StorageNode::new("a", "1", store, spill, Workers::inline(), nobody, None);
         let (peer, leases) = (Peer::<dyn Node>::new("a", node), Leases::default());
         let staging = Staging::new(leases.take(Epoch(1)), Default::default());
-        drop(ask(
-            &staging,
-            (NodeId(0), peer),
-            Vec::new,
-            std::future::pending(),
-            Vec::new(),
-            Patience::BRIEF,
-        ));
+        drop(staging.request(peer, std::future::pending::<Result<()>>()));
         drop(staging);
         assert_eq!(leases.oldest(), None);
     }

@@ -11,7 +11,7 @@ pub(crate) mod stand_ins;
 
 use std::sync::Arc;
 
-use skyweave_protocol::Seal;
+use skyweave_protocol::{RepeatBudget, Seal};
 use skyweave_runtime::Workers;
 
 use self::logs::Relaying;
@@ -24,17 +24,21 @@ pub(crate) struct Stager {
     workers: Workers,
     /// With this, one node passes a log segment on to the others.
     seal: Option<Seal>,
+    /// Every stand-in that is asked because a node is late is paid for from this.
+    budget: Arc<RepeatBudget>,
     pub(crate) relaying: Arc<Relaying>,
 }
 
 impl Stager {
     pub(crate) fn new(view: &View) -> Self {
         let seal = view.settings.direct.as_ref().map(|direct| direct.seal.clone());
+        let budget = Arc::new(RepeatBudget::default());
         Self {
             roster: view.roster.clone(),
             workers: view.workers.clone(),
             seal,
-            relaying: Arc::default(),
+            relaying: Arc::new(Relaying::new(budget.clone())),
+            budget,
         }
     }
 }

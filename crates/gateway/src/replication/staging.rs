@@ -14,6 +14,7 @@ use skyweave_protocol::{Patience, Stage};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_runtime::workers::start_at;
 use skyweave_store::{Packing, StagingId, batch_bytes};
+use tokio::task::JoinHandle;
 
 use super::Stager;
 use crate::view::leases::Lease;
@@ -34,14 +35,14 @@ pub(crate) struct Staging {
     pub(crate) lease: Lease,
     /// The ledger had reached this before any of its copies was confirmed.
     pub(crate) since: Position,
-    pub(super) settlement: Arc<Settlement>,
+    settlement: Arc<Settlement>,
     /// How to store the segment with each number. Until this is set, none is compressed.
     packing: OnceLock<Box<dyn Fn(u32) -> Packing + Send + Sync>>,
 }
 
 /// Tells the nodes what became of a staging, when it is dropped. A request to a node may keep this
 /// for as long as that node is stuck, so the lease is no part of it.
-pub(super) struct Settlement {
+struct Settlement {
     id: StagingId,
     peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
@@ -88,6 +89,17 @@ impl Staging {
     /// Notes that `node` may come to have some of it.
     pub(crate) fn involve(&self, node: NodeId, peer: &NodePeer) {
         self.settlement.peers.lock().insert(node, peer.clone());
+    }
+
+    /// Makes a call that stores some of it. The call outlives its caller and delays the settlement, so
+    /// that garbage goes after it.
+    pub(super) fn request<T: Send + 'static>(
+        &self,
+        peer: NodePeer,
+        call: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> JoinHandle<Result<T>> {
+        let settlement = self.settlement.clone();
+        tokio::spawn(async move { peer.watch(call).await.inspect(|_| drop(settlement)) })
     }
 
     pub(super) fn meet(&self, fate: Fate) {
@@ -185,7 +197,7 @@ impl Stager {
                 relay: None,
                 packed_rows: None,
             };
-            async move { peer.far.stage(stage).await }
+            async move { peer.far.stage(stage).await.map(drop) }
         };
         let segments =
             group.iter().map(|(of, _)| Segment { holders: Holders::new(), ..of.clone() });

@@ -1,9 +1,10 @@
 //! Choosing the nodes for a segment's copies, by either route: its cell's own, or else stand-ins.
 
 use skyweave_ledger::{Members, NodeId, Nodes, Placement};
+use skyweave_protocol::{Chain, Stop};
 use skyweave_sky::Cell;
 
-/// With these, an order outlives the loss of a rack and a node.
+/// With these, a chain outlives the loss of a rack and a node.
 const SPARES: usize = 2;
 
 /// Chooses the nodes for the copies of one cell's segments.
@@ -13,15 +14,6 @@ pub(crate) struct Chooser<'a, IsSuspect> {
     pub(crate) own: &'a [NodeId],
     pub(crate) members: &'a Members,
     pub(crate) is_suspect: IsSuspect,
-}
-
-/// The nodes that an order names beside its stops, so that a slow one needs no word from a gateway.
-/// They are of the stops' pod, whose links are open. No node is named twice.
-pub(crate) struct StandIns {
-    /// In racks apart from the stops and from one another.
-    pub(crate) spares: Nodes,
-    /// Only if those are too few: for each stop, another node of its rack.
-    pub(crate) rack_mates: Vec<Option<NodeId>>,
 }
 
 impl<IsSuspect: Fn(NodeId) -> bool> Chooser<'_, IsSuspect> {
@@ -49,9 +41,10 @@ impl<IsSuspect: Fn(NodeId) -> bool> Chooser<'_, IsSuspect> {
         planned[before..].into()
     }
 
-    /// The stand-ins for an order's `stops`, which are chosen before it is known which will be slow.
-    pub(crate) fn stand_ins(&self, stops: &[NodeId]) -> StandIns {
-        let Self { members, is_suspect, .. } = self;
+    /// The chain of these `stops`. Its stand-ins are chosen before it is known which will be slow, so that
+    /// a node needs no word from a gateway. They are of the stops' pod, whose links are open.
+    pub(crate) fn chain(&self, stops: &[NodeId]) -> Chain {
+        let Self { own, members, is_suspect, .. } = self;
         let mut open = members.pods().around(stops).to_vec();
         open.retain(|node| !stops.contains(node));
         open.sort_by_cached_key(|&node| self.rank(node));
@@ -68,9 +61,15 @@ impl<IsSuspect: Fn(NodeId) -> bool> Chooser<'_, IsSuspect> {
             spares.push(spare);
         }
         let in_need = if spares.len() < SPARES { stops } else { &[] };
-        let rack_mates =
-            in_need.iter().map(|&stop| take(&|node| rack(node) == rack(stop))).collect();
-        StandIns { spares, rack_mates }
+        let stop = |node: NodeId| {
+            let (member, holder) = (members.get(node), members.holder(node));
+            let (address, is_own) = (member.address.clone(), own.contains(&node));
+            Stop { address, disk: member.disk_in_calls(), holder, is_own }
+        };
+        let mate = |&of: &NodeId| take(&|node| rack(node) == rack(of)).map(stop);
+        let rack_mates = in_need.iter().map(mate).collect();
+        let [stops, spares] = [stops, &spares].map(|all| all.iter().copied().map(stop).collect());
+        Chain { stops, spares, rack_mates }
     }
 }
 
@@ -92,8 +91,8 @@ mod tests {
         let stops: Nodes = (0..stops).map(NodeId).collect();
         let (members, is_suspect) = (&state.members, |node: NodeId| node.0 == silent);
         let chooser = Chooser { cell: Cell::point(0), own: &stops, members, is_suspect };
-        let StandIns { spares, rack_mates } = chooser.stand_ins(&stops);
-        (spares.len(), rack_mates.into_iter().map(|mate| Some(mate?.0)).collect())
+        let Chain { spares, rack_mates, .. } = chooser.chain(&stops);
+        (spares.len(), rack_mates.into_iter().map(|mate| Some(mate?.holder.node.0)).collect())
     }
 
     #[test]

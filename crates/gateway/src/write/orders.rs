@@ -7,7 +7,7 @@ use skyweave_batch::heading_bytes;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Find, Match, Members, NodeId, Nodes, Segment, Snapshot, State};
 use skyweave_protocol::{
-    Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Stop, Visit,
+    Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Visit,
 };
 use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
@@ -17,7 +17,7 @@ use super::Writer;
 use super::admit::check_batch;
 use super::assuming;
 use crate::DirectRoute;
-use crate::replication::stand_ins::{Chooser, StandIns};
+use crate::replication::stand_ins::Chooser;
 
 /// Each order costs three nodes a file and a sync, where a gateway writes one for each node. So a
 /// visit that has more orders than there are nodes must have this many rows for each.
@@ -237,21 +237,13 @@ fn orders(
     let plans: Vec<_> = tasks.into_iter().zip(rights).map(plan).collect();
 
     let order = move |((own, nodes), segments): ((&Nodes, Nodes), Vec<Segment>)| {
-        let stop = |&node: &NodeId| {
-            let (member, holder) = (members.get(node), members.holder(node));
-            let (address, is_own) = (member.address.clone(), own.contains(&node));
-            Stop { address, disk: member.disk_in_calls(), holder, is_own }
-        };
         let cells: Vec<_> = segments.iter().flat_map(|of| tiling.cells_in(of.cell)).collect();
         let units = |plan: &Option<Plan>| {
             plan.iter().flat_map(|plan| cells.iter().flat_map(|&of| plan.units(of))).collect()
         };
-        let StandIns { spares, rack_mates } =
-            Chooser { cell: segments[0].cell, own, members, is_suspect }.stand_ins(&nodes);
-        let rack_mates = rack_mates.iter().map(|mate| mate.as_ref().map(stop)).collect();
-        let [stops, spares] = [nodes, spares].map(|nodes| nodes.iter().map(stop).collect());
+        let chain = Chooser { cell: segments[0].cell, own, members, is_suspect }.chain(&nodes);
         let units = plans.iter().map(units).collect();
-        Order { staging: brief.staging, segments, stops, spares, rack_mates, units }
+        Order { staging: brief.staging, segments, chain, units }
     };
     Ok(groups.into_iter().map(order))
 }

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
-use skyweave_ledger::{Holder, NodeId, Position, Segment};
+use skyweave_ledger::{Holder, Holders, NodeId, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
@@ -228,7 +228,7 @@ impl Node for Unheard {
         pending().await
     }
 
-    async fn stage(&self, _: Stage) -> Result<()> {
+    async fn stage(&self, _: Stage) -> Result<Option<Holders>> {
         pending().await
     }
 

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
 use skyweave_gateway::Gateway;
-use skyweave_ledger::{Position, Segment};
+use skyweave_ledger::{Holders, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
     Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, RowsDigest,
@@ -80,7 +80,7 @@ impl Node for SlowLink {
         self.reach("deliver").await.deliver(delivery).await
     }
 
-    async fn stage(&self, stage: Stage) -> Result<()> {
+    async fn stage(&self, stage: Stage) -> Result<Option<Holders>> {
         self.reach("stage").await.stage(stage).await
     }
 

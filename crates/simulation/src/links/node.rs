@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Position, Record, Segment, Versions};
+use skyweave_ledger::{Holders, Position, Record, Segment, Versions};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, RowsDigest,
@@ -151,7 +151,7 @@ impl Node for Link {
         Ok(delivered)
     }
 
-    async fn stage(&self, stage: Stage) -> Result<()> {
+    async fn stage(&self, stage: Stage) -> Result<Option<Holders>> {
         self.call("stage", stage, |node, stage| async move { node.stage(stage).await }).await
     }
 

@@ -11,7 +11,7 @@ use futures::stream::{self, StreamExt};
 use serde::de::DeserializeOwned;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Position, Segment};
+use skyweave_ledger::{Holders, Position, Segment};
 use skyweave_protocol::{
     Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
     Priority, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
@@ -191,11 +191,11 @@ impl Node for RemoteNode {
         Ok(Delivered { matches, ..delivered })
     }
 
-    async fn stage(&self, stage: Stage) -> Result<()> {
+    async fn stage(&self, stage: Stage) -> Result<Option<Holders>> {
         let Stage { disk, epoch, staging, segments, packings, relay, packed_rows } = stage;
         let (numbers, rows): (_, Vec<_>) = segments.into_iter().unzip();
         let request = Request::Stage { disk, epoch, staging, numbers, packings, relay };
-        self.send(&request, repack(&request, packed_rows, &rows)).await.map(|((), _)| ())
+        self.send(&request, repack(&request, packed_rows, &rows)).await.map(|(holders, _)| holders)
     }
 
     /// A commit's position is not worth a call: the next greeting brings it.

@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{
-    Delivery, Errand, Excerpt, Hello, Relay, RowsDigest, Sealed, SegmentList, SkyRows, Sweep,
-    Wanted,
+    Delivery, Errand, Excerpt, Hello, Relayed, RowsDigest, SegmentList, SkyRows, Sweep, Wanted,
 };
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
@@ -32,7 +31,7 @@ pub(crate) enum Request {
         staging: StagingId,
         numbers: Vec<u32>,
         packings: Vec<Packing>,
-        relay: Option<Sealed<Relay>>,
+        relay: Option<Relayed>,
     },
     Discard(StagingId),
     Read(Wanted),

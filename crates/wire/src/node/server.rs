@@ -88,8 +88,7 @@ impl Handler for Port {
                 let segments = numbers.into_iter().zip(batches).collect();
                 let packed_rows = relay.as_ref().map(|_| body);
                 let stage = Stage { disk, epoch, staging, segments, packings, relay, packed_rows };
-                self.0.stage(stage).await?;
-                single(&(), &[])
+                single(&self.0.stage(stage).await?, &[])
             }
             _ if role != Some(Role::Gateway) => return Err(Error::Denied(GATEWAYS_ONLY.into())),
             Request::Greet(hello, rules) => {
