@@ -25,7 +25,7 @@ def open(
 
     Args:
         folder: Where the store is kept.
-        rows_per_cell: A cell with more rows splits. It tunes speed, and changes no answer.
+        rows_per_cell: A cell with more rows may split. It tunes speed, and changes no answer.
         margin: The margin of new catalogs, in arcseconds. It changes no answer either.
         timeout: The timeout of the opening, which may have small batches to merge or another
             process to wait for, and of calls that give none.

@@ -109,9 +109,14 @@ impl Sorter {
     ) -> Result<Arc<Cuts>> {
         let (policy, runs) = (self.view.tiling_policy(state), sorted.runs.clone());
         let (state, tiling, lane) = (state.clone(), tiling.clone(), &sorted.lane);
+        let is_visit = sorted.is_visit;
         let refine = move || {
             let new_rows = |cell| runs.iter().map(|run| run.rows_in(cell)).sum();
-            Ok(policy.refine(&tiling, new_rows, |cell| state.estimate_rows(cell)))
+            let stored_rows = |cell| match is_visit {
+                true => state.estimate_rows(cell),
+                false => state.catalogs.iter().map(|of| of.weight_for_a_load(cell)).sum(),
+            };
+            Ok(policy.refine(&tiling, new_rows, stored_rows))
         };
         let tiling = lane.compute(refine).await?;
         let share = |run: Run| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, TilingPolicy};
 
 use crate::digest::Sums;
 use crate::history::{History, Withdrawn};
@@ -244,8 +244,22 @@ impl Catalog {
 
     /// About how many of its rows are at home in `cell`. Those of its tail count once they are flushed.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
+        self.shares_in(cell).map(|(_, rows)| rows).sum()
+    }
+
+    /// How many of those count when a load decides whether to split `cell`. Within a field, rows that
+    /// many batches have piled up count for little, or one load would make the splits that they did not.
+    pub fn weight_for_a_load(&self, cell: Cell) -> u64 {
+        let is_in_a_field = cell.order() >= TilingPolicy::ORDER_OF_A_FIELD;
+        let weight = |(segment, rows): (&Segment, u64)| {
+            rows / if is_in_a_field && segment.versions.is_mixed() { TilingPolicy::THIN } else { 1 }
+        };
+        self.shares_in(cell).map(weight).sum()
+    }
+
+    fn shares_in(&self, cell: Cell) -> impl Iterator<Item = (&Segment, u64)> {
         let cut = self.segments.cut_overlapping(cell).filter(|_| !self.layout.is_saved());
-        cut.map(|segment| segment.share_of(segment.home_rows.into(), cell)).sum()
+        cut.map(move |segment| (segment, segment.share_of(segment.home_rows.into(), cell)))
     }
 
     /// Its rows at `version`.

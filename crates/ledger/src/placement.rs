@@ -198,6 +198,21 @@ mod tests {
     }
 
     #[test]
+    fn a_thousand_nodes_share_the_cells_of_a_hundred_evenly() {
+        let order = |nodes| skyweave_sky::TilingPolicy::default().on_nodes(nodes).shallowest_order;
+        assert_eq!([1, 10, 90, 100, 1000].map(order), [0, 3, 4, 5, 5]);
+        let (members, mut placement) = (Members::in_racks(&[100; 10]), Placement::default());
+        let bytes = |index: u64| if index.is_multiple_of(10) { 25 << 20 } else { 300 * index };
+        let cell = |index| (Cell::new(order(1000), index).unwrap(), bytes(index));
+        for piece in Vec::from_iter((0..12_288).map(cell)).chunks(64) {
+            placement.place(piece.to_vec(), Epoch(0), &mut Tiling::default(), &members);
+        }
+        let bytes = &placement.bytes_on_node;
+        let (mean, most) = (bytes.iter().sum::<u64>() / 1000, *bytes.iter().max().unwrap());
+        assert!(most < mean + mean / 4, "{most} against {mean}");
+    }
+
+    #[test]
     fn a_pod_that_lacks_a_rack_borrows_it() {
         let (members, mut placement) = (Members::in_racks(&[30, 30, 2]), Placement::default());
         let cells = || (0..192).map(|index| Cell::new(2, index).unwrap());

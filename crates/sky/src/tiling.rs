@@ -19,6 +19,9 @@ const SHORTEST_OLD_EDGE_IN_MARGINS: f64 = 4.0;
 /// Keys are rounded, so even a margin of 0 reaches about this far.
 const THINNEST_MARGIN_ARCSEC: f64 = 0.002;
 
+/// With fewer cells than this for each node, they cannot be spread evenly.
+const CELLS_PER_NODE: usize = 32;
+
 /// The side of a square with the area of a face: `sqrt(π/3)` radians.
 const FACE_EDGE: Angle = Angle::from_degrees(58.632);
 
@@ -126,7 +129,7 @@ impl Tiling {
 /// When cells split, and how wide their margins are. These tune speed and never change an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct TilingPolicy {
-    /// A cell with more rows than this, over all catalogs, splits.
+    /// A cell with more rows than this, over all catalogs, [may split](Self::splits).
     pub rows_per_cell: u64,
     /// A cell of a lower order splits as soon as it has any rows, so that the sparse sky, where a
     /// telescope may well be busy, is shared by many nodes.
@@ -142,11 +145,26 @@ impl Default for TilingPolicy {
 }
 
 impl TilingPolicy {
+    /// Cells of a lower order are wider than a telescope's field, so a visit lies in only a few.
+    pub const ORDER_OF_A_FIELD: u8 = 5;
+
+    /// A batch that brings a cell less than this part of `rows_per_cell` is thin there.
+    pub const THIN: u64 = 32;
+
     /// The policy for cells that hold catalogs with these `margins`, which each keeps for ever.
     #[must_use]
     pub fn beside(self, margins: impl Iterator<Item = Radius>) -> Self {
         let wider = |a: Radius, b: Radius| if a.angle() < b.angle() { b } else { a };
         Self { margin: margins.fold(self.margin, wider), ..self }
+    }
+
+    /// The policy for a cluster of so many `nodes`, which needs enough cells to share out. It gets none
+    /// smaller than a field for that, or each visit would cost more the more nodes there were.
+    #[must_use]
+    pub fn on_nodes(self, nodes: usize) -> Self {
+        let is_enough = |order: &u8| nodes <= 1 || 12 << (2 * order) >= CELLS_PER_NODE * nodes;
+        let order = (0..Self::ORDER_OF_A_FIELD).find(is_enough).unwrap_or(Self::ORDER_OF_A_FIELD);
+        Self { shallowest_order: self.shallowest_order.max(order), ..self }
     }
 
     /// The order at which cells stop splitting, however dense a crowd is.
@@ -157,10 +175,17 @@ impl TilingPolicy {
         (1..=Cell::DEEPEST_ORDER).take_while(fits).last().unwrap_or(0)
     }
 
-    /// Whether `cell` should give way to its children, now that it gets some and so has `rows`.
-    pub fn splits(&self, cell: Cell, rows: impl FnOnce() -> u64) -> bool {
+    /// Whether `cell` should give way to its children, now that a batch brings it `new_rows`.
+    ///
+    /// Each later visit pays for a split with three more segments, for ever. So a batch that is thin in
+    /// a cell within a field leaves it whole, however many like it have come before. A visit's cells
+    /// then depend on its own size, and not on the age of the store. See journal/0860.
+    pub fn splits(&self, cell: Cell, new_rows: u64, stored_rows: impl FnOnce() -> u64) -> bool {
+        let is_thin =
+            cell.order() >= Self::ORDER_OF_A_FIELD && new_rows < self.rows_per_cell / Self::THIN;
         cell.order() < self.deepest_order()
-            && (cell.order() < self.shallowest_order || rows() > self.rows_per_cell)
+            && (cell.order() < self.shallowest_order
+                || (!is_thin && new_rows + stored_rows() > self.rows_per_cell))
     }
 
     /// The tiling to cut a batch by, given its rows and the rows already stored in any cell.
@@ -173,7 +198,7 @@ impl TilingPolicy {
         let mut refined = tiling.clone();
         let mut pending: Vec<Cell> = tiling.cells(|cell| new_rows(cell) > 0).collect();
         while let Some(cell) = pending.pop() {
-            if self.splits(cell, || new_rows(cell) + stored_rows(cell)) {
+            if self.splits(cell, new_rows(cell), || stored_rows(cell)) {
                 refined.split.insert(cell);
                 pending.extend(cell.children().filter(|&child| new_rows(child) > 0));
             }

@@ -36,7 +36,7 @@ pub(crate) struct GatewayOptions {
     /// Take every visit through a gateway, and tell senders nothing of the nodes. This is slower
     #[arg(long)]
     pub(crate) relay_visits: bool,
-    /// Split cells that have more rows than this. It tunes speed, and changes no answer
+    /// Let a batch split a cell that has more rows than this. It tunes speed, and changes no answer
     #[arg(long, value_name = "ROWS", value_parser = clap::value_parser!(u64).range(1..))]
     pub(crate) rows_per_cell: Option<u64>,
     /// The margin of new catalogs: matches within it fetch only recent small batches from other nodes

@@ -83,7 +83,7 @@ impl HatsCollection<'_> {
             tiling.refine_to(cell);
             match rows.count(cell)? {
                 0 => {}
-                count if self.policy.splits(cell, || count) => {
+                count if self.policy.splits(cell, count, || 0) => {
                     pending.extend(cell.children().rev())
                 }
                 _ => occupied.push(cell),

@@ -35,9 +35,6 @@ use crate::Settings;
 /// No more segments than this wait in memory, however slow the caller is.
 pub(crate) const READS_AT_ONCE: usize = 8;
 
-/// With fewer cells than this for each node, they cannot be spread evenly.
-const CELLS_PER_NODE: usize = 32;
-
 pub(crate) struct View {
     pub(crate) roster: Arc<Roster>,
     pub(crate) keys: Arc<Keys>,
@@ -73,12 +70,8 @@ impl View {
     }
 
     pub(crate) fn tiling_policy(&self, state: &State) -> TilingPolicy {
-        let mut policy = self.settings.tiling.beside(state.catalogs.margins());
-        let nodes = state.members.serving().count();
-        while nodes > 1 && 12 << (2 * policy.shallowest_order) < CELLS_PER_NODE * nodes {
-            policy.shallowest_order += 1;
-        }
-        policy
+        let policy = self.settings.tiling.beside(state.catalogs.margins());
+        policy.on_nodes(state.members.serving().count())
     }
 
     /// Reads from whichever holder has a sound copy, and gives the columns their names.

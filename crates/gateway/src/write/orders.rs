@@ -253,12 +253,11 @@ fn finer(state: &State, policy: &TilingPolicy, cell: Cell, new_rows: u32) -> Vec
     if state.tiling.is_split(cell) {
         return state.tiling.cells_in(cell).collect();
     }
-    let splits =
-        new_rows > 0 && policy.splits(cell, || u64::from(new_rows) + state.estimate_rows(cell));
+    let splits = new_rows > 0 && policy.splits(cell, new_rows.into(), || state.estimate_rows(cell));
     cell.children().take(splits.into()).collect()
 }
 
-/// Whether committing `cuts` would split a cell that is not even half full. A split is for ever.
+/// Whether committing `cuts` would split a cell that twice the rows would not. A split is for ever.
 fn is_too_fine(state: &State, policy: &TilingPolicy, cuts: &[(Cell, u32, u32)]) -> bool {
     let mut new_rows: BTreeMap<Cell, u64> = BTreeMap::new();
     for &(cell, home_rows, _) in cuts {
@@ -266,7 +265,7 @@ fn is_too_fine(state: &State, policy: &TilingPolicy, cuts: &[(Cell, u32, u32)]) 
             *new_rows.entry(whole).or_default() += u64::from(home_rows);
         }
     }
-    let may_split = |(cell, rows)| policy.splits(cell, || 2 * (rows + state.estimate_rows(cell)));
+    let may_split = |(cell, rows)| policy.splits(cell, 2 * rows, || 2 * state.estimate_rows(cell));
     !new_rows.into_iter().all(may_split)
 }
 

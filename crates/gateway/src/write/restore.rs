@@ -154,7 +154,7 @@ fn cells_to_place(
         tiling.refine_to(segment.cell);
         *bytes_cut_for.entry(segment.cell).or_default() += segment.bytes;
     }
-    let rows = |cell| contents.catalogs.iter().map(|of| of.estimate_rows(cell)).sum();
+    let rows = |cell| contents.catalogs.iter().map(|of| of.weight_for_a_load(cell)).sum();
     let tiling = policy.refine(&tiling, rows, |_| 0);
     let mut cells: BTreeMap<Cell, u64> = BTreeMap::new();
     for (whole, bytes) in bytes_cut_for {

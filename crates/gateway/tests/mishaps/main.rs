@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod age;
 mod ailing;
 mod behind;
 mod charts;

@@ -1,6 +1,6 @@
 //! Which cells should be on other nodes. Repair then takes their segments there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_ledger::{Decision, NodeId, Nodes, Segment, Status};
 use skyweave_sky::Cell;
@@ -8,6 +8,11 @@ use skyweave_sky::Cell;
 use super::Scene;
 use super::board::Board;
 use super::evening::even_out;
+
+/// Visits pile up in a cell without splitting it, and it moves as one piece. So it is split once it takes
+/// this part of one of its disks, and at least so many bytes.
+const PARTS_OF_A_DISK: u64 = 16;
+const LEAST_BYTES_OF_A_BULKY_CELL: u64 = 256 << 20;
 
 /// What else the steward has to do.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,7 +25,7 @@ pub(in crate::upkeep::steward) enum Mood {
     Behind,
 }
 
-/// Empties draining nodes. If the `mood` allows, also scatters busy cells and evens out bytes.
+/// Empties draining nodes. If the `mood` allows, also scatters busy or bulky cells and evens out bytes.
 pub(in crate::upkeep::steward) fn rearrange(scene: &Scene, mood: Mood) -> Vec<Decision> {
     let (state, members) = (&scene.state, &scene.state.members);
     let mut board = Board::new(scene);
@@ -36,7 +41,8 @@ pub(in crate::upkeep::steward) fn rearrange(scene: &Scene, mood: Mood) -> Vec<De
             board.share_out_the_undivided();
             even_out(&mut board);
         } else if mood == Mood::Calm && !segments.any(awaits_division) {
-            scatter_the_busy(&mut board);
+            let cells = BTreeSet::from_iter(busy(scene).chain(bulky(&board)));
+            scatter(&mut board, cells);
             even_out(&mut board);
         }
     }
@@ -65,19 +71,36 @@ fn rehouse(board: &mut Board) {
     }
 }
 
-/// Splits each cell that has too much traffic, and sends three of its quarters elsewhere.
-fn scatter_the_busy(board: &mut Board) {
-    let scene = board.scene;
+/// The cells that have too much traffic.
+fn busy(scene: &Scene) -> impl Iterator<Item = Cell> {
     let mut traffic: BTreeMap<Cell, u64> = BTreeMap::new();
     for (node, _) in scene.state.members.iter() {
         for (cell, rows) in &scene.census.of(node).traffic {
             *traffic.entry(*cell).or_default() += rows;
         }
     }
+    traffic.retain(|_, rows| *rows > scene.upkeep.traffic_per_cell);
+    traffic.into_keys()
+}
+
+/// The cells that take too much of one disk.
+fn bulky(board: &Board) -> impl Iterator<Item = Cell> {
+    let is_too_much_for = |&node: &NodeId, bytes| {
+        let usage = board.scene.census.of(node).usage;
+        board.scene.answers(node)
+            && bytes > usage.stored_bytes.saturating_add(usage.free_bytes) / PARTS_OF_A_DISK
+    };
+    board.cells.iter().filter_map(move |(cell, (nodes, bytes))| {
+        let is_large = *bytes >= LEAST_BYTES_OF_A_BULKY_CELL;
+        (is_large && nodes.iter().any(|node| is_too_much_for(node, *bytes))).then_some(*cell)
+    })
+}
+
+/// Splits each of `cells`, and sends three of its quarters elsewhere.
+fn scatter(board: &mut Board, cells: BTreeSet<Cell>) {
+    let scene = board.scene;
     let deepest_order = scene.tiling.beside(scene.state.catalogs.margins()).deepest_order();
-    traffic
-        .retain(|cell, rows| *rows > scene.upkeep.traffic_per_cell && cell.order() < deepest_order);
-    for cell in traffic.into_keys() {
+    for cell in cells.into_iter().filter(|cell| cell.order() < deepest_order) {
         let Some((nodes, bytes)) = board.cells.remove(&cell) else { continue };
         board.moved.remove(&cell);
         board.cells.extend(cell.children().map(|child| (child, (nodes.clone(), bytes / 4))));

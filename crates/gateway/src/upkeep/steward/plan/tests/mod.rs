@@ -296,6 +296,20 @@ fn rows_that_await_division_are_weighed_in_haste_and_their_cells_are_not_scatter
 }
 
 #[test]
+fn a_cell_is_split_for_its_bytes_only_once_it_takes_much_of_a_disk() {
+    for (disk_bytes, splits) in [(1 << 40, false), (8 << 30, true)] {
+        let mut scene = stocked();
+        (0..10).for_each(|node| scene.census.of_mut(NodeId(node)).usage.free_bytes = disk_bytes);
+        scene.commit([cell(7)].into_iter(), 1 << 30);
+        for decision in rearrange(&scene, Mood::Calm) {
+            scene.apply(Entry::decide(0, decision));
+        }
+        assert_eq!(scene.state.tiling.is_split(cell(7)), splits);
+        assert!(!scene.state.tiling.is_split(cell(8)));
+    }
+}
+
+#[test]
 fn only_a_cell_with_too_much_traffic_is_split_and_its_quarters_scatter() {
     let mut scene = stocked();
     let (limit, own) =

@@ -1,0 +1,31 @@
+"""A field's visits are cut into the same cells, however many have come before."""
+
+import numpy as np
+import pyarrow as pa
+
+from tests.local_cluster import Cluster
+
+ROWS_PER_CELL = 20_000
+ROWS_OF_A_VISIT = 12_000
+
+
+def field(rows):
+    """A grid of 3.5 degrees by 3.5."""
+    side = int(np.sqrt(rows))
+    ra, dec = np.divmod(np.arange(rows), side)
+    return pa.table({"id": np.arange(rows), "ra": 10 + 3.5 * ra / side, "dec": 3.5 * dec / side})
+
+
+def test_a_hundred_cells_worth_of_visits_split_no_cell_of_their_field(tmp_path):
+    options = "--nodes=5", "--gateways=1", f"--rows-per-cell={ROWS_PER_CELL}"
+    with Cluster(tmp_path, *options) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", field(720_000))
+        visit = field(ROWS_OF_A_VISIT)
+
+        def send(count):
+            receipts = [sky.ingest("visits", visit, radius={"stars": 5}) for _ in range(count)]
+            assert len({receipt.matches["stars"].num_rows for receipt in receipts}) == 1
+            return {catalog.name: catalog.cells for catalog in sky.catalogs()}
+
+        first = send(2)
+        assert send(100 * ROWS_PER_CELL // ROWS_OF_A_VISIT) == first
