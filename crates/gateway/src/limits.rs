@@ -17,6 +17,8 @@ pub struct Limits {
     pub upload_disk_bytes: usize,
     /// Memory for the records of batches that are not in files yet, and for the parts of unfinished loads.
     pub record_bytes: usize,
+    /// Memory for the columns of recent log segments that batches are matched with.
+    pub tail_bytes: usize,
     /// A call is ended once its client has neither sent nor read anything for this long.
     pub idle: Duration,
     /// Rows are handed to a reader in replies of about this size at most.
@@ -38,6 +40,7 @@ impl Default for Limits {
             working_memory_bytes: 1 << 30,
             upload_disk_bytes: 12 << 30,
             record_bytes: 1 << 30,
+            tail_bytes: Self::EMBEDDED.tail_bytes,
             idle: Duration::from_secs(600),
             reply_bytes: 1 << 20,
             least_request_cost: Self::EMBEDDED.least_request_cost,
@@ -58,6 +61,7 @@ impl Limits {
         working_memory_bytes: 3 << 30,
         upload_disk_bytes: Self::PLENTY,
         record_bytes: Self::PLENTY,
+        tail_bytes: 64 << 20,
         idle: Duration::MAX,
         reply_bytes: Self::PLENTY,
         least_request_cost: 100_000,

@@ -212,6 +212,11 @@ pub fn group_is_divided() -> Error {
 }
 
 impl State {
+    /// False only if the companion `objects` has gained none near `spots` after the version `since`.
+    pub fn may_have_founded_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
+        self.foundings.may_be_near(objects, spots, since)
+    }
+
     /// Each batch makes a version, which has its new objects too.
     pub(crate) fn associate(
         &mut self,

@@ -101,6 +101,12 @@ impl SegmentIndex {
         }
     }
 
+    /// The same without its log segments. This takes no time.
+    #[must_use]
+    pub fn without_tail(&self) -> Self {
+        Self { cut: self.cut.clone(), ..Self::default() }
+    }
+
     /// The segment that `key` finds.
     pub fn get(&self, key: SegmentKey) -> Option<&Segment> {
         self.cut.get(&key).or_else(|| self.tail.get(&key))

@@ -12,9 +12,6 @@ use skyweave_store::Epoch;
 use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
 use crate::{ObjectNumbers, Position, Replacement, Segment, State, Version};
 
-/// A cell of this order is about half a degree wide, which is a few of a camera's detectors.
-const ORDER_OF_A_FOOTPRINT: u8 = 7;
-
 /// Every gateway keeps each of these in an index, and every query near one reads the segment.
 const MOST_CELLS_OF_A_LOG: usize = 256;
 
@@ -58,9 +55,12 @@ impl Numbering {
 pub struct Footprint(Vec<Cell>);
 
 impl Footprint {
+    /// That of its cells. They are about half a degree wide, which is a few of a camera's detectors.
+    pub const ORDER: u8 = 7;
+
     /// That of the rows with these `keys`, which may come in any order.
     pub fn of(keys: impl Iterator<Item = Key>) -> Self {
-        let mut cells = Vec::from_iter(keys.map(|key| Cell::containing(key, ORDER_OF_A_FOOTPRINT)));
+        let mut cells = Vec::from_iter(keys.map(|key| Cell::containing(key, Self::ORDER)));
         cells.sort_unstable();
         cells.dedup();
         Self(cells)

@@ -38,6 +38,7 @@ mod numbered;
 mod numbers;
 mod outer;
 mod pace;
+mod parts;
 mod plan;
 mod portion;
 mod precision;

@@ -7,6 +7,7 @@ use skyweave_batch::Area;
 use skyweave_ledger::{Segment, Snapshot};
 use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
+use crate::parts::add_nearest_of_mutual;
 use crate::unit::{bundled, naming_bytes};
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
 
@@ -122,9 +123,8 @@ impl Plan {
         };
         let each = kinds.iter().flat_map(|&kind| left.iter().map(move |left| unit(left, kind)));
         let mut units = Vec::from_iter(each);
-        if is_spread && !rivals.is_empty() {
-            // The answers cannot meet without each cell's nearest row, whether it is mutual or not.
-            units.extend(units.clone().into_iter().map(|of| Unit { rivals: [].into(), ..of }));
+        if is_spread {
+            add_nearest_of_mutual(&mut units);
         }
         units
     }

@@ -65,7 +65,8 @@ impl Task {
         for alike in units.chunk_by(|a, b| a.searches_like(b) && a.left.keys == b.left.keys) {
             for (side, slices) in [(Side::Right, &alike[0].right), (Side::Left, &alike[0].rivals)] {
                 needs.extend(slices.iter().filter(|slice| is_fetched(slice)).map(|slice| {
-                    let area = if slice.numbering.is_some() || self.is_spread() {
+                    let is_at_home = self.is_spread() && slice.keys != EVERY_KEY;
+                    let area = if slice.numbering.is_some() || is_at_home {
                         slice.near.as_deref().copied().or(home(slice).map(Area::from))
                     } else {
                         // Beyond the margin, all its neighbours want a segment, and share one copy.

@@ -1,31 +1,30 @@
-//! Finding the pairs of a group's batches [together](super::together), and dealing them out.
+//! Finding the pairs of a group's batches in one [search](super::search), and dealing them out.
 //!
-//! This follows the commit, so every version is known and no pair can be out of date. It is only a
-//! short cut: a batch whose pairs it does not bring is matched by itself, as any other would be.
+//! The rows that were stored before the group left are searched while it is being staged, as its
+//! [head start](super::head_start). Only those that have come since are left for after the commit. All
+//! this is a short cut: a batch whose pairs it does not bring is matched by itself, as any other would be.
 
 use std::cmp::Reverse;
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array, new_null_array};
-use arrow::compute::take_record_batch;
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::UInt64Type;
 use futures::stream::{FuturesUnordered, StreamExt};
-use skyweave_batch::{as_type, committed_rows};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{
-    Commit, Layout, Match, Numbering, Snapshot, State, Version, Versions, companion_name,
-};
-use skyweave_query::{Carried, PIECE_BYTES, Plan};
-use skyweave_store::{batch_bytes, nameless};
+use skyweave_ledger::{Commit, Match, Numbering, State, Version, companion_name};
+use skyweave_query::{PIECE_BYTES, Task};
+use skyweave_store::batch_bytes;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Receipts;
-use super::together::{Left, Matching};
-use crate::sharing::Ticket;
+use super::head_start::{Earlier, HeadStart};
+use super::left::Left;
+use super::search::{Found, Planned, Search};
+use crate::sharing::{Room, Ticket};
 
 /// The group finds the pairs of this many different matches, those that most batches ask for.
 const MOST_MATCHES: usize = 128;
@@ -49,8 +48,25 @@ pub(crate) type SharedPairs = oneshot::Receiver<RecordBatch>;
 /// The batches that ask for one table.
 type Askers = BTreeMap<Version, oneshot::Sender<RecordBatch>>;
 
-/// The left rows of the matches so far, in order and in their homes, by their versions and columns.
-type Lefts = BTreeMap<(Vec<Version>, Vec<usize>), (Left, Arc<Carried>)>;
+/// Each different table, with what is known of each batch that asks for it.
+pub(super) struct Asked<Asker>(pub(super) Vec<(Match, BTreeMap<Version, Asker>)>);
+
+impl<Asker> Asked<Asker> {
+    pub(super) fn add(&mut self, wanted: &Match, version: Version, asker: Asker) {
+        let has_room = self.0.len() < 4 * MOST_MATCHES;
+        match self.0.iter_mut().find(|(of, _)| of == wanted) {
+            Some((_, askers)) => drop(askers.insert(version, asker)),
+            None if has_room => self.0.push((wanted.clone(), [(version, asker)].into())),
+            None => {}
+        }
+    }
+
+    /// Keeps the tables that most batches ask for.
+    pub(super) fn keep_commonest(&mut self) {
+        self.0.sort_by_key(|(_, askers)| Reverse(askers.len()));
+        self.0.truncate(MOST_MATCHES);
+    }
+}
 
 /// What the batches of a group are to be matched with.
 pub(crate) struct GroupMatches {
@@ -62,12 +78,12 @@ pub(crate) struct GroupMatches {
     has_retraction: bool,
     /// Whether any but the first batch founded objects.
     pub(crate) has_later_objects: bool,
-    wanted: Vec<(Match, Askers)>,
+    wanted: Asked<oneshot::Sender<RecordBatch>>,
 }
 
 impl GroupMatches {
     pub(crate) fn new(catalog: &str, log: RecordBatch, numbering: Numbering) -> Self {
-        let (has_retraction, has_later_objects, wanted) = Default::default();
+        let ((has_retraction, has_later_objects), wanted) = (Default::default(), Asked(Vec::new()));
         Self { catalog: catalog.into(), log, numbering, has_retraction, has_later_objects, wanted }
     }
 
@@ -77,38 +93,35 @@ impl GroupMatches {
         self.has_retraction |= !commit.replaces.is_empty();
         let ask = |wanted: &Match| {
             let (sender, pairs) = oneshot::channel();
-            let has_room = self.wanted.len() < 4 * MOST_MATCHES;
-            match self.wanted.iter_mut().find(|(of, _)| of == wanted) {
-                Some((_, askers)) => drop(askers.insert(version, sender)),
-                None if has_room => self.wanted.push((wanted.clone(), [(version, sender)].into())),
-                None => {}
-            }
+            self.wanted.add(wanted, version, sender);
             pairs
         };
         commit.matches.iter().map(ask).collect()
     }
 
-    /// The rows of the batches with these `versions`, which are in order, with these `columns` of `layout`.
-    fn rows(
-        &self,
-        versions: &[Version],
-        columns: &[usize],
-        layout: &Layout,
-    ) -> Result<RecordBatch> {
-        let (sent, added) = self.log.columns().split_at(self.log.num_columns() - 3);
-        // Another batch may have added or widened columns since these were checked.
-        let convert = |&column: &usize| {
-            let kind = layout.schema.field(column).data_type();
-            match sent.get(column) {
-                Some(values) if values.data_type() == kind => Ok(values.clone()),
-                Some(values) => as_type(values, kind),
-                None => Ok(new_null_array(kind, self.log.num_rows())),
-            }
-        };
-        let columns = columns.iter().map(convert).chain(added.iter().cloned().map(Ok));
-        let is_wanted = |version| versions.binary_search(&version).is_ok();
-        nameless(committed_rows(&columns.collect::<Result<Vec<_>>>()?, &self.numbering, is_wanted)?)
+    /// Takes the tables that are still wanted, and that one search can find for all their batches.
+    fn take_wanted(&mut self) -> Vec<(Match, Askers)> {
+        let all = &mut self.wanted.0;
+        all.iter_mut().for_each(|(_, askers)| askers.retain(|_, asker| !asker.is_closed()));
+        all.retain(|(_, askers)| !askers.is_empty());
+        // Each batch sees another number of rows in its own catalog, and so another density.
+        let differs = |of: &Match| self.has_retraction || of.uncertainty.counted_order().is_some();
+        all.retain(|(of, _)| of.catalog != self.catalog || !differs(of));
+        // If objects were founded in the midst of the group, its batches see different ones.
+        if self.has_later_objects {
+            let objects = companion_name(&self.catalog);
+            all.retain(|(of, _)| of.catalog != objects);
+        }
+        self.wanted.keep_commonest();
+        std::mem::take(&mut self.wanted.0)
     }
+}
+
+/// The table of `task`, from the answers of all the parts of its search.
+pub(super) fn table_of(task: &Task, answers: &[RecordBatch]) -> Result<RecordBatch> {
+    let met = task.can_be_parted().then(|| task.meet(answers)).transpose()?;
+    let batches = met.as_ref().map_or(answers, |piece| &piece.batches);
+    concat_batches(task.schema(), batches).map_err(Error::internal)
 }
 
 /// Gives each batch its own of the `pairs`, whose last column has the version of the left row.
@@ -149,13 +162,59 @@ async fn deserted(tables: &mut [(Match, Askers)], grace: Duration) {
     let _ = timeout(grace, each.count()).await;
 }
 
+/// The searches for some tables, by the numbers of those, as far as there is room for their pairs.
+pub(super) struct Searches<'a> {
+    receipts: &'a Receipts,
+    state: &'a State,
+    ticket: Arc<Ticket>,
+    room_bytes: usize,
+    planned: BTreeMap<usize, Planned>,
+}
+
+impl<'a> Searches<'a> {
+    pub(super) fn new(receipts: &'a Receipts, state: &'a State, ticket: Arc<Ticket>) -> Self {
+        Self { receipts, state, ticket, room_bytes: MOST_BYTES_EXPECTED, planned: BTreeMap::new() }
+    }
+
+    /// Plans the table with this `number`, unless that fails or it is too large.
+    pub(super) async fn add(&mut self, number: usize, left: &mut Left, search: Search) {
+        // A table that does not fit is found again by each batch, so it is best not begun.
+        let most_bytes = 2 * MOST_BYTES_OF_A_BATCH * search.versions.len();
+        match self.receipts.plan_search(left, search, (self.state, &self.ticket)).await {
+            Ok(Some(planned)) if planned.bytes(Task::bytes_with_curves) <= most_bytes => {
+                if let Some(rest) = self.room_bytes.checked_sub(planned.bytes(Task::expected_bytes))
+                {
+                    self.room_bytes = rest;
+                    self.planned.insert(number, planned);
+                }
+            }
+            Ok(_) => {}
+            Err(error) => tracing::debug!(%error, "cannot plan a table's search"),
+        }
+    }
+
+    /// The answers for each table that was found, and the memory that was set aside for them.
+    pub(super) async fn make(self) -> Result<(BTreeMap<usize, Vec<RecordBatch>>, Option<Room>)> {
+        let (numbers, planned): (Vec<_>, Vec<_>) = self.planned.into_iter().unzip();
+        let (found, room) = self.receipts.search(planned).await?;
+        let whole = |(number, answers): (usize, Found)| Some((number, answers?));
+        Ok((numbers.into_iter().zip(found).filter_map(whole).collect(), room))
+    }
+}
+
 impl Receipts {
     /// Finds what it can of a group's pairs. `state` has the group.
-    pub(crate) async fn match_group(self: &Arc<Self>, mut group: GroupMatches, state: &State) {
+    pub(crate) async fn match_group(
+        self: &Arc<Self>,
+        mut group: GroupMatches,
+        mut head_start: Option<HeadStart>,
+        state: &State,
+    ) {
         // This doubles, so that senders who leave one by one do not keep the rest from their pairs.
         let mut grace = BRIEF_MATCH;
-        while !group.wanted.is_empty() {
-            if let Err(error) = self.try_matching_group(&mut group, state, grace).await {
+        while !group.wanted.0.is_empty() {
+            if let Err(error) = self.try_matching(&mut group, head_start.take(), state, grace).await
+            {
                 tracing::warn!(%error, "the batches of a group are matched one by one");
             }
             grace = LONGEST_GRACE.min(2 * grace);
@@ -163,94 +222,80 @@ impl Receipts {
     }
 
     /// Takes the tables that `group` wants, and puts them back only if it is [`deserted`].
-    async fn try_matching_group(
+    async fn try_matching(
         &self,
         group: &mut GroupMatches,
+        head_start: Option<HeadStart>,
         state: &State,
         grace: Duration,
     ) -> Result<()> {
-        let mut all = std::mem::take(&mut group.wanted);
-        all.iter_mut().for_each(|(_, askers)| askers.retain(|_, asker| !asker.is_closed()));
-        all.retain(|(_, askers)| !askers.is_empty());
-        all.retain(|(wanted, _)| wanted.catalog != group.catalog || !group.has_retraction);
-        // Each batch sees another number of rows in its own catalog, and so another density.
-        all.retain(|(of, _)| {
-            of.catalog != group.catalog || of.uncertainty.counted_order().is_none()
-        });
-        // If objects were founded in the midst of the group, its batches see different ones.
-        if group.has_later_objects {
-            let objects = companion_name(&group.catalog);
-            all.retain(|(of, _)| of.catalog != objects);
-        }
-        all.sort_by_key(|(_, askers)| Reverse(askers.len()));
-        all.truncate(MOST_MATCHES);
-        let (ticket, _lease) = (self.desk.issue_for_receipt(None), self.view.roster.lease(state));
-        let (mut lefts, mut planned) = (Lefts::new(), Vec::new());
-        let mut room_bytes = MOST_BYTES_EXPECTED;
-        for (wanted, askers) in all {
-            let asked = (&wanted, Vec::from_iter(askers.keys().copied()));
-            match self.plan_match(group, asked, &mut lefts, (state, &ticket)).await {
-                Ok(None) => {}
-                Ok(Some(matching)) => {
-                    // A table that does not fit is found again by each batch, so it is best not begun.
-                    let most_bytes = 2 * MOST_BYTES_OF_A_BATCH * askers.len();
-                    if matching.bytes_with_curves() <= most_bytes
-                        && let Some(rest) = room_bytes.checked_sub(matching.expected_bytes())
-                    {
-                        room_bytes = rest;
-                        planned.push((matching, (wanted, askers)));
-                    }
-                }
-                Err(error) => tracing::debug!(%error, "cannot plan a group's match"),
-            }
-        }
-        let (matchings, mut tables): (Vec<_>, Vec<_>) = planned.into_iter().unzip();
-        let (answers, _room) = tokio::select! {
+        let mut tables = group.take_wanted();
+        let asked =
+            tables.iter().map(|(of, askers)| (of.clone(), askers.keys().copied().collect()));
+        let found = self.find_tables(group, asked.collect(), head_start, state);
+        let (found, _room) = tokio::select! {
             biased;
-            answered = self.match_together(matchings) => answered?,
+            found = found => found?,
             () = deserted(&mut tables, grace) => {
-                group.wanted = tables;
+                group.wanted.0 = tables;
                 return Ok(());
             }
         };
-        let mut dealt = HashMap::new();
-        let mut whole =
-            answers.into_iter().zip(tables).filter_map(|(pairs, (_, of))| Some((pairs?, of)));
-        whole.try_for_each(|(pairs, askers)| deal_out(pairs, askers, &mut dealt))
+        let deal = move || {
+            let mut dealt = HashMap::new();
+            for (number, (_, askers)) in tables.into_iter().enumerate() {
+                if let Some((task, answers)) = found.get(&number) {
+                    deal_out(table_of(task, answers)?, askers, &mut dealt)?;
+                }
+            }
+            Ok(())
+        };
+        self.view.workers.lane(true).compute(deal).await
     }
 
-    /// The table that is `wanted` by the batches with these `versions`, unless it is too large.
-    async fn plan_match(
+    /// The task and the answers of each table that it finds, of those that batches with these versions have `asked` for.
+    async fn find_tables(
         &self,
         group: &GroupMatches,
-        (wanted, versions): (&Match, Vec<Version>),
-        lefts: &mut Lefts,
-        (state, ticket): (&State, &Arc<Ticket>),
-    ) -> Result<Option<Matching>> {
-        // No other entry comes between a group's batches, and none of them changes any columns.
-        let (oldest, newest) = (versions[0], versions[versions.len() - 1]);
-        let own = state.catalogs.at(&group.catalog, newest)?;
-        let right = state.catalogs.at(&wanted.catalog, newest)?;
-        let task = self.task_of(&own.name, wanted, [own, right].map(|of| of.layout_at(newest)));
-        let task = task.await?.for_group()?;
-        let (left, at_home) = match lefts.entry((versions, task.columns_carried())) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => {
-                let rows = group.rows(&new.key().0, &new.key().1, own.layout_at(newest))?;
-                let at_home = Carried::at_home(&rows, Versions { oldest, newest }, &state.tiling);
-                new.insert((Left::from((rows, Vec::new())), Arc::new(at_home)))
-            }
+        asked: Vec<(Match, Vec<Version>)>,
+        head_start: Option<HeadStart>,
+        state: &State,
+    ) -> Result<(BTreeMap<usize, (Arc<Task>, Vec<RecordBatch>)>, Option<Room>)> {
+        let _lease = self.view.roster.lease(state);
+        let mut earlier = match head_start {
+            Some(head_start) => head_start.await.unwrap_or_default(),
+            None => Earlier::default(),
         };
-        let carried = Snapshot { shapes: own.shapes.clone(), ..at_home.snapshot.clone() };
-        let sources = vec![carried, right.at(newest)];
-        let job = self.reader.job(
-            Plan { task, tiling: state.tiling.clone(), sources },
-            state,
-            ticket.clone(),
-        );
-        match job.plan.wide_radius() {
-            Some(_) => self.spread_matching(&job, &at_home.cells(), left).await,
-            None => Ok(Some(Matching::new(job, &at_home.cells(), at_home.clone()))),
+        let mut left = Left::new(group.log.columns().to_vec(), group.numbering.clone());
+        let mut searches = Searches::new(self, state, self.desk.issue_for_receipt(None));
+        let mut tables = BTreeMap::new();
+        for (number, (wanted, versions)) in asked.into_iter().enumerate() {
+            // No other entry comes between a group's batches, and none of them changes any columns.
+            let newest = versions[versions.len() - 1];
+            let search =
+                self.search_for((&group.catalog, &wanted), versions, (state, newest)).await;
+            let Ok(mut search) = search else { continue };
+            if let Some(answers) = earlier.take(&wanted, &mut search, (state, &group.numbering))? {
+                tables.insert(number, (search.task.clone(), answers));
+                searches.add(number, &mut left, search).await;
+            }
         }
+        let (mut found, room) = searches.make().await?;
+        tables.retain(|number, (_, all)| found.remove(number).map(|new| all.extend(new)).is_some());
+        Ok((tables, room))
+    }
+
+    /// The search for the table that is `wanted` by batches of `catalog` with these `versions`, as `state` had the catalogs `at` some version.
+    pub(super) async fn search_for(
+        &self,
+        (catalog, wanted): (&str, &Match),
+        versions: Vec<Version>,
+        (state, at): (&State, Version),
+    ) -> Result<Search> {
+        let (own, right) =
+            (state.catalogs.at(catalog, at)?, state.catalogs.at(&wanted.catalog, at)?);
+        let task = self.task_of(catalog, wanted, [own, right].map(|of| of.layout_at(at))).await?;
+        let (task, shapes) = (task.for_group()?, own.shapes.clone());
+        Ok(Search { task, versions, shapes, right: right.at(at), is_supplement: false })
     }
 }

@@ -1,9 +1,13 @@
 //! Receipts. Their matches are a query of the batch at its own version, so they never change.
 
+mod asking;
 pub(crate) mod group_matches;
+pub(crate) mod head_start;
+pub(crate) mod left;
+pub(crate) mod search;
 mod tables;
+mod tail;
 pub(crate) mod tasks;
-pub(crate) mod together;
 mod waits;
 
 use std::sync::Arc;
@@ -21,6 +25,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use self::group_matches::SharedPairs;
 use self::tables::{Finding, Tables};
+use self::tail::Tail;
 use self::tasks::Tasks;
 pub(crate) use self::waits::Wait;
 use self::waits::Waits;
@@ -69,13 +74,15 @@ pub(crate) struct Receipts {
     view: Arc<View>,
     desk: Arc<Desk>,
     reader: Arc<Reader>,
+    tail: Tail,
     tasks: Tasks,
     waits: Waits,
 }
 
 impl Receipts {
     pub(crate) fn new(view: Arc<View>, desk: Arc<Desk>, reader: Arc<Reader>) -> Self {
-        Self { view, desk, reader, tasks: Tasks::default(), waits: Waits::default() }
+        let tail = Tail::new(view.settings.limits.tail_bytes);
+        Self { view, desk, reader, tail, tasks: Tasks::default(), waits: Waits::default() }
     }
 
     /// Acknowledges a batch that is stored. Its pairs follow, but for those that are `settled`.

@@ -1,7 +1,7 @@
 //! Finding the tables of a stored batch's receipt.
 //!
-//! Its group may bring them. Otherwise the small ones are found [together](super::together). Any that
-//! are left are each found as a query would be, as fast as the sender reads.
+//! Its group may bring them. A small batch that had none is made a group of one, if that saves work. Any
+//! tables that are left are each found as a query would be, as fast as the sender reads.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -11,14 +11,14 @@ use arrow::array::RecordBatch;
 use futures::future::{FutureExt, join_all, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::Result;
-use skyweave_ledger::{Batch, State};
+use skyweave_ledger::{Batch, Catalog, State};
 use skyweave_protocol::Sequel;
-use skyweave_query::{PIECE_BYTES, Plan, Task};
+use skyweave_query::{Plan, Task};
 use skyweave_sky::Cell;
 
 use super::Receipts;
-use super::group_matches::SharedPairs;
-use super::together::{Left, Matching};
+use super::group_matches::{Searches, SharedPairs, table_of};
+use super::left::Left;
 use crate::read::dispatch::Job;
 use crate::sharing::{Room, Ticket};
 use crate::view::leases::Lease;
@@ -26,9 +26,11 @@ use crate::view::leases::Lease;
 /// A batch may name any number of catalogs, and each that is being matched holds a piece or more.
 const CATALOGS_AT_ONCE: usize = 4;
 
-/// More rows, or more pairs, are better shared among many cores than sent in few requests.
-const MOST_ROWS_TOGETHER: u64 = 20_000;
-const MOST_BYTES_TOGETHER: usize = PIECE_BYTES;
+/// More rows are better shared among many cores than sent in few requests.
+const MOST_ROWS_OF_A_GROUP: u64 = 20_000;
+
+/// A group of one asks each node twice, for its rows and for their pairs. So do this many tables.
+const MOST_TABLES_ALONE: usize = 2;
 
 /// Whole tables by their numbers, and the memory that was set aside for them.
 type Found = (BTreeMap<usize, RecordBatch>, Option<Room>);
@@ -59,7 +61,7 @@ impl Finding {
         let pairs = async move {
             let (found, room) = match shared.is_empty() {
                 false => from_group(shared).await,
-                true => self.together().await.unwrap_or_else(|error| {
+                true => self.as_a_group().await.unwrap_or_else(|error| {
                     tracing::warn!(%error, "the tables of a receipt are found one by one");
                     Found::default()
                 }),
@@ -89,41 +91,47 @@ impl Finding {
         until_failed.map(move |reply| Sequel::of_reply(number, reply)).boxed()
     }
 
-    async fn together(&self) -> Result<Found> {
-        let Self { receipts, tables: Tables { batch, tasks, .. }, .. } = self;
-        if tasks.len() < 2 || batch.fingerprint.rows > MOST_ROWS_TOGETHER {
+    /// The tables of which nothing is settled, if they are many or any of them needs log segments.
+    async fn as_a_group(&self) -> Result<Found> {
+        let Self { receipts, state, tables: Tables { catalog, batch, tasks }, .. } = self;
+        let is_open = |&number: &usize| self.settled.get(number).is_none_or(Vec::is_empty);
+        let is_small = (1..=MOST_ROWS_OF_A_GROUP).contains(&batch.fingerprint.rows);
+        let open = Vec::from_iter((0..tasks.len()).filter(|of| is_small && is_open(of)));
+        let has_logs_near = |&number: &usize| {
+            let right = state.catalogs.at(&batch.matches[number].catalog, batch.version);
+            let has_any = |of: &Catalog, cell| of.segments.tail_overlapping(cell).next().is_some();
+            right.is_ok_and(|right| batch.footprint.iter().any(|&cell| has_any(right, cell)))
+        };
+        if open.len() <= MOST_TABLES_ALONE && !open.iter().any(has_logs_near) {
             return Ok(Found::default());
         }
-        let (mut lefts, mut room_bytes) = (BTreeMap::new(), MOST_BYTES_TOGETHER);
-        let (mut numbers, mut matchings) = (Vec::new(), Vec::new());
-        for number in 0..tasks.len() {
+        let mut searches = Searches::new(receipts, state, self.ticket.clone());
+        let (mut lefts, mut of_groups) = (BTreeMap::new(), BTreeMap::new());
+        for number in open {
             let (job, cells) = self.job(number)?;
-            let matching = if job.plan.wide_radius().is_none() {
-                Some(Matching::new(job, &cells, Arc::default()))
-            } else if self.settled.get(number).is_some_and(|settled| !settled.is_empty()) {
-                None
-            } else {
-                // No cell of these wide matches is settled, so all of them have the same left rows.
-                let left = match lefts.entry(job.plan.task.columns_carried()) {
-                    Entry::Occupied(known) => known.into_mut(),
-                    Entry::Vacant(new) => {
-                        new.insert(receipts.reader.left_rows(&job, &cells).await?.map(Left::from))
-                    }
-                };
-                let Some(left) = left else { continue };
-                receipts.spread_matching(&job, &cells, left).await?
+            let left = match lefts.entry(job.plan.task.columns_carried()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    let rows = receipts.reader.left_rows(&job, &cells).await?;
+                    new.insert(
+                        rows.map(|(rows, held)| (Left::of_carried(&job.plan.task, &rows), held)),
+                    )
+                }
             };
-            if let Some(matching) = matching
-                && let Some(rest) = room_bytes.checked_sub(matching.expected_bytes())
-            {
-                room_bytes = rest;
-                numbers.push(number);
-                matchings.push(matching);
-            }
+            let Some((left, _)) = left else { continue };
+            let (asked, at) = ((&catalog[..], &batch.matches[number]), (state, batch.version));
+            let search = receipts.search_for(asked, vec![batch.version], at).await?;
+            of_groups.insert(number, search.task.clone());
+            searches.add(number, left, search).await;
         }
-        let (answers, room) = receipts.match_together(matchings).await?;
-        let whole = numbers.into_iter().zip(answers).filter_map(|(at, pairs)| Some((at, pairs?)));
-        Ok((whole.collect(), room))
+        let (found, room) = searches.make().await?;
+        let table = move |(number, answers): (usize, Vec<RecordBatch>)| {
+            let mut pairs = table_of(&of_groups[&number], &answers)?;
+            pairs.remove_column(pairs.num_columns() - 1);
+            Ok((number, pairs))
+        };
+        let tables = move || found.into_iter().map(table).collect();
+        Ok((receipts.view.workers.lane(true).compute(tables).await?, room))
     }
 
     /// The job for one table, and the cells that are not settled.

@@ -3,30 +3,32 @@
 //! Such batches form [groups](super::group) of their own, whatever their size, because only a log
 //! segment can leave the ids of new objects to its entry. A group is matched with the stored
 //! objects, settled, stored and proposed. If another gateway has founded an object nearby
-//! meanwhile, the ledger refuses it, and all that is done again. Groups that keep meeting take
-//! [turns](super::turns).
+//! meanwhile, the ledger refuses it, and it is settled again with that object too. Groups that keep
+//! meeting take [turns](super::turns).
 
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, UInt64Type};
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_batch::{Run, Settlement, settle};
 use skyweave_error::{Error, Result, Stale, invalid};
-use skyweave_ledger::{
-    Footprint, Layout, NewObjects, OBJECT_ID, Publish, Spots, State, Target, Turn,
-};
+use skyweave_ledger::{Footprint, Layout, NewObjects, OBJECT_ID, Publish, Spots, Target, Turn};
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Stopwatch};
+use skyweave_runtime::workers::start;
 use skyweave_sky::{Cell, Key, Radius};
 use skyweave_store::nameless;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Writer;
+use super::candidates::Candidates;
 use super::group::{Member, Published, Terms, tell_all};
 use super::turns::Contender;
 use crate::receipt::Stored;
 use crate::receipt::group_matches::BRIEF_MATCH;
+use crate::receipt::head_start::HeadStart;
 use crate::sorting::Sorted;
 
 /// A batch must fit in one segment, together with the rest of its group.
@@ -62,6 +64,16 @@ fn object_column(layout: &Layout) -> Result<usize> {
             "the column '{OBJECT_ID}' is in use for something else; use associate with a new catalog"
         )),
     }
+}
+
+/// The rows of a group, and what is being found for them. That lasts through all its attempts.
+struct Searching {
+    rows: RecordBatch,
+    /// Which of their columns is to have the objects.
+    column: usize,
+    known: Candidates,
+    first_search: Option<BoxFuture<'static, Result<Candidates>>>,
+    head_start: Option<HeadStart>,
 }
 
 impl Writer {
@@ -118,13 +130,14 @@ impl Writer {
     /// Publishes the `members` that it leaves in place, if it leaves any. The others have been told
     /// their verdicts, or their senders have gone.
     async fn associate(
-        &self,
+        self: &Arc<Self>,
         terms: &Terms,
         radius: Radius,
         members: &mut Vec<Member>,
-    ) -> Result<Option<Published>> {
-        let (mut rows, mut count) = (self.rows_of(members).await?, members.len());
+    ) -> Result<Option<(Published, Option<HeadStart>)>> {
+        let (rows, mut count) = (self.rows_of(members).await?, members.len());
         let spots = Spots::of(keys_in(&rows, &terms.layout), radius);
+        let mut group = self.begin_searches(terms, (radius, &spots), members, rows)?;
         let mut contender = Contender::enter(self, &terms.catalog, members, spots).await;
         loop {
             contender.await_turn().await?;
@@ -132,13 +145,14 @@ impl Writer {
             if members.is_empty() {
                 return Ok(None);
             } else if members.len() < count {
-                (rows, count) = (self.rows_of(members).await?, members.len());
+                let (rows, spots) = (self.rows_of(members).await?, &contender.turn.spots);
+                group = self.begin_searches(terms, (radius, spots), members, rows)?;
+                count = members.len();
             }
-            let state = self.view.roster.ledger.known();
-            let _lease = self.view.roster.lease(&state);
+            let _lease = self.view.roster.lease(&self.view.roster.ledger.known());
             let (objects, founded, rows) = tokio::select! {
                 biased;
-                settled = self.find_objects(terms, radius, (&rows, &contender.turn), &state) => settled?,
+                settled = self.find_objects(terms, radius, &mut group, &contender.turn) => settled?,
                 () = self.until_deserted(&terms.catalog, members) => continue,
             };
             members.iter_mut().for_each(|member| member.stopwatch.lap("associate"));
@@ -150,7 +164,9 @@ impl Writer {
                 {
                     error
                 }
-                published => return published.map(Some),
+                published => {
+                    return Ok(Some((published?, group.head_start)));
+                }
             };
             metrics::counter!("skyweave_associations_redone_total").increment(1);
             self.dismiss_foregone(&entry, members);
@@ -163,19 +179,42 @@ impl Writer {
         }
     }
 
-    /// Gives each of the `rows` one of the objects that `state` has, or a new one. The result is what
-    /// the entry says of that, the new objects, and the rows with their objects.
+    /// Begins to search for the objects and the tables of `members`, which needs no turn.
+    fn begin_searches(
+        self: &Arc<Self>,
+        terms: &Terms,
+        (radius, spots): (Radius, &Spots),
+        members: &[Member],
+        rows: RecordBatch,
+    ) -> Result<Searching> {
+        let column = object_column(&terms.layout)?;
+        let known = Candidates::new((&rows, &terms.layout), &terms.catalog, radius);
+        let (writer, mut found, spots) = (self.clone(), known.clone(), spots.clone());
+        let first_search = start(async move {
+            writer.try_finding(&mut found, &spots, &writer.view.roster.ledger.known()).await?;
+            Ok(found)
+        });
+        // The tables go in a request of their own, for a costly one must not hold up the commit.
+        let head_start = self.start_matching(terms, members, (&rows, Some(column)));
+        Ok(Searching { rows, column, known, first_search: Some(first_search.boxed()), head_start })
+    }
+
+    /// Gives each row of `group` one of the objects that are known now, or a new one. The result is
+    /// what the entry says of that, the new objects, and the rows with their objects.
     async fn find_objects(
         &self,
-        Terms { catalog, layout, .. }: &Terms,
+        Terms { layout, .. }: &Terms,
         radius: Radius,
-        (rows, turn): (&RecordBatch, &Turn),
-        state: &State,
+        Searching { rows, column, known, first_search, .. }: &mut Searching,
+        turn: &Turn,
     ) -> Result<(NewObjects, RecordBatch, RecordBatch)> {
-        let column = object_column(layout)?;
-        let candidates = self.candidates((rows, layout), (catalog, radius), state).await?;
-        let (log, layout) = (rows.clone(), layout.clone());
-        let settled = move || settle(&log, &layout, radius, candidates);
+        if let Some(search) = first_search.take() {
+            *known = search.await?;
+        }
+        let (state, column) = (self.view.roster.ledger.known(), *column);
+        self.find(known, &turn.spots, &state).await?;
+        let (log, layout, known) = (rows.clone(), layout.clone(), known.clone());
+        let settled = move || settle(&log, &layout, radius, known.listed()?);
         let Settlement { objects, founded, founded_counts } =
             self.view.workers.lane(true).compute(settled).await?;
         let mut columns = rows.columns().to_vec();

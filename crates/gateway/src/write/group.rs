@@ -27,6 +27,7 @@ use super::pacing::Credit;
 use super::shares::Seat;
 use crate::receipt::Stored;
 use crate::receipt::group_matches::GroupMatches;
+use crate::receipt::head_start::HeadStart;
 use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
 use crate::view::gathering::Gathering;
@@ -188,8 +189,9 @@ impl Writer {
             let rows = self.rows_of(&members).await?;
             members.iter_mut().for_each(|member| member.runs.clear());
             members.iter_mut().for_each(|member| member.stopwatch.lap("cut"));
+            let head_start = self.start_matching(&terms, &members, (&rows, None));
             let (staging, entry) = self.stage_group(&terms, &mut members, &rows, None).await?;
-            self.publish_group(&staging, entry, rows).await
+            Ok((self.publish_group(&staging, entry, rows).await?, head_start))
         };
         match published.await {
             Ok(published) => self.announce(&terms, members, published).await,
@@ -201,6 +203,18 @@ impl Writer {
     pub(super) async fn rows_of(&self, members: &[Member]) -> Result<RecordBatch> {
         let runs = Vec::from_iter(members.iter().map(|member| member.runs.clone()));
         self.view.workers.lane(true).compute(move || log_of(&runs)).await
+    }
+
+    /// Begins to match the `members` whose `log` segment this is, and has such a column for objects, if any.
+    pub(super) fn start_matching(
+        &self,
+        terms: &Terms,
+        members: &[Member],
+        log: (&RecordBatch, Option<usize>),
+    ) -> Option<HeadStart> {
+        // A batch that was cut for no catalog in particular may have its columns in another order.
+        matches!(terms.target, Target::Existing(..)).then_some(())?;
+        self.receipts.start_early(&terms.catalog, log, members.iter().map(|of| &of.commit))
     }
 
     /// Stores a log segment of `rows`, and one of the `objects` that they found. Gives their entry.
@@ -222,13 +236,17 @@ impl Writer {
             [(log.clone(), rows.clone())].into_iter().chain(founded.map(beside)).collect()
         };
         let (staging, staged) = self.stager.stage_logs(name).await?;
-        let [log, founded] =
+        let [log, of_objects] =
             [0, 1].map(|number| staged.iter().find(|log| log.id.number == number).cloned());
         let log = log.ok_or_else(|| Error::internal("nothing was staged"))?;
         members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
-        let commits = members.iter().map(|member| member.commit.clone()).collect();
+        let commits = Vec::from_iter(members.iter().map(|member| member.commit.clone()));
+        self.receipts.keep_log_of(&commits, (&terms.catalog, &terms.layout), (log.id, rows)).await;
+        if let Some((log, rows)) = of_objects.as_ref().zip(founded) {
+            self.receipts.keep_log(log.id, rows, (0..rows.num_columns()).collect());
+        }
         let entry = entry_of(&staging, (&terms.catalog, &terms.target), Staged::Log(log), commits);
-        let objects = objects.map(|(objects, _)| NewObjects { founded, ..objects });
+        let objects = objects.map(|(objects, _)| NewObjects { founded: of_objects, ..objects });
         Ok((staging, Publish { objects, ..entry }))
     }
 
@@ -249,8 +267,14 @@ impl Writer {
     }
 
     /// Tells the batches of a group their verdicts and their objects, and matches them.
-    pub(super) async fn announce(&self, terms: &Terms, members: Vec<Member>, group: Published) {
-        let (Published { rows, has_later_objects, outcome, state }, count) = (group, members.len());
+    pub(super) async fn announce(
+        &self,
+        terms: &Terms,
+        members: Vec<Member>,
+        (group, head_start): (Published, Option<HeadStart>),
+    ) {
+        let Published { rows, has_later_objects, outcome, state } = group;
+        let count = members.len();
         metrics::counter!("skyweave_groups_total").increment(1);
         metrics::counter!("skyweave_grouped_batches_total").increment(count as u64);
         // These are short cuts. Without them, each batch's objects and pairs are read from the nodes.
@@ -272,7 +296,7 @@ impl Writer {
         }
         if let Some(mut matches) = matches {
             matches.has_later_objects = has_later_objects;
-            self.receipts.match_group(matches, &state).await;
+            self.receipts.match_group(matches, head_start, &state).await;
         }
     }
 }

@@ -15,6 +15,7 @@
 mod admit;
 mod association;
 mod assuming;
+mod candidates;
 mod cells;
 mod changes;
 mod commit;

@@ -17,6 +17,7 @@ mod loads;
 mod merges;
 mod objects;
 mod overtaken;
+mod parts;
 mod repeats;
 mod shortage;
 mod site;

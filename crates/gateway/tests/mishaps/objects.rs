@@ -83,7 +83,10 @@ async fn a_gateway_with_a_slow_link_holds_up_others_only_briefly_and_sends_its_c
 async fn a_long_search_for_objects_is_listed_and_its_batch_is_not_stored_if_it_is_cancelled() {
     let site = Site::new();
     send(site.gateway(), "first", 1).await;
-    let gateway = site.gateway_with_delays(|_, call| if call == "answer" { 20_000 } else { 0 });
+    let gateway =
+        site.gateway_with_delays(
+            |_, call| if ["answer", "read_all"].contains(&call) { 20_000 } else { 0 },
+        );
     let sending = tokio::spawn(try_sending(gateway.clone(), "costly", 2));
     sleep(Duration::from_secs(10)).await;
     let listed = gateway.clone().running(None).await.unwrap().remove(0);

@@ -33,6 +33,10 @@ pub(crate) const ROWS: u64 = 100;
 /// How long the gateway waits for a client.
 pub(crate) const IDLE: Duration = Duration::from_secs(60);
 
+/// An entry that has a batch whose key begins with this takes so long to reach the log.
+pub(crate) const HELD: &str = "held";
+pub(crate) const TIME_HELD: Duration = Duration::from_secs(4);
+
 /// What happens just after a commit or a restore has entered the log.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Mishap {
@@ -89,6 +93,11 @@ impl Log for UnreliableLog {
             && group.batches[0].key == "slow"
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        if let Entry::Publish(group) = Entry::decode(Position(0), &entry)?
+            && group.batches.iter().any(|batch| batch.key.starts_with(HELD))
+        {
+            tokio::time::sleep(TIME_HELD).await;
         }
         if let Entry::Change(ChangeRequest { change: Change::Retract { key, .. }, .. }) =
             Entry::decode(Position(0), &entry)?

@@ -62,7 +62,7 @@ async fn own_pairs(site: &Site) -> u64 {
     count(site, Query::all_pairs(stars(), stars(), Radius::from_arcsec(5.0).unwrap())).await
 }
 
-fn counted(recorder: &PrometheusRecorder, name: &str) -> usize {
+pub(crate) fn counted(recorder: &PrometheusRecorder, name: &str) -> usize {
     let (text, name) = (recorder.handle().render(), format!("skyweave_{name}_total "));
     let line = text.lines().find_map(|it| it.strip_prefix(&name));
     line.map_or(0, |count| count.parse().unwrap())
@@ -101,7 +101,7 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_one
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_match_fetches_each_recent_row_about_once_and_a_light_curve_next_to_none() {
+async fn a_receipt_has_nodes_fetch_no_recent_row_and_a_light_curve_next_to_none() {
     for west_deg in [ACROSS_AN_EDGE, WITHIN_A_DISTRICT] {
         let (site, recorder) = (site(west_deg, 5).await, PrometheusBuilder::new().build_recorder());
         let _recording = metrics::set_default_local_recorder(&recorder);
@@ -111,8 +111,7 @@ async fn a_match_fetches_each_recent_row_about_once_and_a_light_curve_next_to_no
                 .unwrap();
             assert_eq!(pairs(&receipt), visit * ROWS);
         }
-        let for_matches = rows_fetched(&recorder);
-        assert!((1..2 * 3 * ROWS).contains(&for_matches), "{for_matches}");
+        assert_eq!(rows_fetched(&recorder), 0);
 
         for row in (0..ROWS).step_by(30) {
             let star = Position::new(west_deg + row as f64 * STEP_DEG, 1.0).unwrap();
@@ -120,7 +119,7 @@ async fn a_match_fetches_each_recent_row_about_once_and_a_light_curve_next_to_no
             let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
             assert_eq!(count(&site, curve).await, 4);
         }
-        let for_each_curve = (rows_fetched(&recorder) - for_matches) / 30;
+        let for_each_curve = rows_fetched(&recorder) / 30;
         assert!((1..3 * ROWS / 20).contains(&for_each_curve), "{for_each_curve}");
     }
 }

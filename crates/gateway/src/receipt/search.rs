@@ -1,0 +1,238 @@
+//! The one short cut by which batches find their partners, for their receipts and for their objects.
+//!
+//! Positions go to the stored rows, with one request to each node for all the matches. The gateway
+//! searches the [log segments](super::tail) itself meanwhile, so no node has to fetch those.
+//! Whoever asks must be ready to find any of the answers as a query would.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::future::try_join;
+use skyweave_error::Result;
+use skyweave_ledger::{Footprint, Segment, Shapes, Side, Snapshot, State, Version};
+use skyweave_query::{Carried, PIECE_BYTES, Piece, Plan, Task, Unit, slices_of};
+use skyweave_runtime::shelf::{Fetched, Shelf};
+use skyweave_sky::Cell;
+use skyweave_store::{SegmentId, batch_bytes};
+
+use super::Receipts;
+use super::left::{Chosen, Left, keys_in};
+use super::tail::{Needs, Tail};
+use crate::read::dispatch::Job;
+use crate::sharing::{Holding, Room, Ticket};
+
+/// One match of some batches.
+pub(crate) struct Search {
+    /// It must be [for a group](Task::for_group).
+    pub(crate) task: Arc<Task>,
+    /// The versions of those batches, in order.
+    pub(crate) versions: Vec<Version>,
+    /// Those of their catalog.
+    pub(crate) shapes: Shapes,
+    pub(crate) right: Snapshot,
+    /// Whether it only adds to an earlier search of older rows, which has told of every left row.
+    pub(crate) is_supplement: bool,
+}
+
+/// The answers of a search's parts, which have yet to [meet](Task::meet). None if it was given up.
+pub(crate) type Found = Option<Vec<RecordBatch>>;
+
+/// A search that is ready to be made.
+pub(crate) struct Planned {
+    on_nodes: Option<Part>,
+    in_tail: Option<Part>,
+    held: Vec<Holding>,
+}
+
+/// The units that search some of the right side's segments.
+pub(super) struct Part {
+    pub(super) job: Job,
+    /// The units of each cell that has any.
+    pub(super) units: Vec<(Cell, Vec<Unit>)>,
+    left: Arc<Carried>,
+}
+
+impl Part {
+    /// With `wants_unmatched`, left rows are told of even where there is nothing to search.
+    fn new(mut job: Job, left: &Arc<Carried>, wants_unmatched: bool) -> Result<Option<Self>> {
+        let each = left.cells().into_iter().map(|cell| (cell, job.plan.units_of_part(cell)));
+        let mut units = Vec::from_iter(each);
+        units.retain(|(_, all)| {
+            all.first().is_some_and(|of| wants_unmatched || !of.right.is_empty())
+        });
+        if !job.plan.task.binding().is_spread {
+            job.plan.task = job.plan.task.for_part()?;
+        }
+        Ok((!units.is_empty()).then(|| Self { job, units, left: left.clone() }))
+    }
+
+    /// The left rows that `units` name.
+    pub(super) fn carried_by(&self, units: &[Unit]) -> HashMap<SegmentId, RecordBatch> {
+        let rows = |id| Some((id, self.left.rows.get(&id)?.clone()));
+        slices_of(units).filter_map(|(_, slice)| rows(slice.segment)).collect()
+    }
+
+    /// A small cell that has its first left row.
+    pub(super) fn place(&self) -> Cell {
+        let first = self.left.snapshot.segments.iter().next();
+        let keys = first.and_then(|segment| self.left.rows.get(&segment.id)).map(keys_in);
+        let key = keys.and_then(<[_]>::first).copied().unwrap_or_default();
+        Cell::containing(key, Footprint::ORDER)
+    }
+
+    /// Takes out the units of the cells whose units pass `is_taken`.
+    fn take(&mut self, is_taken: impl Fn(&[Unit]) -> bool) -> Vec<Unit> {
+        let taken = self.units.extract_if(.., |(_, units)| is_taken(units));
+        taken.flat_map(|(_, units)| units).collect()
+    }
+
+    fn add_needs(&self, needs: &mut Needs) {
+        let slices = self.units.iter().flat_map(|(_, units)| slices_of(units));
+        for (side, slice) in slices.filter(|(_, slice)| !slice.holders.is_empty()) {
+            let holders = || (Vec::new(), slice.holders.iter().map(|of| of.node).collect());
+            let (columns, _) = needs.entry(slice.segment).or_insert_with(holders);
+            columns.extend(self.job.plan.task.columns_of(side, slice));
+            columns.sort_unstable();
+            columns.dedup();
+        }
+    }
+}
+
+impl Planned {
+    /// The sum of what `size` says of each cell's units.
+    pub(super) fn bytes(&self, size: impl Fn(&Task, &[Unit]) -> usize) -> usize {
+        let of_part = |part: &Part| {
+            let each = part.units.iter().map(|(_, units)| size(&part.job.plan.task, units));
+            each.fold(0, usize::saturating_add)
+        };
+        self.on_nodes.iter().chain(&self.in_tail).map(of_part).fold(0, usize::saturating_add)
+    }
+}
+
+/// What a row takes in the columns that `task` reads on the right, if those all have fixed widths.
+fn row_bytes(task: &Task) -> Option<usize> {
+    let fields = task.binding().layouts[Side::Right as usize].schema.fields();
+    let width = |column: usize| match fields.get(column) {
+        Some(field) => field.data_type().primitive_width(),
+        None => Some(size_of::<u64>()),
+    };
+    task.columns_read(Side::Right).into_iter().chain([usize::MAX]).map(width).sum()
+}
+
+impl Receipts {
+    /// Divides a `search` between the nodes and this gateway, unless it takes too many copies of `left`.
+    pub(crate) async fn plan_search(
+        &self,
+        left: &mut Left,
+        Search { task, versions, shapes, right, is_supplement }: Search,
+        (state, ticket): (&State, &Arc<Ticket>),
+    ) -> Result<Option<Planned>> {
+        let left = left.choose(&task, versions, &state.tiling)?;
+        let sources = vec![Snapshot { shapes, ..left.at_home.snapshot.clone() }, right];
+        let (row_bytes, mut room_bytes) = (row_bytes(&task), self.tail.most_bytes_of_a_match());
+        let (mut plan, mut held) =
+            (Plan { task, tiling: state.tiling.clone(), sources }, Vec::new());
+        // The nodes get any log segments for which there is no room here.
+        let has_room = |log: &&Segment| {
+            let bytes = Tail::bytes_of(log, row_bytes).filter(|&bytes| bytes <= room_bytes);
+            let holding = bytes.and_then(|bytes| ticket.hold_rows(bytes));
+            room_bytes -= bytes.unwrap_or(0);
+            holding.map(|holding| held.push(holding)).is_some()
+        };
+        let logs = plan.take_logs(keys_in(&left.rows), has_room);
+        let job = |plan| self.reader.job(plan, state, ticket.clone());
+        let has_logs = logs.sources[Side::Right as usize].segments.count() > 0;
+        let in_tail = if has_logs { Part::new(job(logs), &left.at_home, false)? } else { None };
+        if is_supplement && !plan.may_have_partners(&left.at_home.cells()) {
+            return Ok(Some(Planned { on_nodes: None, in_tail, held }));
+        }
+        let Some((job, carried)) = self.bring_left_rows(job(plan), left).await? else {
+            return Ok(None);
+        };
+        Ok(Some(Planned { on_nodes: Part::new(job, &carried, !is_supplement)?, in_tail, held }))
+    }
+
+    /// The `left` rows in each cell that needs them for `job`, unless the copies would be too many.
+    async fn bring_left_rows(
+        &self,
+        job: Job,
+        left: &mut Chosen,
+    ) -> Result<Option<(Job, Arc<Carried>)>> {
+        let Some(radius) = job.plan.wide_radius() else {
+            return Ok(Some((job, left.at_home.clone())));
+        };
+        let spread = match left.spreads.iter().find(|(of, _)| *of == radius) {
+            Some((_, spread)) => spread.clone(),
+            None => {
+                let Some((spread, held)) = self.reader.spread(&job, &left.rows).await? else {
+                    return Ok(None);
+                };
+                let spread = Arc::new(spread);
+                left.held.extend(held);
+                left.spreads.push((radius, spread.clone()));
+                spread
+            }
+        };
+        let plan = job.plan.spread(&spread, &left.at_home.cells())?;
+        Ok(Some((job.step(plan, HashMap::new()), spread)))
+    }
+
+    /// Makes all the `searches` at once. Gives what each found, and the memory that was set aside for that.
+    pub(crate) async fn search(
+        &self,
+        searches: Vec<Planned>,
+    ) -> Result<(Vec<Found>, Option<Room>)> {
+        let mut found = vec![Some(Vec::new()); searches.len()];
+        let (mut on_nodes, mut in_tail, mut held) = (Vec::new(), Vec::new(), Vec::new());
+        for (number, planned) in searches.into_iter().enumerate() {
+            on_nodes.extend(planned.on_nodes.map(|part| (number, part)));
+            in_tail.extend(planned.in_tail.map(|part| (number, part)));
+            held.extend(planned.held);
+        }
+        let (numbers, mut on_nodes): (Vec<_>, Vec<_>) = on_nodes.into_iter().unzip();
+        // Where the catalog has nothing, no node is needed to say that rows are unmatched.
+        let is_empty = |units: &[Unit]| slices_of(units).all(|(_, of)| of.holders.is_empty());
+        let unmatched = Vec::from_iter(on_nodes.iter_mut().map(|part| part.take(is_empty)));
+        let here = async {
+            let (mut needs, mut pieces) = (Needs::new(), Vec::new());
+            in_tail.iter().for_each(|(_, part)| part.add_needs(&mut needs));
+            let logs = match in_tail.first() {
+                Some((_, part)) => self.read_logs(needs, &part.job.members).await?,
+                None => Fetched::new(),
+            };
+            for (number, part) in &mut in_tail {
+                let units = part.take(|_| true);
+                pieces.push((*number, self.answer_here(part, units, &logs).await));
+            }
+            for ((&number, part), units) in numbers.iter().zip(&on_nodes).zip(unmatched) {
+                pieces.push((number, self.answer_here(part, units, &Fetched::new()).await));
+            }
+            Ok(pieces)
+        };
+        let ((of_nodes, room), here) = try_join(self.ask_nodes(&on_nodes), here).await?;
+        let whole = |piece: Piece| piece.rest.is_empty().then_some(piece.batches);
+        let of_nodes = of_nodes.into_iter().map(|(part, piece)| (numbers[part], whole(piece)));
+        for (number, batches) in of_nodes.chain(here) {
+            found[number] = found[number].take().zip(batches).map(|(all, new)| [all, new].concat());
+        }
+        Ok((found, room))
+    }
+
+    /// The answer to some `units` of `part`, unless it fails or is larger than a node would send.
+    async fn answer_here(&self, part: &Part, mut units: Vec<Unit>, logs: &Fetched) -> Found {
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        while !units.is_empty() {
+            let shelf = Shelf::new(None, part.carried_by(&units), logs.clone());
+            let (lane, task) = (self.reader.lane_of(&part.job), part.job.plan.task.clone());
+            let Piece { batches, rows, rest, .. } = shelf.answer(lane, task, units).await.ok()?;
+            bytes += batches.iter().map(batch_bytes).sum::<usize>();
+            if !rest.is_empty() && (rows == 0 || bytes > PIECE_BYTES) {
+                return None;
+            }
+            all.extend(batches);
+            units = rest;
+        }
+        Some(all)
+    }
+}
