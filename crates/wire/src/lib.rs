@@ -7,6 +7,7 @@
 
 mod conversation;
 mod declared;
+mod dialling;
 mod door;
 mod exchange;
 mod flight_sql;

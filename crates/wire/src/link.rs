@@ -17,6 +17,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tower::service_fn;
 
+use crate::dialling::{CONNECT_TIMEOUT, Dialler, HANDSHAKE_TIMEOUT, Handshakes};
 use crate::door;
 use crate::frames::{Dial, Duplex, KeepAlive, Line};
 use crate::socket::{Counted, Sockets};
@@ -35,8 +36,6 @@ pub(crate) const MOST_EARLY_RESETS: usize = 4096;
 /// These only clear away dead connections, and wait behind data. Failover does not wait for them.
 pub(crate) const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(5);
 pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Three connections to one process, each made when it is first used and again when it is lost.
 #[derive(Clone)]
@@ -77,7 +76,7 @@ impl Link {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
             .map_err(bad)?
-            .connect_timeout(CONNECT_TIMEOUT)
+            .connect_timeout(CONNECT_TIMEOUT + HANDSHAKE_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES);
@@ -93,7 +92,8 @@ impl Link {
             let connector = service_fn(move |_| {
                 let (sockets, address) = (sockets.clone(), address.clone());
                 async move {
-                    let socket = door::connect(address.clone(), priority).await?;
+                    let socket = door::connect(address.clone(), priority);
+                    let socket = timeout(CONNECT_TIMEOUT, socket).await??;
                     let socket = Counted::among(socket, sockets).with_patience(patience);
                     socket.following(address).map(TokioIo::new)
                 }
@@ -120,7 +120,11 @@ impl Link {
 
 impl Link<Arc<Line>> {
     /// For a server's calls to a node, which are in plain frames.
-    pub(crate) fn between_servers(address: &str, tls: &TlsConnector) -> Result<Self> {
+    pub(crate) fn between_servers(
+        address: &str,
+        tls: &TlsConnector,
+        handshakes: &Handshakes,
+    ) -> Result<Self> {
         let endpoint = Endpoint::from_shared(format!("https://{address}"));
         endpoint.map_err(|cause| bad_address(address, &cause))?;
         // The name is fixed and is not the address, so that a new machine needs no new certificate.
@@ -128,14 +132,15 @@ impl Link<Arc<Line>> {
         let sockets = Arc::new(Sockets::default());
         let line = |priority: Priority, every, patience| {
             let means = (address.to_owned(), tls.clone(), name.clone(), sockets.clone());
+            let dialler = Dialler::new(handshakes);
             let dial: Dial = Box::new(move || {
-                let (address, tls, name, sockets) = means.clone();
-                let connect = async move {
-                    let socket = door::connect(address.clone(), priority).await?;
+                let ((address, tls, name, sockets), dialler) = (means.clone(), dialler.clone());
+                let connect = door::connect(address.clone(), priority);
+                let shake_hands = move |socket| async move {
                     let socket = Counted::among(socket, sockets).following(address)?;
                     Ok(Box::new(tls.connect(name, socket).await?) as Box<dyn Duplex>)
                 };
-                async { timeout(CONNECT_TIMEOUT, connect).await? }.boxed()
+                async move { dialler.dial(connect, shake_hands).await }.boxed()
             });
             let keep_alive = KeepAlive { every, timeout: patience };
             Arc::new(Line::new(address, dial, keep_alive, priority.runtime()))

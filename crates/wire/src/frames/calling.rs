@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{CANCEL, Duplex, End, KeepAlive, Outgoing, Received};
 
-/// Makes a new connection, or soon fails.
+/// Makes a new connection. Calls wait for it meanwhile.
 pub(crate) type Dial =
     Box<dyn Fn() -> BoxFuture<'static, io::Result<Box<dyn Duplex>>> + Send + Sync>;
 

@@ -27,6 +27,7 @@ use tonic::transport::Channel;
 use super::Request;
 use super::known_tasks::{SentTasks, TaskNote};
 use super::work::{PieceNote, WorkNote};
+use crate::dialling::Handshakes;
 use crate::exchange::{Inbox, call};
 use crate::frames::Line;
 use crate::link::Link;
@@ -59,7 +60,8 @@ pub fn connect_as_sender(access: &Access) -> Connect {
 
 fn connect_as_server(credentials: &Credentials, rules: Option<Rules>) -> Connect {
     let tls = credentials.mutual_client().map(|tls| TlsConnector::from(Arc::new(tls)));
-    let link = move |address: &str| Link::between_servers(address, &tls.clone()?);
+    let handshakes = Handshakes::default();
+    let link = move |address: &str| Link::between_servers(address, &tls.clone()?, &handshakes);
     connect(move |address| Ok(link(address)?.map(Connection::OfServer)), rules)
 }
 
