@@ -14,6 +14,7 @@ mod dimensions;
 mod doubts;
 mod evolve;
 mod fingerprint;
+mod flush;
 mod frames;
 mod growth;
 mod heading;
@@ -59,6 +60,7 @@ pub use doubts::{
 };
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_each_row, hash_in_any_order, stored_fingerprint, stored_fingerprints};
+pub use flush::{Digest, Flushed};
 pub use frames::{OTHER_FRAME, check_frame, check_implied_frame, implied_frame, says_icrs};
 pub use growth::Growth;
 pub use heading::{check_heading, columns_by_name, heading_bytes, without_nul};

@@ -6,11 +6,10 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Arr
 use arrow::compute::concat;
 use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Layout, Numbering, Segment, Version, Versions};
-use skyweave_sky::rows_in;
+use skyweave_ledger::{Numbering, Version};
 use skyweave_store::nameless;
 
-use crate::{Area, Recipe, Recut, Run, sort};
+use crate::{Run, sort};
 
 /// The log segment of `batches`, each of which comes as its runs. It is in order of key, and its
 /// last column has the number of each row's batch.
@@ -47,66 +46,8 @@ pub fn committed_rows(
     others.iter().map(kept).chain([Ok(Arc::new(UInt64Array::from(versions)) as _)]).collect()
 }
 
-impl Recipe {
-    /// Whether its old segments are log segments, whose rows are to be moved to their cells.
-    pub fn is_flush(&self) -> bool {
-        self.old.iter().any(|old| old.log.is_some())
-    }
-
-    /// The cells of the new segments, each with its margin.
-    pub fn areas(&self) -> impl Iterator<Item = Area> {
-        self.new.iter().map(|&(cell, _)| Area { cell, rim: Some(self.layout.margin) })
-    }
-
-    /// The new segments of a flush that have any rows. Each log segment gives every column of its
-    /// rows in the [areas](Self::areas), or else no columns. Any further rows make no difference.
-    pub fn flush(&self, excerpts: Vec<Vec<ArrayRef>>) -> Result<Vec<Recut>> {
-        let layout = &self.layout;
-        let parts = self.old.iter().zip(excerpts).filter(|(_, columns)| !columns.is_empty());
-        let parts = parts.map(|(log, columns)| committed(log, &columns, layout));
-        let parts = parts.collect::<Result<Vec<_>>>()?;
-        if parts.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (keys, versions) = (gather(&parts, layout.key())?, gather(&parts, layout.version())?);
-        let order = sort::order(words(&keys)?);
-        let sorted = sort::arrange(&keys, &order)?;
-        let (keys, versions, mut cuts) = (words(&sorted)?, words(&versions)?, Vec::new());
-        for (area, &(cell, id)) in self.areas().zip(&self.new) {
-            let rows = area.finder()(keys).into_iter().map(|row| order.value(row as usize));
-            let rows = UInt32Array::from_iter_values(rows);
-            let each = rows.values().iter().map(|&row| Version(versions[row as usize]));
-            if let Some(versions) = each.map(Versions::only).reduce(Versions::spanning) {
-                let counts = (rows_in(keys, cell.keys()).len(), rows.len());
-                cuts.push((rows, Recut::begin((cell, id), versions, counts, layout)));
-            }
-        }
-        for number in 0..=layout.version() {
-            let column = gather(&parts, number)?;
-            for (rows, new) in &mut cuts {
-                if number < layout.version() || new.versions.is_mixed() {
-                    new.push(sort::arrange(&column, rows)?)?;
-                }
-            }
-        }
-        Ok(cuts.into_iter().map(|(_, new)| new).collect())
-    }
-}
-
-/// Those of some rows of a log `segment` that were committed, given every column of them.
-fn committed(segment: &Segment, columns: &[ArrayRef], layout: &Layout) -> Result<Vec<ArrayRef>> {
-    let is_sound = columns.len() == layout.version() + 1;
-    let log = segment.log.as_ref().filter(|_| is_sound).ok_or_else(misshapen)?;
-    let mut columns = committed_rows(columns, &log.numbering, |_| true)?;
-    if let Some(numbers) = log.numbering.objects {
-        let objects = columns.get_mut(numbers.column).ok_or_else(misshapen)?;
-        *objects = numbers.ids(objects)?;
-    }
-    Ok(columns)
-}
-
 /// One `column` of all the `parts`, end to end.
-fn gather(parts: &[Vec<ArrayRef>], column: usize) -> Result<ArrayRef> {
+pub(crate) fn gather(parts: &[Vec<ArrayRef>], column: usize) -> Result<ArrayRef> {
     let pieces: Vec<&dyn Array> = parts.iter().map(|part| part[column].as_ref()).collect();
     concat(&pieces).map_err(Error::internal)
 }
@@ -122,10 +63,10 @@ fn sorted_together(parts: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
     (0..width).map(|column| sort::arrange(&gather(parts, column)?, &order)).collect()
 }
 
-fn words(column: &ArrayRef) -> Result<&[u64]> {
+pub(crate) fn words(column: &ArrayRef) -> Result<&[u64]> {
     Ok(column.as_primitive_opt::<UInt64Type>().ok_or_else(misshapen)?.values())
 }
 
-fn misshapen() -> Error {
+pub(crate) fn misshapen() -> Error {
     Error::internal("a log segment is misshapen")
 }

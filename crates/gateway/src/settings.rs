@@ -60,14 +60,15 @@ pub struct Upkeep {
     /// With this many small segments that cannot be merged, a batch that would scatter over a
     /// thousand more across the sky is refused. Nodes add to this in the same way.
     pub most_scattered: usize,
-    /// The rows of small batches are moved to their cells after this long, or sooner if they are many.
+    /// The rows of small batches are moved to their cells after this long. That is sooner if they are
+    /// many, and later while more keep coming to the same place.
     pub flush_after: Duration,
     /// The ledger keeps the records of so many of a catalog's latest batches. When it has twice as
     /// many, the others move to files.
     pub unfiled_batches: usize,
     /// A file of the index of keys is divided when it would have more rows than this.
     pub most_hashes_per_file: usize,
-    /// How many log segments of one catalog may wait for that.
+    /// How many log segments of one catalog may wait to be flushed, for each of the first eight pods.
     pub most_tail_segments: usize,
     /// How many bytes those may have.
     pub most_tail_bytes: u64,
@@ -85,7 +86,7 @@ impl Default for Upkeep {
             most_unfolded_bytes: 512 << 20,
             most_unmerged: 200_000,
             most_scattered: 400_000,
-            flush_after: Duration::from_secs(5),
+            flush_after: Duration::from_secs(10),
             unfiled_batches: 1024,
             most_hashes_per_file: 200_000,
             most_tail_segments: 4096,

@@ -62,9 +62,6 @@ impl StorageNode {
         errand: Errand<Recipe>,
     ) -> Result<Vec<Option<Vec<Made>>>> {
         self.check_disk(errand.disk)?;
-        if errand.items.iter().any(Recipe::is_flush) {
-            return self.flush(errand).await;
-        }
         let (epoch, is_pressing) = (errand.epoch, errand.is_pressing);
         let recut = async {
             let merging = self.prepare_merges(errand).await?;

@@ -37,6 +37,9 @@ const MOST_ROWS_TOGETHER: u64 = 100_000;
 /// unless memory is short.
 const SMALL_SEGMENT_BYTES: usize = 1 << 20;
 
+/// Over time, flushes and queries lead a node to every other. It keeps links to only so many.
+const MOST_PEERS: usize = 256;
+
 /// A segment, and which of its columns.
 type Columns = (SegmentId, Vec<usize>);
 
@@ -63,7 +66,7 @@ impl Fetcher {
     pub(super) fn new(connect: Connect, spill: Scratch, workers: Workers) -> Self {
         let fetched = caches::undivided(FETCHED_BYTES, ByCost);
         let turns = Semaphore::new(FETCHES_OF_ALL_QUERIES);
-        Self { peers: Peers::new(connect), spill, workers, turns, fetched }
+        Self { peers: Peers::at_most(MOST_PEERS, connect), spill, workers, turns, fetched }
     }
 
     /// A query's turn to fetch. A receipt needs none, for gateways limit how many they ask for.

@@ -30,13 +30,14 @@ use std::time::Duration;
 use arrow::array::ArrayRef;
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
-use skyweave_batch::{Recipe, hash_in_any_order};
+use skyweave_batch::{Digest, Flushed, Recipe, hash_in_any_order};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Position, Segment, disk_in_calls};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
-    Priority, RowsDigest, Seal, SegmentList, SkyRows, Stage, Stock, Sweep, User, Wanted, Work,
+    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Flush, Greeting, Hello, Images,
+    Made, Node, Ping, Priority, RowsDigest, Seal, SegmentList, SkyRows, Stage, Stock, Sweep,
+    Transfer, User, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Task, Unit, units_in_a_turn};
 use skyweave_runtime::lane::Lane;
@@ -46,13 +47,14 @@ use skyweave_runtime::workers::take_turn;
 use skyweave_runtime::{Workers, telemetry};
 use skyweave_sky::Cell;
 use skyweave_store::{
-    DiskCondition, DiskId, Epoch, NewSegment, Packing, Scratch, SegmentId, StagingId, Store,
+    DiskCondition, DiskId, Epoch, Image, NewSegment, Packing, Scratch, SegmentId, StagingId, Store,
     batch_bytes,
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::compiling::Compiler;
 use self::fetch::Fetcher;
+use self::flushing::Flushes;
 use self::greeting::Greetings;
 use self::incarnation::Incarnation;
 use self::merging::Unmergeable;
@@ -114,7 +116,7 @@ pub struct StorageNode {
     copies: [Semaphore; 2],
     /// Merges take turns of their own, so that no repair waits behind one.
     merges: Semaphore,
-    flushes: Semaphore,
+    flushes: Flushes,
     unmergeable: Unmergeable,
     /// Held through a sweep.
     sweeping: Arc<Mutex<Sweeping>>,
@@ -158,7 +160,7 @@ impl StorageNode {
             stocktaking: Stocktaking::default(),
             copies: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),
             merges: Semaphore::new(1),
-            flushes: Semaphore::new(flushing::FLUSHES_AT_ONCE),
+            flushes: Flushes::default(),
             unmergeable: Unmergeable::default(),
             sweeping: Arc::default(),
         })
@@ -328,6 +330,7 @@ impl Node for StorageNode {
     }
 
     fn settle(&self, staging: StagingId, position: Option<Position>) {
+        self.flushes.release(staging);
         // A staging may outlive the process that took it, and this one may have a stranger's disk.
         if !self.is_disk_own.load(Relaxed) {
             return;
@@ -483,6 +486,22 @@ impl Node for StorageNode {
 
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
         self.follow_recipes(errand).await
+    }
+
+    async fn make_images(&self, hold: StagingId, flush: Flush) -> Result<Vec<Flushed>> {
+        self.make_and_hold(hold, flush).await
+    }
+
+    async fn digest_logs(&self, flush: Flush) -> Result<Vec<(SegmentId, Digest)>> {
+        self.digests_of(flush).await
+    }
+
+    async fn read_images(&self, images: Images) -> Result<Vec<Image>> {
+        self.flushes.read(&images)
+    }
+
+    async fn store_images(&self, transfer: Transfer, sent: Vec<Image>) -> Result<bool> {
+        self.take_images(transfer, sent).await
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<()> {

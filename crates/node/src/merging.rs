@@ -112,7 +112,7 @@ impl OldSegments for Merging {
     }
 }
 
-pub(super) fn describe(new: &Recut) -> Made {
+fn describe(new: &Recut) -> Made {
     let Recut { cell, id, versions, home_rows, margin_rows, bytes, checksum, .. } = *new;
     Made { id, cell, versions, home_rows, margin_rows, bytes, checksum }
 }

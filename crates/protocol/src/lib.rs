@@ -9,6 +9,7 @@ mod backup;
 mod chain;
 mod chores;
 mod direct;
+mod flushing;
 mod health;
 mod hedge;
 mod history;
@@ -36,6 +37,7 @@ pub use direct::{
     Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Visit,
     Voucher,
 };
+pub use flushing::{Flush, Images, Transfer};
 pub use health::{Health, Metrics, NodeHealth};
 pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};

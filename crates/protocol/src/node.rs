@@ -9,16 +9,18 @@ use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skyweave_batch::{Area, Circles, Recipe};
+use skyweave_batch::{Area, Circles, Digest, Flushed, Recipe};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, NodeId, Position, Segment};
 use skyweave_query::{Binding, PIECE_BYTES, Piece, Task, Unit};
 use skyweave_store::{
-    ClusterId, DiskCondition, DiskId, Epoch, Packing, SegmentId, StagingId, Usage, batch_bytes,
+    ClusterId, DiskCondition, DiskId, Epoch, Image, Packing, SegmentId, StagingId, Usage,
+    batch_bytes,
 };
 
 use crate::{
-    Delivered, Delivery, Errand, Made, Ping, Relayed, RowsDigest, SegmentList, Stock, Sweep, User,
+    Delivered, Delivery, Errand, Flush, Images, Made, Ping, Relayed, RowsDigest, SegmentList,
+    Stock, Sweep, Transfer, User,
 };
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
@@ -139,6 +141,19 @@ pub trait Node: Ping {
 
     /// Makes and durably stores new segments. Any node makes the same, or says that it could not.
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>>;
+
+    /// Makes the images of a flush's segments, and keeps them in memory until `hold` is
+    /// [settled](Self::settle). It is a `Conflict` if it is flushing some of the same log segments.
+    async fn make_images(&self, hold: StagingId, flush: Flush) -> Result<Vec<Flushed>>;
+
+    /// What the log segments of a flush add to each of its segments, if they add anything.
+    async fn digest_logs(&self, flush: Flush) -> Result<Vec<(SegmentId, Digest)>>;
+
+    /// Images that it has made.
+    async fn read_images(&self, images: Images) -> Result<Vec<Image>>;
+
+    /// Stores images durably, which it fetches unless they are `sent`. False if it could not get them.
+    async fn store_images(&self, transfer: Transfer, sent: Vec<Image>) -> Result<bool>;
 
     /// Frees garbage.
     async fn sweep(&self, sweep: Sweep) -> Result<()>;

@@ -77,7 +77,7 @@ impl IdSet {
 }
 
 /// What a column's index says of its table.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lookup {
     /// Where the table is in the column.
     start: usize,
@@ -88,6 +88,13 @@ pub(crate) struct Lookup {
 }
 
 impl Lookup {
+    /// Whether this is the table of `values`, given all the `bytes` of its column.
+    pub(crate) fn is_of(&self, values: &dyn Array, bytes: &[u8]) -> io::Result<bool> {
+        let mut table = Vec::new();
+        let made_again = Self::write(values, self.start, &mut table)?;
+        Ok(made_again == *self && bytes.get(self.start..).is_some_and(|it| it.starts_with(&table)))
+    }
+
     /// Writes the table of `column`, of which `start` bytes have been written so far.
     pub(crate) fn write(column: &dyn Array, start: usize, out: &mut dyn Write) -> io::Result<Self> {
         let (buckets, blocks) =

@@ -72,9 +72,9 @@ impl Packing {
 
 /// The bytes that a pack is to have for a segment. They are made one column at a time, on any thread.
 pub struct Encoded {
-    packing: Packing,
-    bytes: Vec<u8>,
-    entries: Vec<Entry>,
+    pub(crate) packing: Packing,
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) entries: Vec<Entry>,
 }
 
 impl Encoded {

@@ -213,6 +213,20 @@ impl StoredColumn {
         decoded.finish()
     }
 
+    /// Fails unless its index is that of its `values`. What lay under a null is not stored, but may be
+    /// in the index, so a column with nulls is taken on trust.
+    pub(crate) fn check_index(&self, file: &Mapping, values: &ArrayRef) -> io::Result<()> {
+        if self.entry.index.is_none() || values.null_count() > 0 {
+            return Ok(());
+        }
+        let ((index, outline), bytes) = (self.opened(file)?, file.part(&self.whole.bytes)?);
+        let has_own_table =
+            index.lookup.as_ref().map_or(Ok(true), |it| it.is_of(values, &bytes))?;
+        let has_own_outline =
+            outline.as_deref().is_none_or(|it| Outline::of(values).as_ref() == Some(it));
+        (has_own_table && has_own_outline).then_some(()).ok_or_else(misshapen)
+    }
+
     /// Its outline, if it holds numbers and has an index.
     pub(crate) fn outline(&self, file: &Mapping) -> io::Result<Option<Arc<Outline>>> {
         self.entry.index.map_or(Ok(None), |_| Ok(self.opened(file)?.1.clone()))

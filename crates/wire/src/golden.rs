@@ -2,6 +2,7 @@
 //!
 //! If this fails, two releases could not talk. See "Adding a field or a rule" in CONTRIBUTING.md.
 
+use skyweave_batch::{Digest, Flushed};
 use skyweave_encoding::golden::{Sample, samples, variants_without_samples};
 use skyweave_error::Error;
 use skyweave_ledger::Space;
@@ -9,7 +10,7 @@ use skyweave_protocol::{
     Brief, CatalogSummary, Chart, Delivered, Greeting, Health, Made, Moment, Order, Page, Prepared,
     Receipt, Recipient, Relay, Reply, Route, Sequel, Stock, Voucher,
 };
-use skyweave_store::DiskCondition;
+use skyweave_store::{DiskCondition, SegmentId};
 
 use crate::gateway::Request as GatewayRequest;
 use crate::node::Request as NodeRequest;
@@ -20,6 +21,7 @@ fn golden() -> String {
 }
 
 type Pieces = Option<Vec<(PieceNote, usize)>>;
+type Digests = Vec<(SegmentId, Digest)>;
 type Recut = Vec<Option<Vec<Made>>>;
 
 fn problem_with(sample: Sample<'_>) -> Option<String> {
@@ -35,7 +37,7 @@ fn problem_with(sample: Sample<'_>) -> Option<String> {
         GatewayRequest, NodeRequest, Error, Brief, Vec<CatalogSummary>, Option<Chart>, Delivered,
         DiskCondition, Greeting, Health, Moment, Order, Page, PieceNote, Pieces, Prepared, Receipt,
         Option<Receipt>, Option<Recipient>, Recut, Relay, Option<Reply>, Route, Option<Sequel>, Space,
-        Stock, Voucher
+        Stock, Voucher, Vec<Flushed>, Digests
     }
 }
 

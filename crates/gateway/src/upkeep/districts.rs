@@ -1,65 +1,113 @@
 //! When log segments are flushed, and by which gateway.
 //!
-//! All the log segments of a *district* of the sky are flushed together, whoever wrote them. A cell
-//! then gets one segment and not one from each gateway, and so seldom needs a merge. The gateway that
-//! wrote the oldest sees to it, which shares the work and takes no agreement. If that one does
-//! nothing, the writers of the next get their turns, and at last the steward.
+//! A telescope stays on a field for a while, and then moves on. So the log segments of a *district*
+//! of the sky wait until no more come, or until they are many, and are then flushed together, whoever
+//! wrote them. A cell gets one large segment, which seldom needs a merge. Districts that have got
+//! only a few rows wait longer, and share a flush with the others whose log segments are in their pod.
+//!
+//! The gateway that wrote the oldest log segment sees to it, which shares the work and takes no
+//! agreement. If that one does nothing, the steward and the writers of the next get their turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skyweave_ledger::{Catalog, OwnerId, Segment, State};
+use skyweave_ledger::{Catalog, Segment, State};
+use skyweave_protocol::Backoff;
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
 
-/// A cell of this order is about 30 degrees wide, so few of a telescope's fields lie in two.
-const ORDER_OF_A_DISTRICT: u8 = 1;
+use crate::Upkeep;
+use crate::view::debt::TailLimits;
 
-/// A district does not wait for more log segments or bytes than this. Every match near them opens each.
+/// A cell of this order is nearly two degrees wide, so several nodes share the flush of a field.
+const ORDER_OF_A_DISTRICT: u8 = 5;
+
+/// The districts of one cell wait for each other, so that it gets one segment, unless it is larger than this.
+const ORDER_OF_THE_LARGEST_CELL: u8 = 3;
+
+/// A log segment with rows in more cells of this order than a field has belongs to a wide district,
+/// of about 30 degrees. Otherwise each of its cells would get a segment from many districts.
+const ORDER_OF_A_FIELD: u8 = 4;
+const MOST_CELLS_OF_A_FIELD: u64 = 6;
+const ORDER_OF_A_WIDE_DISTRICT: u8 = 1;
+
+/// With so many log segments or bytes, a district is worth a flush of its own.
+const WORTHWHILE_SEGMENTS: usize = 64;
+const WORTHWHILE_BYTES: u64 = 4 << 20;
+
+/// It does not wait for more than these. A query there may have to open each log segment.
 const ENOUGH_SEGMENTS: usize = 128;
-const ENOUGH_BYTES: u64 = 32 << 20;
+const ENOUGH_BYTES: u64 = 48 << 20;
 
-/// No district waits while its catalog has so many in all.
-const ENOUGH_IN_ALL: usize = 1024;
-
-/// One flush has no more, counting what each column takes besides its values. A node may get them all.
+/// One flush has no more, counting what each column takes besides its values. One node gets them all.
 const MOST_BYTES: usize = 64 << 20;
 
-/// The steward takes over a log segment that has waited this many times as long as it should have.
-const PATIENCE_WITH_OTHERS: u32 = 3;
+/// A district is quiet when nothing has come for this part of [`Upkeep::flush_after`]. If it never
+/// is, it waits for so many times as long as that.
+const PART_UNTIL_QUIET: u32 = 6;
+const LONGEST_WAIT: u32 = 3;
 
-/// The next writer gets its turn when a district has seen no flush for this long.
+/// The next writer gets its turn when a flush has been due for this long.
 const SHORTEST_TURN: Duration = Duration::from_secs(10);
+
+const AFTER_A_FAILURE: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 
 /// A log segment that cannot be read is left out for this long, so that it holds up no others.
 const PUT_OFF_FOR: Duration = Duration::from_secs(15);
 
-/// A catalog and a part of the sky.
-pub(super) type District = (OwnerId, Cell);
-
-/// Log segments of one catalog that are to be flushed together.
-#[derive(Clone)]
-pub(super) struct Flush {
-    pub(super) catalog: Catalog,
-    pub(super) logs: Vec<Segment>,
-    /// Whether more are due than one flush can take.
-    pub(super) is_behind: bool,
+/// The district that a log segment with this `footprint` belongs to.
+pub(crate) fn district_of(footprint: &[Cell]) -> Cell {
+    let field =
+        |cell: &Cell| Cell::containing(cell.keys().start, cell.order().min(ORDER_OF_A_FIELD));
+    let fields = footprint.chunk_by(|a, b| field(a) == field(b));
+    let width: u64 = fields.map(|of| 1 << (2 * (ORDER_OF_A_FIELD - field(&of[0]).order()))).sum();
+    let order =
+        if width > MOST_CELLS_OF_A_FIELD { ORDER_OF_A_WIDE_DISTRICT } else { ORDER_OF_A_DISTRICT };
+    let middle = footprint.get(footprint.len() / 2).map_or(0, |cell| cell.keys().start);
+    Cell::containing(middle, order)
 }
 
-impl Flush {
-    /// The first of `logs`, and as many others with the same columns as fit.
-    pub(super) fn of(catalog: &Catalog, mut logs: Vec<&Segment>) -> Self {
-        let shape = logs.first().map(|log| log.shape);
-        logs.retain(|log| Some(log.shape) == shape);
-        let (overhead_bytes, mut bytes) = (catalog.layout.overhead_bytes(), 0);
-        let fits = |log: &&&Segment| {
-            let has_room = bytes < MOST_BYTES;
-            bytes += log.bytes as usize + overhead_bytes;
-            has_room
-        };
-        let taken = Vec::from_iter(logs.iter().take_while(fits).map(|&log| log.clone()));
-        Self { catalog: catalog.clone(), is_behind: taken.len() < logs.len(), logs: taken }
+/// Log segments of one catalog that are due to be flushed, the oldest first.
+#[derive(Clone)]
+pub(super) struct Due {
+    pub(super) catalog: Catalog,
+    pub(super) logs: Vec<Segment>,
+    /// Whether the tail is so long that this must not give way to visits.
+    pub(super) is_pressing: bool,
+    /// How often this gateway has failed to flush the oldest.
+    pub(super) failures: u32,
+}
+
+impl Due {
+    pub(super) fn new<'a>(catalog: &Catalog, logs: impl Iterator<Item = &'a Segment>) -> Self {
+        let mut logs = Vec::from_iter(logs.cloned());
+        logs.sort_by_key(|log| log.versions.oldest);
+        Self { catalog: catalog.clone(), logs, is_pressing: false, failures: 0 }
+    }
+
+    /// The same log segments in even parts, each of which has one set of columns and fits in one
+    /// flush. The first has the oldest.
+    pub(super) fn in_parts(&self) -> Vec<Self> {
+        let (mut logs, mut parts) = (Vec::from_iter(&self.logs), Vec::new());
+        logs.sort_by_key(|log| (log.shape != self.logs[0].shape, log.shape));
+        let overhead_bytes = self.catalog.layout.overhead_bytes();
+        let bytes = |log: &&Segment| log.bytes as usize + overhead_bytes;
+        for alike in logs.chunk_by(|a, b| a.shape == b.shape) {
+            let all: usize = alike.iter().map(bytes).sum();
+            let (each, mut before) = (all.div_ceil(all.div_ceil(MOST_BYTES).max(1)).max(1), 0);
+            let is_same_part = |log: &&Segment, _: &&Segment| {
+                let part = before / each;
+                before += bytes(log);
+                part == before / each
+            };
+            for logs in alike.chunk_by(is_same_part) {
+                let (catalog, logs) =
+                    (self.catalog.clone(), logs.iter().copied().cloned().collect());
+                parts.push(Self { catalog, logs, ..*self });
+            }
+        }
+        parts
     }
 }
 
@@ -68,79 +116,151 @@ impl Flush {
 pub(super) struct Waiting {
     /// The log segments that this gateway wrote.
     pub(super) own: BTreeSet<SegmentId>,
-    /// When each log segment was first seen.
-    since: BTreeMap<SegmentId, Instant>,
-    /// Those that could not be read, and when.
-    unreadable: BTreeMap<SegmentId, Instant>,
-    fronts: BTreeMap<District, Front>,
+    seen: BTreeMap<SegmentId, Seen>,
+    /// The oldest log segment of each flush that is due, from any gateway, and since when it has been.
+    due_since: BTreeMap<SegmentId, Instant>,
 }
 
-/// The oldest log segment of a district.
+/// What is known of one log segment.
 #[derive(Clone, Copy)]
-struct Front {
-    log: SegmentId,
-    /// When it became the oldest.
+struct Seen {
     since: Instant,
-    /// Whether this gateway, as the steward, has taken over the district's overdue log segments.
-    is_taken_over: bool,
+    district: Cell,
+    /// Whether this gateway is flushing it.
+    is_under_way: bool,
+    /// When it was last found to be unreadable.
+    put_off: Option<Instant>,
+    failures: u32,
+    backoff: Backoff,
+}
+
+/// Log segments that would be flushed together.
+#[derive(Default)]
+struct Pile<'a> {
+    logs: Vec<&'a Segment>,
+    is_due: bool,
+}
+
+impl Pile<'_> {
+    fn size(&self) -> (usize, u64) {
+        (self.logs.len(), self.logs.iter().map(|log| log.bytes).sum())
+    }
 }
 
 impl Waiting {
     pub(super) fn put_off(&mut self, log: SegmentId) {
-        self.unreadable.insert(log, Instant::now());
+        self.seen.entry(log).and_modify(|seen| seen.put_off = Some(Instant::now()));
     }
 
-    /// Notes that another gateway was first to flush in `district`, and so needs no help.
-    pub(super) fn give_back(&mut self, district: District) {
-        self.fronts.entry(district).and_modify(|front| front.is_taken_over = false);
+    /// Notes that this gateway is no longer flushing `logs`. Any that are left must pause.
+    pub(super) fn end(&mut self, logs: &[Segment], has_failed: bool) {
+        for log in logs {
+            let Some(seen) = self.seen.get_mut(&log.id) else { continue };
+            seen.is_under_way = false;
+            if has_failed {
+                seen.failures += 1;
+                seen.backoff.fail();
+            }
+        }
     }
 
-    /// The flushes that are due from this gateway, if log segments are to wait for `patience`.
-    pub(super) fn due(
-        &mut self,
-        state: &State,
-        patience: Duration,
-        is_steward: bool,
-    ) -> Vec<(District, Flush)> {
-        let now = Instant::now();
-        let logs = state.catalogs.iter().flat_map(|catalog| catalog.segments.tail());
-        self.since = logs.map(|log| (log.id, *self.since.get(&log.id).unwrap_or(&now))).collect();
-        self.own.retain(|log| self.since.contains_key(log));
-        self.unreadable.retain(|_, at| now - *at < PUT_OFF_FOR);
-
-        let (earlier, mut due) = (std::mem::take(&mut self.fronts), Vec::new());
-        let cell_of = |log: &Segment| Cell::containing(log.cell.keys().start, ORDER_OF_A_DISTRICT);
+    /// The flushes that this gateway is to begin now. Each is under way until its [end](Self::end).
+    pub(super) fn begin(&mut self, state: &State, upkeep: &Upkeep, is_steward: bool) -> Vec<Due> {
+        self.look_at(state);
+        let (now, patience) = (Instant::now(), upkeep.flush_after);
+        let (earlier, mut begun) = (std::mem::take(&mut self.due_since), Vec::new());
         for catalog in state.catalogs.iter() {
-            let tail = catalog.segments.tail().filter(|log| !self.unreadable.contains_key(&log.id));
-            // They are in order of cell.
-            let mut tail = Vec::from_iter(tail);
-            let is_long = tail.len() >= ENOUGH_IN_ALL;
-            for logs in tail.chunk_by_mut(|a, b| cell_of(a) == cell_of(b)) {
+            let limits = TailLimits::of(state, upkeep);
+            let mut piles = self.piles(state, catalog, patience);
+            let backlog = limits.backlog(piles.iter().map(Pile::size));
+            hurry(&mut piles, limits);
+            for Pile { mut logs, .. } in piles.into_iter().filter(|pile| pile.is_due) {
                 logs.sort_by_key(|log| log.versions.oldest);
-                let (district, log) = ((catalog.id(), cell_of(logs[0])), logs[0].id);
-                let new = Front { log, since: now, is_taken_over: false };
-                let mut front = *earlier.get(&district).unwrap_or(&new);
-                if front.log != log {
-                    (front.log, front.since) = (log, now);
-                }
-                let (waited, stalled) = (now - self.since[&log], now - front.since);
-                front.is_taken_over = is_steward
-                    && waited >= patience.saturating_mul(PATIENCE_WITH_OTHERS)
-                    && (front.is_taken_over || stalled >= patience);
-                self.fronts.insert(district, front);
-
-                let turn = stalled.div_duration_f64(patience.saturating_mul(2).max(SHORTEST_TURN));
-                let is_ours = self.own.contains(&logs[turn as usize % logs.len()].id);
-                let is_due = waited >= patience
-                    || is_long
-                    || logs.len() >= ENOUGH_SEGMENTS
-                    || logs.iter().map(|log| log.bytes).sum::<u64>() >= ENOUGH_BYTES;
-                if is_due && (is_ours || front.is_taken_over) {
-                    due.push((district, Flush::of(catalog, logs.to_vec())));
+                let since = *earlier.get(&logs[0].id).unwrap_or(&now);
+                self.due_since.insert(logs[0].id, since);
+                let turn = (now - since).div_duration_f64(patience.max(SHORTEST_TURN)) as usize;
+                let is_ours = self.own.contains(&logs[turn % logs.len()].id)
+                    || (is_steward && now - since >= patience);
+                let Seen { failures, backoff, .. } = self.seen[&logs[0].id];
+                let is_under_way = logs.iter().any(|log| self.seen[&log.id].is_under_way);
+                if is_ours && !is_under_way && backoff.left().is_zero() {
+                    for log in &logs {
+                        self.seen.entry(log.id).and_modify(|seen| seen.is_under_way = true);
+                    }
+                    let due = Due::new(catalog, logs.into_iter());
+                    begun.push(Due { is_pressing: backlog.is_pressing(), failures, ..due });
                 }
             }
         }
-        due.sort_by_key(|(_, flush)| flush.logs[0].versions.oldest);
-        due
+        begun.sort_by_key(|due| due.logs[0].versions.oldest);
+        begun
+    }
+
+    fn look_at(&mut self, state: &State) {
+        let new = |log: &Segment| Seen {
+            since: Instant::now(),
+            district: district_of(log.homes()),
+            is_under_way: false,
+            put_off: None,
+            failures: 0,
+            backoff: AFTER_A_FAILURE,
+        };
+        let logs = state.catalogs.iter().flat_map(|catalog| catalog.segments.tail());
+        let seen = |log: &Segment| self.seen.get(&log.id).copied().unwrap_or_else(|| new(log));
+        self.seen = logs.map(|log| (log.id, seen(log))).collect();
+        self.own.retain(|log| self.seen.contains_key(log));
+    }
+
+    /// The tail of `catalog`, as it would be flushed now.
+    fn piles<'a>(&self, state: &State, catalog: &'a Catalog, patience: Duration) -> Vec<Pile<'a>> {
+        let (now, mut districts) = (Instant::now(), BTreeMap::<Cell, Pile<'_>>::new());
+        for log in catalog.segments.tail() {
+            let Seen { district, put_off, .. } = self.seen[&log.id];
+            if put_off.is_none_or(|at| now - at >= PUT_OFF_FOR) {
+                districts.entry(district).or_default().logs.push(log);
+            }
+        }
+        let mut cells = BTreeMap::<Cell, Pile<'_>>::new();
+        for (district, Pile { logs, .. }) in districts {
+            let key = district.keys().start;
+            let order = state.tiling.home(key).order().max(ORDER_OF_THE_LARGEST_CELL);
+            let pile = cells.entry(Cell::containing(key, order.min(district.order()))).or_default();
+            pile.is_due |= logs.len() >= ENOUGH_SEGMENTS;
+            pile.logs.extend(logs);
+        }
+        let waited = |log: &&Segment| now - self.seen[&log.id].since;
+        let (mut piles, mut shared) = (Vec::new(), BTreeMap::<_, Pile<'_>>::new());
+        for pile in cells.into_values() {
+            let waits = || pile.logs.iter().map(waited);
+            let is_over = waits().all(|wait| wait >= patience / PART_UNTIL_QUIET)
+                || waits().any(|wait| wait >= patience.saturating_mul(LONGEST_WAIT));
+            let (count, bytes) = pile.size();
+            if count >= WORTHWHILE_SEGMENTS || bytes >= WORTHWHILE_BYTES {
+                piles
+                    .push(Pile { is_due: pile.is_due || is_over || bytes >= ENOUGH_BYTES, ..pile });
+                continue;
+            }
+            for log in pile.logs {
+                let pod = log.holders.first().map(|holder| state.members.pods().of(holder.node));
+                let pile = shared.entry((pod, is_over)).or_default();
+                pile.is_due |= is_over && waited(&log) >= patience;
+                pile.logs.push(log);
+            }
+        }
+        piles.extend(shared.into_values());
+        piles
+    }
+}
+
+/// Makes the largest of the piles that would wait due, until the others are not too many.
+fn hurry(piles: &mut [Pile<'_>], limits: TailLimits) {
+    let backlog = |pile: &Pile<'_>| limits.backlog([pile.size()].into_iter());
+    let mut waiting = Vec::from_iter(piles.iter_mut().filter(|pile| !pile.is_due));
+    waiting.sort_by_cached_key(|pile| backlog(pile).0.to_bits());
+    let mut kept = (0, 0);
+    for pile in waiting {
+        let (count, bytes) = pile.size();
+        kept = (kept.0 + count, kept.1 + bytes);
+        pile.is_due = !limits.backlog([kept].into_iter()).may_wait();
     }
 }

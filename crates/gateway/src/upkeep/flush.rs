@@ -1,35 +1,31 @@
 //! Moving the rows of log segments to their cells, in bulk.
 //!
-//! No row passes through the gateway. It works out from the footprints which cells may get any, and
-//! has their nodes make the segments. If the replicas agree, one entry swaps those for the log
-//! segments. Two flushes that race do no harm, for the second is void.
+//! The gateway works out from the footprints which cells may get any rows. One node then makes all
+//! their segments, others check those, and the cells' nodes store its bytes: see
+//! [the steps](super::flush_steps). One entry swaps the new segments for the log segments. Two
+//! flushes that race do no harm, for the second is void.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Entry, Layout, NodeId, Replacement, Segment, SegmentIndex, State, Swap};
-use skyweave_protocol::{Errand, Made, Patience};
-use skyweave_runtime::peers::NodePeer;
+use skyweave_ledger::{Entry, NodeId, Replacement, Segment, SegmentIndex, State, Swap};
+use skyweave_protocol::Patience;
+use skyweave_runtime::workers::start_at;
 use skyweave_sky::{Cell, Radius, TilingPolicy};
 use skyweave_store::SegmentId;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Keeper;
-use super::districts::Flush;
-use super::steward::errand;
+use super::districts::Due;
+use super::flush_steps::Steps;
 use crate::replication::staging::Staging;
 
-/// While a flush is under way, it asks this often whether its log segments can still be read.
-const CHECK_LOGS_EVERY: Duration = Duration::from_secs(5);
-
-/// A node must fetch rows before it can store them, so it is given as long for each segment as if
-/// that had so many bytes more.
-const BYTES_FOR_FETCHING: u64 = 2 << 20;
+/// A holder has this long to say whether its log segments can still be read.
+const TIME_TO_CHECK: Duration = Duration::from_secs(5);
 
 /// What a cell may get from a flush.
 #[derive(Default)]
@@ -73,41 +69,47 @@ fn shares(
 }
 
 /// The segments that a flush has stored, and has yet to commit.
-pub(super) struct Flushed(Arc<Staging>, Replacement);
+pub(super) struct Staged(Arc<Staging>, Replacement);
 
 impl Keeper {
-    pub(super) async fn stage_flush(self: &Arc<Self>, flush: Flush) -> Result<Option<Flushed>> {
-        let state = self.view.roster.ledger.known();
+    /// Stores the rows of log segments that all have the same columns, and that fit in one flush.
+    pub(super) async fn stage_flush(&self, due: &Due) -> Result<Staged> {
+        let (Due { catalog, logs, .. }, state) = (due, self.view.roster.ledger.known());
         let staging = Staging::new(self.view.roster.lease(&state), state.position);
-        let Some(first) = flush.logs.first() else { return Ok(None) };
-        let layout = flush.catalog.layout_of(first.shape);
+        let (shape, layout) = (logs[0].shape, catalog.layout_of(logs[0].shape).clone());
         let packing = layout.compressed();
         staging.pack_with(move |_| packing);
-        let (shares, state) = self.place_shares(&flush.logs, layout.margin, state).await?;
+        let (shares, state) = self.place_shares(logs, layout.margin, state).await?;
+        let named = |(number, (cell, share)): (u32, (Cell, Share))| {
+            ((cell, staging.id.segment(number)), share.logs)
+        };
+        let (new, sources) = (0..).zip(shares).map(named).unzip();
+        let (places, purged) = Default::default();
+        let recipe = Recipe { layout, shape, places, old: logs.clone(), new, purged };
 
-        let until_any_is_lost = async {
-            sleep(CHECK_LOGS_EVERY).await;
-            while !self.put_off_unreadable(&flush.logs, &state).await {
-                sleep(CHECK_LOGS_EVERY).await;
-            }
+        // Each step keeps what the last has done, and only its priority may differ.
+        let priority = || self.flushing.priority(due.is_pressing);
+        let checked = async {
+            let steps =
+                Steps::new(&self.view.roster, state.clone(), (recipe, sources), due.failures);
+            let steps = Arc::new(steps?);
+            let made = start_at(priority(), steps.clone().make()).await?;
+            Ok((start_at(priority(), steps.clone().check(made)).await?, steps))
         };
-        let made = tokio::select! {
-            biased;
-            made = self.make_segments(&staging, (&flush, layout), &shares, &state) => made,
-            () = until_any_is_lost => {
-                return Err(Error::Unavailable("a log segment cannot be read".into()));
-            }
-        };
-        if made.is_err() {
-            self.put_off_unreadable(&flush.logs, &state).await;
+        let checked = checked.await;
+        if matches!(checked, Err(Error::Unavailable(_))) {
+            self.put_off_unreadable(logs, &state).await;
         }
-        let old = Vec::from_iter(flush.logs.iter().map(Segment::key));
-        let flushed = Replacement { owner: flush.catalog.id(), old, new: made? };
-        Ok(Some(Flushed(staging, flushed)))
+        let (made, steps) = checked?;
+        let new = start_at(priority(), steps.store(self.stager.clone(), staging.clone(), made));
+        let (new, old) = (new.await?, logs.iter().map(Segment::key).collect());
+        Ok(Staged(staging, Replacement { owner: catalog.id(), old, new }))
     }
 
-    pub(super) async fn commit_flush(self: Arc<Self>, staged: Option<Flushed>) -> Result<()> {
-        let Some(Flushed(staging, flushed)) = staged else { return Ok(()) };
+    pub(super) async fn commit_flush(
+        self: Arc<Self>,
+        Staged(staging, flushed): Staged,
+    ) -> Result<()> {
         let logs = flushed.old.len() as u64;
         self.stager
             .propose(&staging, Entry::replace(staging.lease.epoch, Swap::Flush(flushed)))
@@ -146,52 +148,8 @@ impl Keeper {
         Ok((shares, state))
     }
 
-    /// Has the nodes of each cell, or else stand-ins, make its segment. Gives those that have rows.
-    async fn make_segments(
-        &self,
-        staging: &Arc<Staging>,
-        (Flush { logs, is_behind, .. }, layout): (&Flush, &Arc<Layout>),
-        shares: &[(Cell, Share)],
-        state: &State,
-    ) -> Result<Vec<Segment>> {
-        let (shape, name) = (logs[0].shape, |number: usize| staging.id.segment(number as u32));
-        let all_made: Arc<Mutex<BTreeMap<(NodeId, SegmentId), Made>>> = Arc::default();
-        let request = |node, peer: NodePeer, numbers: &[usize]| {
-            let near = BTreeSet::from_iter(numbers.iter().flat_map(|&it| &shares[it].1.logs));
-            let old = || near.iter().map(|&&number| &logs[number]);
-            let recipe = Recipe {
-                layout: layout.clone(),
-                shape,
-                places: Vec::new(),
-                old: old().cloned().collect(),
-                new: numbers.iter().map(|&number| (shares[number].0, name(number))).collect(),
-                purged: Vec::new(),
-            };
-            let errand =
-                Errand { is_pressing: *is_behind, ..errand(state, node, vec![recipe], old()) };
-            let all_made = all_made.clone();
-            async move {
-                let made = peer.far.recut(errand).await?.pop().flatten();
-                let unread = || Error::Unavailable("a node cannot read a log segment".into());
-                let made = made.ok_or_else(unread)?.into_iter().map(|it| ((node, it.id), it));
-                all_made.lock().extend(made);
-                Ok(())
-            }
-        };
-        let planned = shares.iter().enumerate().map(|(number, &(cell, ref share))| {
-            let (id, bytes) = (name(number), share.bytes + BYTES_FOR_FETCHING);
-            let (versions, home_rows, margin_rows, holders, log) = Default::default();
-            Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log }
-        });
-        let secured =
-            self.stager.secure(staging, planned.collect(), state, Patience::LONG, &[], request);
-        let secured = secured.await?;
-        let all_made = all_made.lock();
-        secured.into_iter().filter_map(|segment| agreed(segment, &all_made).transpose()).collect()
-    }
-
-    /// Asks the holders of `logs` for them, and puts off those that none has. Says if there were any.
-    async fn put_off_unreadable(&self, logs: &[Segment], state: &State) -> bool {
+    /// Asks the holders of `logs` for them, and puts off those that none has.
+    async fn put_off_unreadable(&self, logs: &[Segment], state: &State) {
         let mut by_node: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
         for log in logs {
             log.holders.iter().for_each(|it| by_node.entry(it.node).or_default().push(log.id));
@@ -199,7 +157,7 @@ impl Keeper {
         let ask = |(node, names): (NodeId, Vec<SegmentId>)| async move {
             let peer = self.view.roster.peer(&state.members, node).ok()?;
             let held = peer.watch(peer.far.holds(names.iter().map(|&id| (id, None)).collect()));
-            let held = match timeout(CHECK_LOGS_EVERY, held).await {
+            let held = match timeout(TIME_TO_CHECK, held).await {
                 Ok(held) => held.ok()?,
                 // A node that is only slow most likely has them.
                 Err(_) => vec![!peer.is_suspect(Patience::LONG); names.len()],
@@ -212,28 +170,5 @@ impl Keeper {
             tracing::warn!(segment = %log.id, "cannot read a log segment");
             self.flushing.waiting.lock().put_off(log.id);
         }
-        held.len() < logs.len()
     }
-}
-
-/// The segment that all its holders made in place of the `planned` one, unless its cell got no rows.
-fn agreed(
-    planned: Segment,
-    all_made: &BTreeMap<(NodeId, SegmentId), Made>,
-) -> Result<Option<Segment>> {
-    let mut each = planned.holders.iter().map(|holder| all_made.get(&(holder.node, planned.id)));
-    let contents = |made: Option<&Made>| {
-        made.map(|made| (made.versions, made.home_rows, made.margin_rows, made.checksum))
-    };
-    let first = each.next().flatten();
-    if each.any(|other| contents(other) != contents(first)) {
-        return Err(Error::internal("the nodes of a cell did not flush the same rows"));
-    }
-    Ok(first.map(|&Made { versions, home_rows, margin_rows, bytes, .. }| Segment {
-        versions,
-        home_rows,
-        margin_rows,
-        bytes,
-        ..planned
-    }))
 }

@@ -2,10 +2,11 @@
 //!
 //! A cluster's gateways do it in the background. An embedded store asks for it between batches.
 
-mod districts;
+pub(crate) mod districts;
 mod embedded;
 mod filing;
 mod flush;
+mod flush_steps;
 pub(crate) mod flushing;
 pub(crate) mod steward;
 

@@ -38,6 +38,14 @@ const FEWEST_ALLOWED_IN_A_CELL: usize = 64;
 /// Senders are slowed from this part of a limit onwards.
 const SLOWED_FROM: f64 = 0.5;
 
+/// Log segments wait for one another only up to this part of their limits. Past the next, flushes no
+/// longer give way to visits. So senders are slowed only if flushing cannot keep up at full speed.
+const WAITING_UP_TO: f64 = 0.25;
+const PRESSING_FROM: f64 = 0.375;
+
+/// Each pod holds and flushes a tail of its own, but every gateway must know them all.
+const MOST_PODS_COUNTED: usize = 8;
+
 /// More nodes share the work of more segments, so each node adds a hundredth to the limits. But
 /// every gateway must know every segment, so nodes beyond these add nothing.
 const MOST_NODES_COUNTED: usize = 400;
@@ -103,6 +111,39 @@ pub(crate) struct Addition {
     is_scattered: bool,
 }
 
+/// How many log segments one catalog may have, and how many bytes in them.
+#[derive(Clone, Copy)]
+pub(crate) struct TailLimits(f64, f64);
+
+/// How much of those limits is used: 0 for none, and 1 or more for all.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog(pub(crate) f64);
+
+impl TailLimits {
+    pub(crate) fn of(state: &State, upkeep: &Upkeep) -> Self {
+        let pods = state.members.pods().iter().len().clamp(1, MOST_PODS_COUNTED) as f64;
+        Self(upkeep.most_tail_segments as f64 * pods, upkeep.most_tail_bytes as f64 * pods)
+    }
+
+    /// What some piles of log segments use together, given the count and the bytes of each.
+    pub(crate) fn backlog(self, piles: impl Iterator<Item = (usize, u64)>) -> Backlog {
+        let (count, bytes) = piles.fold((0, 0), |sum, pile| (sum.0 + pile.0, sum.1 + pile.1));
+        Backlog((count as f64 / self.0).max(bytes as f64 / self.1))
+    }
+}
+
+impl Backlog {
+    /// Whether these log segments may wait for more to join them.
+    pub(crate) fn may_wait(self) -> bool {
+        self.0 <= WAITING_UP_TO
+    }
+
+    /// Whether they must be flushed without giving way to visits.
+    pub(crate) fn is_pressing(self) -> bool {
+        self.0 > PRESSING_FROM
+    }
+}
+
 impl FromIterator<Cell> for Addition {
     fn from_iter<Cells: IntoIterator<Item = Cell>>(cells: Cells) -> Self {
         let place =
@@ -140,8 +181,7 @@ impl Debt {
             }
             let count = owner.segments.tail().len();
             let bytes: u64 = owner.segments.tail().map(|log| log.bytes).sum();
-            account.tail = (count as f64 / upkeep.most_tail_segments as f64)
-                .max(bytes as f64 / upkeep.most_tail_bytes as f64);
+            account.tail = TailLimits::of(state, upkeep).backlog([(count, bytes)].into_iter()).0;
             // The log segments of a dropped catalog wait only to expire.
             if owner.catalog.is_some_and(|catalog| catalog.dropped.is_none()) {
                 debt.tails = (debt.tails.0 + count, debt.tails.1 + bytes);

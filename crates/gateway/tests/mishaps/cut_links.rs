@@ -10,20 +10,21 @@ use arrow::array::{ArrayRef, Int64Array};
 use async_trait::async_trait;
 use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
-use skyweave_batch::Recipe;
+use skyweave_batch::{Digest, Flushed, Recipe};
 use skyweave_error::Result;
 use skyweave_ledger::{Holder, Holders, NodeId, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, Priority,
-    RowsDigest, SegmentList, Service, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made, Node,
+    Ping, Priority, RowsDigest, SegmentList, Service, SkyRows, Stage, Stock, Sweep, Transfer,
+    Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_runtime::Workers;
 use skyweave_sky::Cell;
 use skyweave_store::memory::Memory;
 use skyweave_store::{
-    DiskCondition, DiskId, Epoch, Scratch, SegmentId, StagingId, Store, nameless,
+    DiskCondition, DiskId, Epoch, Image, Scratch, SegmentId, StagingId, Store, nameless,
 };
 use tokio::time::{Instant, timeout};
 
@@ -279,6 +280,22 @@ impl Node for Unheard {
     }
 
     async fn recut(&self, _: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
+        pending().await
+    }
+
+    async fn make_images(&self, _: StagingId, _: Flush) -> Result<Vec<Flushed>> {
+        pending().await
+    }
+
+    async fn digest_logs(&self, _: Flush) -> Result<Vec<(SegmentId, Digest)>> {
+        pending().await
+    }
+
+    async fn read_images(&self, _: Images) -> Result<Vec<Image>> {
+        pending().await
+    }
+
+    async fn store_images(&self, _: Transfer, _: Vec<Image>) -> Result<bool> {
         pending().await
     }
 

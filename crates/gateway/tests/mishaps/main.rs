@@ -10,6 +10,7 @@ mod charts;
 mod cut_links;
 mod debt;
 mod doubt;
+mod flushes;
 mod following;
 mod groups;
 mod keys;

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use async_trait::async_trait;
-use skyweave_batch::Recipe;
+use skyweave_batch::{Digest, Flushed, Recipe};
 use skyweave_error::Result;
 use skyweave_gateway::Gateway;
 use skyweave_ledger::{Holders, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, RowsDigest,
-    SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made, Node, Ping,
+    RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Transfer, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, DiskId, Epoch, Image, SegmentId, StagingId};
 use tokio::time::sleep;
 
 use crate::site::Site;
@@ -133,6 +133,22 @@ impl Node for SlowLink {
             self.reach("recut without rests").await;
         }
         self.reach("recut").await.recut(errand).await
+    }
+
+    async fn make_images(&self, hold: StagingId, flush: Flush) -> Result<Vec<Flushed>> {
+        self.reach("make_images").await.make_images(hold, flush).await
+    }
+
+    async fn digest_logs(&self, flush: Flush) -> Result<Vec<(SegmentId, Digest)>> {
+        self.reach("digest_logs").await.digest_logs(flush).await
+    }
+
+    async fn read_images(&self, images: Images) -> Result<Vec<Image>> {
+        self.reach("read_images").await.read_images(images).await
+    }
+
+    async fn store_images(&self, transfer: Transfer, sent: Vec<Image>) -> Result<bool> {
+        self.reach("store_images").await.store_images(transfer, sent).await
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<()> {

@@ -10,7 +10,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
 use skyweave_ledger::{Change, Entry};
 use skyweave_protocol::{Heading, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
-use skyweave_sky::{Angle, Cell, Position, Radius, Region};
+use skyweave_sky::{Angle, Position, Radius, Region};
 use tokio::time::sleep;
 
 use crate::groups::{pairs, send, tail};
@@ -32,7 +32,7 @@ fn line(west_deg: f64, north_arcsec: f64, more: usize) -> Rows {
     )
 }
 
-fn rows_at(ra_deg: impl Iterator<Item = f64>, dec_deg: f64, more: usize) -> Rows {
+pub(crate) fn rows_at(ra_deg: impl Iterator<Item = f64>, dec_deg: f64, more: usize) -> Rows {
     let ra: ArrayRef = Arc::new(Float64Array::from_iter_values(ra_deg));
     let columns: [(String, ArrayRef); 3] = [
         ("id".into(), Arc::new(Int64Array::from_iter_values(0..ra.len() as i64))),
@@ -73,7 +73,7 @@ pub(crate) fn rows_fetched(recorder: &PrometheusRecorder) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_one_for_each_node() {
+async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_none() {
     const NODES: u8 = 26;
     let site = Site::of(NODES, |settings| settings.tiling.shallowest_order = 10);
     let recorder = PrometheusBuilder::new().build_recorder();
@@ -96,8 +96,7 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_one
     tokio::spawn(site.gateway().keep_watch());
     sleep(Duration::from_secs(30)).await;
     assert_eq!((tail(&site).await, site.read("stars").await), (0, Ok(41 * 30)));
-    let for_the_flush = counted(&recorder, "log_fetches") - for_curves;
-    assert!((1..=NODES.into()).contains(&for_the_flush), "{for_the_flush}");
+    assert_eq!(counted(&recorder, "log_fetches"), for_curves);
 }
 
 #[tokio::test(start_paused = true)]
@@ -145,14 +144,8 @@ async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_column
         // Each new row has three partners in the line, and one in the other visit.
         let expected = (ROWS - 1 + 2 * 3 * 100 + 100) as u64;
         assert_eq!((tail(&site).await, own_pairs(&site).await), (2, expected));
-        // Each district is flushed by itself, and a log segment belongs to only one.
-        let state = site.state().await;
-        let logs = state.catalogs.get("stars").unwrap().segments.tail();
-        let districts =
-            BTreeSet::from_iter(logs.map(|log| Cell::containing(log.cell.keys().start, 1)));
-        assert!(districts.len() == 1 || west_deg == ACROSS_AN_EDGE);
         tokio::spawn(site.gateway().keep_watch());
-        sleep(Duration::from_secs(7)).await;
+        sleep(Duration::from_secs(12)).await;
         assert_eq!((tail(&site).await, own_pairs(&site).await), (0, expected));
         let state = site.state().await;
         let all = state.catalogs.get("stars").unwrap().segments.cut();
@@ -161,7 +154,7 @@ async fn a_flush_gives_each_cell_one_segment_with_its_margin_however_many_column
         assert!(cells.len() >= 10, "{flushed:?}");
         for cell in cells {
             let segments = flushed.iter().filter(|other| *other == cell).count();
-            assert_eq!(segments, districts.len(), "{flushed:?}");
+            assert_eq!(segments, 1, "{flushed:?}");
         }
     }
 }

@@ -29,13 +29,13 @@ async fn a_flush_is_not_made_again_because_the_ledger_is_slow_to_take_it() {
     let (site, errands) = (Site::with_stars().await, Arc::new(AtomicUsize::new(0)));
     let counted = errands.clone();
     let gateway = site.gateway_with_delays(move |_, call| {
-        counted.fetch_add((call == "recut").into(), Relaxed);
+        counted.fetch_add((call == "make_images").into(), Relaxed);
         0
     });
     site.take_merges(false);
     gateway.clone().ingest(Ingest::new("stars", "small"), stars()).await.unwrap();
     tokio::spawn(gateway.keep_watch());
-    sleep(Duration::from_secs(11)).await;
+    sleep(Duration::from_secs(16)).await;
     assert_eq!((errands.load(Relaxed), tail(&site).await), (1, 1));
     site.take_merges(true);
     sleep(Duration::from_millis(10)).await;

@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use async_trait::async_trait;
-use skyweave_batch::Recipe;
+use skyweave_batch::{Digest, Flushed, Recipe};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Position, Record, Segment, Versions};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping, RowsDigest,
-    SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made, Node,
+    Ping, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Transfer, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, DiskId, Epoch, Image, SegmentId, StagingId};
 use tokio::time::sleep;
 
 use crate::disks::has_lost_power;
@@ -256,8 +256,29 @@ impl Node for Link {
     }
 
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
-        let name = if errand.items.iter().any(Recipe::is_flush) { "stage" } else { "recut" };
-        self.call(name, errand, |node, errand| async move { node.recut(errand).await }).await
+        self.call("recut", errand, |node, errand| async move { node.recut(errand).await }).await
+    }
+
+    async fn make_images(&self, hold: StagingId, flush: Flush) -> Result<Vec<Flushed>> {
+        let serve = |node: Arc<StorageNode>, (hold, flush)| async move {
+            node.make_images(hold, flush).await
+        };
+        self.call("make images", (hold, flush), serve).await
+    }
+
+    async fn digest_logs(&self, flush: Flush) -> Result<Vec<(SegmentId, Digest)>> {
+        self.call("digest logs", flush, |node, of| async move { node.digest_logs(of).await }).await
+    }
+
+    async fn read_images(&self, images: Images) -> Result<Vec<Image>> {
+        self.call("read images", images, |node, of| async move { node.read_images(of).await }).await
+    }
+
+    async fn store_images(&self, transfer: Transfer, sent: Vec<Image>) -> Result<bool> {
+        let serve = |node: Arc<StorageNode>, (transfer, sent)| async move {
+            node.store_images(transfer, sent).await
+        };
+        self.call("stage", (transfer, sent), serve).await
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<()> {

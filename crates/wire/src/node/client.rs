@@ -9,16 +9,17 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use serde::de::DeserializeOwned;
-use skyweave_batch::Recipe;
+use skyweave_batch::{Digest, Flushed, Recipe};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Position, Segment};
 use skyweave_protocol::{
-    Access, Connect, Delivered, Delivery, Errand, Excerpt, Greeting, Hello, Made, Node, Ping,
-    Priority, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Wanted, Work,
+    Access, Connect, Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made,
+    Node, Ping, Priority, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Transfer, Wanted,
+    Work,
 };
 use skyweave_query::Piece;
 use skyweave_security::{Credentials, GatewaySecrets, PassRules, sender_tls};
-use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId, fresh_id};
+use skyweave_store::{DiskCondition, DiskId, Epoch, Image, SegmentId, StagingId, fresh_id};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -283,6 +284,22 @@ impl Node for RemoteNode {
 
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
         self.note(Request::Recut(errand), &[]).await
+    }
+
+    async fn make_images(&self, hold: StagingId, flush: Flush) -> Result<Vec<Flushed>> {
+        self.note(Request::MakeImages(hold, flush), &[]).await
+    }
+
+    async fn digest_logs(&self, flush: Flush) -> Result<Vec<(SegmentId, Digest)>> {
+        self.note(Request::DigestLogs(flush), &[]).await
+    }
+
+    async fn read_images(&self, images: Images) -> Result<Vec<Image>> {
+        self.note(Request::ReadImages(images), &[]).await
+    }
+
+    async fn store_images(&self, transfer: Transfer, sent: Vec<Image>) -> Result<bool> {
+        self.note(Request::StoreImages(transfer, sent), &[]).await
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<()> {

@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{
-    Delivery, Errand, Excerpt, Hello, Relayed, RowsDigest, SegmentList, SkyRows, Sweep, Wanted,
+    Delivery, Errand, Excerpt, Flush, Hello, Images, Relayed, RowsDigest, SegmentList, SkyRows,
+    Sweep, Transfer, Wanted,
 };
 use skyweave_security::PassRules;
-use skyweave_store::{DiskId, Epoch, Packing, SegmentId, StagingId};
+use skyweave_store::{DiskId, Epoch, Image, Packing, SegmentId, StagingId};
 
 pub use client::{connect_as_gateway, connect_as_sender, connect_to_nodes};
 pub use server::serve_node;
@@ -58,6 +59,11 @@ pub(crate) enum Request {
     ReadRows(Vec<SkyRows>),
     UntilFree,
     Prove(DiskId, Vec<(SegmentId, Option<RowsDigest>)>),
+    MakeImages(StagingId, Flush),
+    DigestLogs(Flush),
+    ReadImages(Images),
+    /// Images travel in notes, for they are compressed already and narrowing would gain nothing.
+    StoreImages(Transfer, Vec<Image>),
 }
 
 impl Request {
@@ -76,6 +82,10 @@ impl Request {
             Self::ReadRows(_) => "read_rows",
             Self::ReadExcerpts(_) => "read_keys",
             Self::Recut(_) => "recut",
+            Self::MakeImages(..)
+            | Self::DigestLogs(_)
+            | Self::ReadImages(_)
+            | Self::StoreImages(..) => "flush",
             _ => "other",
         }
     }

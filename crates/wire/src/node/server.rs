@@ -78,6 +78,7 @@ impl Handler for Port {
             Request::Read(wanted) => single(&(), &[nameless(self.0.read(wanted).await?)?]),
             Request::ReadAll(segments) => those_found(self.0.read_all(segments).await?)?,
             Request::ReadRows(wanted) => those_found(self.0.read_rows(wanted).await?)?,
+            Request::ReadImages(images) => single(&self.0.read_images(images).await?, &[]),
             Request::Stage { relay: None, .. } if role != Some(Role::Gateway) => {
                 return Err(Error::Denied(GATEWAYS_ONLY.into()));
             }
@@ -113,6 +114,13 @@ impl Handler for Port {
             Request::TakeStock(expected) => single(&self.0.take_stock(expected).await?, &[]),
             Request::Copy(errand) => single(&self.0.copy(errand).await?, &[]),
             Request::Recut(errand) => single(&self.0.recut(errand).await?, &[]),
+            Request::MakeImages(hold, flush) => {
+                single(&self.0.make_images(hold, flush).await?, &[])
+            }
+            Request::DigestLogs(flush) => single(&self.0.digest_logs(flush).await?, &[]),
+            Request::StoreImages(transfer, sent) => {
+                single(&self.0.store_images(transfer, sent).await?, &[])
+            }
             Request::Sweep(sweep) => single(&self.0.sweep(sweep).await?, &[]),
             Request::Metrics => single(&self.0.metrics().await?, &[]),
             Request::AnswerAll(works, names) => {
