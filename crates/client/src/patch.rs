@@ -47,14 +47,7 @@ impl Patch {
         addresses.sort_unstable();
         let count = addresses.len() as u64;
         let order = ORDER - u8::from(count < FEWEST_GATEWAYS_FOR_THAT);
-        let keys = Cell::containing(self.0.keys().start, order).keys();
-        // A cell's number has the bits of its column and its row in turn, below those of its face.
-        let number = keys.start / (keys.end - keys.start);
-        let gather = |first: u8| -> u64 {
-            (0..order).map(|bit| (number >> (2 * bit + first) & 1) << bit).sum()
-        };
-        let (face, width) = (number >> (2 * order), (count as f64).sqrt().round() as u64);
-        addresses[((face + gather(0) + width * gather(1)) % count) as usize]
+        addresses[Cell::containing(self.0.keys().start, order).dealt_among(addresses.len())]
     }
 
     /// The other gateways are tried by rising rank, so that they share the patches of one that is lost.

@@ -98,6 +98,18 @@ impl Cell {
         self.order == Self::DEEPEST_ORDER
     }
 
+    /// Which of `count` takers gets it, if the cells of its order are dealt out like the squares of a
+    /// lattice. Neighbours then have different takers, where a hash would often give one several.
+    pub fn dealt_among(self, count: usize) -> usize {
+        // An index has the bits of the cell's column and its row in turn, below those of its face.
+        let (order, index, count) = (self.order(), self.index(), count.max(1) as u64);
+        let gather = |first: u8| -> u64 {
+            (0..order).map(|bit| (index >> (2 * bit + first) & 1) << bit).sum()
+        };
+        let (face, width) = (index >> (2 * order), (count as f64).sqrt().round() as u64);
+        ((face + gather(0) + width * gather(1)) % count) as usize
+    }
+
     /// The centre of the cell.
     pub fn centre(self) -> Position {
         let (ra, dec) = cdshealpix::nested::center(self.order, self.index());
