@@ -34,6 +34,7 @@ mod member;
 mod plan;
 mod protocol;
 mod record;
+mod run;
 #[cfg(test)]
 mod simulation;
 mod tenancy;
@@ -45,3 +46,4 @@ pub use heritage::{Heritage, HeritageSummary};
 pub use member::{Member, Settings, Tuning};
 pub use protocol::{Answer, Failure, Link, Reply, Request, Status};
 pub use record::End;
+pub use run::Run;

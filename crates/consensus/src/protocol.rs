@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::Instant;
 
 use crate::record::{Base, Content, End, Identity, Mark, Name, Roster, Slot, blob};
+use crate::run::Run;
 use crate::tenancy::{Occupant, Tenancy};
 
 /// The way to one member.
@@ -159,6 +160,8 @@ pub(crate) struct Proposal {
     pub(crate) name: Name,
     /// What the client had seen before it sent any copy, so no copy can be that early in the log.
     pub(crate) seen: Seen,
+    /// The only run in which it may be appended, if its client has named one.
+    pub(crate) run: Option<Run>,
     pub(crate) content: Content,
     #[serde(with = "blob")]
     pub(crate) data: Bytes,
@@ -212,11 +215,14 @@ pub(crate) enum Outcome {
     Void,
     /// This copy was not appended, for the log has been cut beyond what its client had seen.
     Overtaken,
+    /// This copy was not appended, for it was meant for another run.
+    OtherRun,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct News {
     pub(crate) seen: Seen,
+    pub(crate) run: Run,
     pub(crate) checkpoint_position: u64,
     pub(crate) page: Option<Page>,
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use skyweave_error::{Error, Result};
 
 use crate::codec::{decode, encode};
-use crate::{Checkpoint, Entry, Level, Log, Mark, Outcome, Position, State, WriteError};
+use crate::{Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, State, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -44,11 +44,25 @@ impl Ledger {
 
     /// Appends `entry`. Gives what it did, and a state that has it.
     pub async fn propose(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
+        self.propose_in(None, entry).await
+    }
+
+    /// As [`Log::run`].
+    pub fn run(&self) -> Run {
+        self.log.run()
+    }
+
+    /// As [`Self::propose`], but in no other `run` than the one given.
+    pub async fn propose_in(
+        &self,
+        run: Option<Run>,
+        entry: &Entry,
+    ) -> Result<(Outcome, State), WriteError> {
         let known = self.state.read().position;
         let bytes = encode(entry).map_err(WriteError::Refused)?;
         // Every follower would stop for good at an entry that it cannot read.
         decode::<Entry>(&bytes, "a new entry").map_err(WriteError::Refused)?;
-        let position = self.log.append(bytes).await?;
+        let position = self.log.append_in(run, bytes).await?;
         if position <= known {
             let cause = format!("the ledger has gone back from position {known}");
             return Err(WriteError::InDoubt(Error::unavailable(cause)));

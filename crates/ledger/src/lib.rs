@@ -113,6 +113,7 @@ pub use renaming::Named;
 pub use replicated::ReplicatedLog;
 pub use segments::{Segment, SegmentIndex, SegmentKey};
 pub use shapes::{Amendment, Places, Seen, Shape, Shapes};
+pub use skyweave_consensus::Run;
 pub use spots::Spots;
 pub use state::{State, Term};
 pub use stretches::Stretches;

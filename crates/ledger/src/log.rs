@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 
-use crate::{Mark, Position, WriteError};
+use crate::{Mark, Position, Run, WriteError};
 
 /// What stands for the beginning of a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,17 @@ pub struct Stretch {
 pub trait Log: Send + Sync {
     /// Appends an entry at most once.
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError>;
+
+    /// The run that was last heard of. A log that has been put back to an older copy has another.
+    /// One that keeps the default has its own way to notice that.
+    fn run(&self) -> Run {
+        Run::default()
+    }
+
+    /// Appends an entry at most once, and in no other run than the one given.
+    async fn append_in(&self, _: Option<Run>, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.append(entry).await
+    }
 
     /// The position of an entry (0 if there is none) no older than any append that returned before
     /// this call began.

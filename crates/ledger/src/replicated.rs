@@ -1,7 +1,7 @@
 //! The log of a cluster, which its members keep by Raft. Its positions have gaps.
 
 use async_trait::async_trait;
-use skyweave_consensus::{AppendError, Client};
+use skyweave_consensus::{AppendError, Client, Run};
 use skyweave_error::{Error, Result};
 
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
@@ -18,7 +18,15 @@ impl From<Client> for ReplicatedLog {
 #[async_trait]
 impl Log for ReplicatedLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
-        self.0.append(entry).await.map(Position).map_err(|failure| match failure {
+        self.append_in(None, entry).await
+    }
+
+    fn run(&self) -> Run {
+        self.0.run()
+    }
+
+    async fn append_in(&self, run: Option<Run>, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.0.append_in(run, entry).await.map(Position).map_err(|failure| match failure {
             AppendError::Refused(reason) => WriteError::Refused(Error::unavailable(reason)),
             AppendError::InDoubt(cause) => WriteError::InDoubt(Error::unavailable(cause)),
         })

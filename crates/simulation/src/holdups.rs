@@ -9,8 +9,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Checkpoint, Commit, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Staged,
-    Stretch, Swap, WriteError,
+    Checkpoint, Commit, Decision, Entry, Holders, Log, Position, ReplicatedLog, Run, Segment,
+    Staged, Stretch, Swap, WriteError,
 };
 use tokio::time::sleep;
 
@@ -142,7 +142,19 @@ async fn let_a_rival_be_filed(world: &World, entry: &Entry) {
 
 #[async_trait]
 impl Log for Waylaid {
-    async fn append(&self, mut bytes: Vec<u8>) -> Result<Position, WriteError> {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.append_in(None, entry).await
+    }
+
+    fn run(&self) -> Run {
+        self.log.run()
+    }
+
+    async fn append_in(
+        &self,
+        run: Option<Run>,
+        mut bytes: Vec<u8>,
+    ) -> Result<Position, WriteError> {
         let entry = Entry::decode(Position(0), &bytes)?;
         let keys = Vec::from_iter(commits_of(&mut entry.clone()).iter().map(|of| of.key.clone()));
         if let Some((kind, segment)) = first_new(&entry) {
@@ -183,7 +195,7 @@ impl Log for Waylaid {
         if let Some(faulty) = self.world.bug.and_then(|bug| with_bug(bug, entry.clone())) {
             bytes = faulty.encode()?;
         }
-        let position = self.log.append(bytes).await?;
+        let position = self.log.append_in(run, bytes).await?;
         let is_group = has_objects(&entry) == Some(false);
         if is_group && self.world.bug == Some(Bug::RefusesDoubtedGroup) && self.world.dice.one_in(4)
         {

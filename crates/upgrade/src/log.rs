@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Checkpoint, Ledger, Log, Mark, Position, Stretch, WriteError};
+use skyweave_ledger::{Checkpoint, Ledger, Log, Mark, Position, Run, Stretch, WriteError};
 use tokio::sync::Mutex;
 use tokio::task::{spawn, spawn_blocking};
 
@@ -90,9 +90,17 @@ impl UpgradingLog {
 #[async_trait]
 impl Log for UpgradingLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.append_in(None, entry).await
+    }
+
+    fn run(&self) -> Run {
+        self.log.run()
+    }
+
+    async fn append_in(&self, run: Option<Run>, entry: Vec<u8>) -> Result<Position, WriteError> {
         // Whatever has become of the marker, this entry has not been sent.
         self.upgrade().await.map_err(WriteError::Refused)?;
-        self.log.append(entry).await
+        self.log.append_in(run, entry).await
     }
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {

@@ -23,6 +23,7 @@ use self::window::Window;
 use crate::member::LONGEST_POLL;
 use crate::protocol::{Ask, Link, News, Outcome, Proposal, Request, Said, Seen, Value, Wanted};
 use crate::record::Content;
+use crate::run::Run;
 
 /// How many of a client's proposals are with the members at once. A large one counts as several.
 const TURNS: usize = 256;
@@ -82,6 +83,7 @@ pub struct Client {
     unanswered_since: Mutex<Option<Instant>>,
     /// The newest entry that it has heard of, and when a member last told it of the newest.
     seen: Mutex<Option<(Seen, Instant)>>,
+    run: Mutex<Run>,
     window: Mutex<Window>,
     checkpoint_position: AtomicU64,
     pins_sent: AtomicU64,
@@ -104,6 +106,7 @@ impl Client {
             turns: Semaphore::new(TURNS),
             unanswered_since: Mutex::default(),
             seen: Mutex::default(),
+            run: Mutex::default(),
             window: Mutex::default(),
             checkpoint_position: AtomicU64::default(),
             pins_sent: AtomicU64::default(),
@@ -114,12 +117,22 @@ impl Client {
 
     /// Appends an entry at most once, and gives its position.
     pub async fn append(&self, entry: Vec<u8>) -> Result<u64, AppendError> {
+        self.append_in(None, entry).await
+    }
+
+    /// The run of the member that it last heard from.
+    pub fn run(&self) -> Run {
+        *self.run.lock()
+    }
+
+    /// Appends an entry at most once, and in no other `run` than the one given, however late it arrives.
+    pub async fn append_in(&self, run: Option<Run>, entry: Vec<u8>) -> Result<u64, AppendError> {
         let (pieces, rest) = self.cut(entry);
-        let pieces = stream::iter(pieces).map(|piece| self.propose(Content::Piece, piece));
+        let pieces = stream::iter(pieces).map(|piece| self.propose(run, Content::Piece, piece));
         // Nothing that becomes of the pieces can put the entry in the log.
         let pieces = pieces.buffered(PIECES_AT_ONCE).try_collect().await;
         let pieces = pieces.map_err(|failure| AppendError::Refused(failure.reason()))?;
-        self.propose(Content::Entry { pieces }, rest).await
+        self.propose(run, Content::Entry { pieces }, rest).await
     }
 
     /// The position of an entry (0 if there is none) no older than any append that returned before
@@ -193,11 +206,13 @@ impl Client {
         let ((parts, rest), mut pieces) = (self.cut(state), Vec::new());
         for piece in parts {
             let began = Instant::now();
-            pieces.push(self.propose(Content::Piece, piece).await.map_err(AppendError::reason)?);
+            pieces.push(
+                self.propose(None, Content::Piece, piece).await.map_err(AppendError::reason)?,
+            );
             // Commits wait while the leader sends a piece, and nobody waits for a checkpoint.
             sleep(LONGEST_REST.min(began.elapsed() * 2)).await;
         }
-        let published = self.propose(Content::Checkpoint { position, pieces }, rest).await;
+        let published = self.propose(None, Content::Checkpoint { position, pieces }, rest).await;
         published.map(drop).map_err(AppendError::reason)
     }
 
@@ -216,7 +231,12 @@ impl Client {
     }
 
     /// Commits one slot, and gives its index.
-    async fn propose(&self, content: Content, data: Bytes) -> Result<u64, AppendError> {
+    async fn propose(
+        &self,
+        run: Option<Run>,
+        content: Content,
+        data: Bytes,
+    ) -> Result<u64, AppendError> {
         let (arrived, turns) = (Instant::now(), 1 + data.len() / BYTES_IN_A_TURN);
         let _turn = self.turns.acquire_many(turns.min(TURNS) as u32).await;
         let silent_since = self.unanswered_since.lock().filter(|since| since.elapsed() > SILENCE);
@@ -234,7 +254,7 @@ impl Client {
             let may_read = self.turns.available_permits() + TURNS_THAT_READ >= TURNS;
             let wanted = if may_read { self.window.lock().wanted() } else { Wanted::Nothing };
             let proposal =
-                Proposal { name, seen, content: content.clone(), data: data.clone(), wanted };
+                Proposal { name, seen, run, content: content.clone(), data: data.clone(), wanted };
             let answered =
                 self.ask(&self.writes, Ask::Propose(proposal), Instant::now() + PATIENCE).await;
             let (said, is_in_doubt) = answered.map_err(|failure| match failure.is_in_doubt {
@@ -258,6 +278,11 @@ impl Client {
                     ));
                 }
                 Outcome::Overtaken => {}
+                Outcome::OtherRun => {
+                    let failure =
+                        if is_in_doubt { AppendError::InDoubt } else { AppendError::Refused };
+                    return Err(failure("the ledger was started again meanwhile".into()));
+                }
             }
         }
         Err(AppendError::Refused(overtaken()))
@@ -319,6 +344,7 @@ impl Client {
 
     fn hear(&self, wanted: Wanted, news: &mut News) {
         self.checkpoint_position.fetch_max(news.checkpoint_position, SeqCst);
+        *self.run.lock() = news.run;
         let mut seen = self.seen.lock();
         let newest = seen.map(|(old, _)| old).filter(|old| old.head > news.seen.head);
         *seen = Some((newest.unwrap_or(news.seen), Instant::now()));

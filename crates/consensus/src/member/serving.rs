@@ -12,6 +12,7 @@ use super::{Core, Member};
 use crate::log::Log;
 use crate::protocol::{Ask, Failure, News, Outcome, Proposal, Said, Seen, Value, Wanted, refused};
 use crate::record::{Content, Identity, Mark, Record};
+use crate::run::Run;
 use crate::tenancy::Occupant;
 
 /// A request waits this long for an election, so that it goes on the moment that there is a leader.
@@ -87,7 +88,7 @@ impl Member {
                 Err(failure) => return Err(doubt.unwrap_or(failure)),
             };
             match outcome {
-                Ok(Said::Proposed { outcome: Outcome::Overtaken, .. })
+                Ok(Said::Proposed { outcome: Outcome::Overtaken | Outcome::OtherRun, .. })
                 | Err(Failure::Hopeless(_)) => {
                     return doubt.map_or(outcome, Err);
                 }
@@ -107,7 +108,7 @@ impl Member {
         proposal: &Proposal,
         was_forwarded: bool,
     ) -> Result<Said, Failure> {
-        let Proposal { name, seen, ref content, ref data, wanted } = *proposal;
+        let Proposal { name, seen, run, ref content, ref data, wanted } = *proposal;
         let said = |log: &Log, outcome| Said::Proposed {
             outcome,
             news: self.news(log, wanted),
@@ -129,6 +130,8 @@ impl Member {
             if is_known && !planted!(AppendsEveryCopy) {
                 // An earlier copy has been appended, and this one only waits for it.
                 core.late_copies += 1;
+            } else if run.is_some_and(|run| !run.is(Run::of(log))) {
+                return Ok(said(log, Outcome::OtherRun));
             } else if seen.head < log.base.trimmed && !planted!(ForgetsWhatWasTrimmed) {
                 core.late_copies += 1;
                 return Ok(said(core.log(), Outcome::Overtaken));
@@ -179,7 +182,7 @@ impl Member {
         };
         let seen =
             Seen { ledger: log.ledger.unwrap_or(0), mark: log.head_mark(), head: log.view.head() };
-        News { seen, checkpoint_position: log.view.checkpoint_position(), page }
+        News { seen, run: Run::of(log), checkpoint_position: log.view.checkpoint_position(), page }
     }
 
     pub(super) async fn read(&self, seen: Option<Seen>, wanted: Wanted) -> Result<Said, Failure> {

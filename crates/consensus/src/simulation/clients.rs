@@ -95,7 +95,7 @@ fn entry(number: u32) -> Vec<u8> {
 /// One client, with the log as far as it has read.
 pub(super) struct Follower {
     world: Arc<World>,
-    client: Client,
+    pub(super) client: Client,
     log: tokio::sync::Mutex<Vec<(u64, u32)>>,
 }
 

@@ -121,7 +121,7 @@ async fn a_proposal_that_no_client_would_make_is_not_appended() {
     let Ok(Answer(Said::Read(news))) = read else { panic!("{read:?}") };
     let propose = async |number, content, bytes| {
         let (seen, data, wanted) = (news.seen, vec![0; bytes].into(), Wanted::Nothing);
-        let proposal = Proposal { name: (1, number), seen, content, data, wanted };
+        let proposal = Proposal { name: (1, number), seen, run: None, content, data, wanted };
         leader.answer(Request(Ask::Propose(proposal))).await.is_ok()
     };
     assert!(propose(0, Content::Piece, TUNING.piece_bytes).await);
@@ -135,9 +135,56 @@ async fn a_proposal_that_no_client_would_make_is_not_appended() {
 
     let content = Content::Entry { pieces: (0..=1 << 16).collect() };
     let (seen, data, wanted) = (news.seen, Bytes::new(), Wanted::Nothing);
-    let proposal = Proposal { name: (1, 4), seen, content, data, wanted };
+    let proposal = Proposal { name: (1, 4), seen, run: None, content, data, wanted };
     let refusal = leader.answer(Request(Ask::Propose(proposal))).await.unwrap_err();
     assert_eq!(refusal, crate::Failure::Hopeless("a value may have at most 65536 pieces".into()));
+}
+
+/// Stops every member, and starts it on a copy of its disk among `disks`, or else on its own.
+async fn restart_all(nemesis: &Nemesis, disks: Option<&[MemoryDisk]>) -> Vec<MemoryDisk> {
+    let (world, machines) =
+        (&nemesis.world, Vec::from_iter((0..PLACES).map(|at| nemesis.machine(at))));
+    sleep(ms(500)).await;
+    machines.iter().for_each(|&machine| world.kill(machine, false));
+    let left = Vec::from_iter(machines.iter().map(|&machine| world.disk(machine).copy()));
+    for (place, &machine) in machines.iter().enumerate() {
+        disks.iter().for_each(|disks| nemesis.set_disk(place, disks[place].copy()));
+        world.start(machine, false);
+    }
+    until_all_vote(nemesis).await.unwrap();
+    left
+}
+
+/// The sleeper has seen nothing that the old copy lacks, and both its runs begin at the same slot.
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_slept_through_a_rollback_is_refused() {
+    let (world, nemesis, sleeper) = founded(5).await;
+    let old = restart_all(&nemesis, None).await;
+    let head = sleeper.client.pin().await.unwrap();
+    let run = sleeper.client.run();
+    Follower::new(&world, 1).client.append_in(Some(run), vec![1]).await.unwrap();
+
+    restart_all(&nemesis, Some(&old)).await;
+    for bytes in [1, 2 * TUNING.piece_bytes] {
+        let appended = sleeper.client.append_in(Some(run), vec![2; bytes]).await;
+        assert!(appended.is_err(), "{appended:?}");
+    }
+    assert_eq!(sleeper.client.pin().await, Ok(head));
+    assert!(!sleeper.client.run().is(run));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_outlasts_its_leader_its_members_and_its_first_slot() {
+    let (world, nemesis, Follower { client, .. }) = founded(6).await;
+    let run = client.run();
+    for place in 0..PLACES {
+        world.kill(nemesis.machine(place), true);
+        world.start(nemesis.machine(place), false);
+        until_all_vote(&nemesis).await.unwrap();
+        let position = client.append_in(Some(run), vec![1]).await.unwrap();
+        client.fold(position, vec![2]).await.unwrap();
+    }
+    assert!(client.run().is(run));
 }
 
 /// Old files with the entries at the positions from 1 to `last`.

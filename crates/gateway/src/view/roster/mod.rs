@@ -16,7 +16,7 @@ use futures::future::{TryFutureExt, join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Entry, Ledger, Member, Members, News, NodeId, Outcome, Position, State, Status, WriteError,
+    Entry, Ledger, Member, Members, News, NodeId, Outcome, Position, Run, State, Status, WriteError,
 };
 use skyweave_protocol::{Connect, Greeting, Hello, Priority};
 use skyweave_runtime::peers::{NodePeer, Peers};
@@ -57,6 +57,8 @@ pub(crate) struct Roster {
     highest_position: Mutex<Position>,
     /// Whether enough nodes have said so since this process was last out of touch.
     has_heard_enough: AtomicBool,
+    /// The ledger's run when the last roll began. The nodes' word says nothing of a later one.
+    witnessed_run: Mutex<Run>,
     /// The silent nodes for want of which this process, as the steward, could not finish its repairs.
     out_of_reach: Mutex<BTreeSet<NodeId>>,
     last_followed: Mutex<Option<Instant>>,
@@ -82,6 +84,7 @@ impl Roster {
             sightings,
             highest_position,
             has_heard_enough: AtomicBool::default(),
+            witnessed_run: Mutex::default(),
             out_of_reach: Mutex::default(),
             last_followed,
             last_answered,
@@ -198,6 +201,18 @@ impl Roster {
         if self.is_out_of_touch() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
+        let run = self.witnessed_run().await;
+        match self.propose_in(run, entry).await {
+            // A cold start that has lost nothing need not fail the call.
+            Err(WriteError::Refused(_)) if !self.ledger.run().is(run) => {
+                self.propose_in(self.witnessed_run().await, entry).await
+            }
+            proposed => proposed,
+        }
+    }
+
+    /// The members refuse the entry if they have been started again since the nodes spoke for `run`.
+    async fn propose_in(&self, run: Run, entry: &Entry) -> Result<(Outcome, State), WriteError> {
         self.check_witnesses().map_err(WriteError::Refused)?;
         if self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await.map_err(WriteError::Refused)?;
@@ -207,7 +222,7 @@ impl Roster {
             tokio::select! {
                 biased;
                 cause = silence => Ok(Err(WriteError::InDoubt(cause))),
-                proposed = ledger.propose(&entry) => Ok(proposed),
+                proposed = ledger.propose_in(Some(run), &entry) => Ok(proposed),
             }
         })
         .await?
@@ -365,13 +380,14 @@ impl Roster {
         newcomer: Option<&String>,
     ) -> Vec<Member> {
         let (began, mut addresses) = (Instant::now(), self.addresses(state));
+        let run = self.ledger.run();
         addresses.extend(newcomer);
         let greetings = addresses
             .iter()
             .map(|&at| self.greet(at, cluster, state, Some(at) == newcomer))
             .collect();
         let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
-        self.count_witnesses();
+        self.count_witnesses(run);
         if !answering.is_empty() {
             self.note_answer(began);
         }

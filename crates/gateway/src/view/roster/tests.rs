@@ -152,6 +152,66 @@ async fn a_process_joins_the_cluster_that_another_founds_just_before_it() {
     }
 }
 
+/// A log whose members have made a cold start, of which its reader hears only when they refuse an entry.
+struct Restarted {
+    log: Arc<EmbeddedLog>,
+    run: Mutex<Run>,
+    heard: Mutex<Run>,
+}
+
+#[async_trait::async_trait]
+impl Log for Restarted {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.log.append(entry).await
+    }
+
+    fn run(&self) -> Run {
+        *self.heard.lock()
+    }
+
+    async fn append_in(&self, run: Option<Run>, entry: Vec<u8>) -> Result<Position, WriteError> {
+        *self.heard.lock() = *self.run.lock();
+        match run.is_none_or(|run| run.is(self.run())) {
+            true => self.append(entry).await,
+            false => Err(WriteError::Refused(Error::unavailable("another run"))),
+        }
+    }
+
+    async fn pin(&self) -> Result<Position> {
+        self.log.pin().await
+    }
+
+    async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
+        self.log.read(after, through).await
+    }
+
+    async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
+        self.log.fold(checkpoint).await
+    }
+
+    async fn absent_members(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_cold_start_the_nodes_are_asked_again_however_lately_they_answered() {
+    for lost_entries in [0, 3] {
+        let machines = Machines::founded().await;
+        let (log, (run, heard)) = (machines.log.clone(), Default::default());
+        let log = Arc::new(Restarted { log, run, heard });
+        let sleeper = machines.roster_on(log.clone(), &[]);
+        let mut state = sleeper.call_roll().await.unwrap();
+        let (head, drain) = (state.position, Entry::change(Change::Drain("d".into()), Version(0)));
+
+        state.position.0 += lost_entries;
+        machines.new_roster().greet("a", state.cluster.unwrap(), &state, false).await.unwrap();
+        *log.run.lock() = postcard::from_bytes(&[2, 9, 0]).unwrap();
+        let is_taken = sleeper.propose(&drain).await.is_ok();
+        assert_eq!([is_taken, log.pin().await.unwrap() > head], [lost_entries == 0; 2]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_machine_that_boots_after_it_was_replaced_is_ignored() {
     let machines = Machines::founded().await;

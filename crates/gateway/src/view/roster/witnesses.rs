@@ -9,17 +9,37 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Members, NodeId, Status};
+use skyweave_ledger::{Members, NodeId, Run, Status};
 
 use super::{Roster, is_long_ago};
 
 impl Roster {
-    /// Takes note of the answers to a roll. What was heard before a long silence no longer counts.
-    pub(super) fn count_witnesses(&self) {
-        if self.is_out_of_touch() {
+    /// Takes note of the answers to a roll that began in `run`. What was heard before a long silence,
+    /// or in another run, no longer counts.
+    pub(super) fn count_witnesses(&self, run: Run) {
+        let mut witnessed = self.witnessed_run.lock();
+        if self.is_out_of_touch() || !witnessed.is(run) {
             self.has_heard_enough.store(false, SeqCst);
         }
+        *witnessed = run;
+        drop(witnessed);
         let _ = self.check_witnesses();
+    }
+
+    /// The run in which the nodes were last asked. If the ledger has begun another, they are asked now.
+    pub(super) async fn witnessed_run(&self) -> Run {
+        let is_due = || !self.witnessed_run.lock().is(self.ledger.run());
+        if is_due() {
+            let _alone = self.last_return.lock().await;
+            let state = self.ledger.known();
+            match state.cluster {
+                // No node can have heard of a cluster that is yet to be founded.
+                None => self.count_witnesses(self.ledger.run()),
+                Some(cluster) if is_due() => drop(self.greet_all(cluster, &state, None).await),
+                Some(_) => {}
+            }
+        }
+        *self.witnessed_run.lock()
     }
 
     /// Succeeds once enough nodes have said how far the ledger had come, even if they then fail.
@@ -39,7 +59,8 @@ impl Roster {
     }
 
     /// Ends once what the witnesses have said is too old, as after a pause. It wakes nobody, so it is
-    /// to be polled before each step of a proposal. A store's own log has other witnesses.
+    /// to be polled before each step of a proposal. It is for members that were put back with their
+    /// memory, which keep their run. A store's own log has other witnesses.
     pub(super) fn silence(&self) -> impl Future<Output = Error> + use<> {
         let (last_answered, ledger) = (self.last_answered.clone(), self.ledger.clone());
         // A cluster that is being founded has had no answers yet.
