@@ -394,3 +394,45 @@ def test_a_comment_inside_the_yaml_of_ecsv_is_heard(tmp_path):
     path.write_text(path.read_text().replace("# ---\n", "# ---\n# # RA in hours\n"))
     with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
         count(path, 12.5)
+
+
+@pytest.mark.parametrize("comment", ["the second night", "RA in hours"])
+def test_a_remark_far_down_a_large_ecsv_file_is_met_while_it_is_read(tmp_path, comment):
+    Table({"ra": [12.5], "dec": [0.5], "note": ["n"]}).write(path := tmp_path / "a.ecsv")
+    head, rows = path.read_text(), f"12.5 60.0 {'n' * 4000}\n" * 3000
+    path.write_text(f"{head}{rows}# {comment}\n")
+    if "hours" not in comment:
+        assert count(path, 12.5) == 1
+        return
+    with pytest.raises(skyweave.InvalidInput, match="move it up"):
+        count(path, 12.5)
+    for end in "", f"# {comment}\n":
+        names = head.removesuffix("12.5 0.5 n\n")
+        path.write_text(f"{names}# {comment}\n12.5 0.5 n\n{rows}{end}")
+        assert count(path, 187.5, unit="hour") == 1
+
+
+@pytest.mark.parametrize("place", [0, 1, 777, 4999, 5000])
+@pytest.mark.parametrize(
+    ("between", "is_a_remark"),
+    [
+        ("<!-- RA in hours -->", True),
+        ("<!-- </TR></TABLEDATA> --><!-- RA in hours </TR> -->", True),
+        ("<TR><TD>1</TD><TD>9<!-- RA in hours --></TD><TD/></TR>", True),
+        ("<TR><TD>1</TD><TD>9</TD><TD><![CDATA[</TR><!-- hours -->]]></TD></TR>", False),
+        ("<TR><TD>1</TD><TD>9</TD><TD>TABLEDATA in hours</TD></TR>", False),
+    ],
+)
+def test_a_comment_is_heard_between_any_rows_of_a_votable(tmp_path, place, between, is_a_remark):
+    rows = ["<TR><TD>12.5</TD><TD>0.5</TD><TD>a star</TD></TR>\n"] * 5000
+    rows.insert(place, between)
+    fields = "".join(f'<FIELD name="{name}" datatype="double"/>' for name in ("ra", "dec"))
+    (path := tmp_path / "a.vot").write_text(
+        f'<VOTABLE><RESOURCE><TABLE>{fields}<FIELD name="note" datatype="char" arraysize="*"/>'
+        f"<DATA><TABLEDATA>{''.join(rows)}</TABLEDATA></DATA></TABLE></RESOURCE></VOTABLE>"
+    )
+    if is_a_remark:
+        with pytest.raises(skyweave.InvalidInput, match="set unit to 'hour'"):
+            count(path, 12.5)
+    else:
+        assert count(path, 12.5) == 5000

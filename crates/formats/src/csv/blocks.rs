@@ -30,6 +30,10 @@ const FILE_LIMITS: Limits =
 /// The comments, the names and the units must lie within this.
 const HEAD_BYTES: usize = 2 << 20;
 
+/// So much of an ECSV file is searched for comments when it is opened. All of it would mean unpacking
+/// or downloading it twice. journal/0882-late-remarks-without-a-second-reading.md has the cost.
+const BLOCKS_HEARD_AT_ONCE: usize = 4;
+
 /// A run of whole records.
 pub(crate) struct Block {
     pub(crate) text: Vec<u8>,
@@ -74,16 +78,23 @@ impl Sheet {
         Ok(Self { file, is_vizier, is_empty, layout, remarks, reads_null_words, limits })
     }
 
-    /// What the comments of an ECSV file speak of, apart from its YAML. This reads the whole file.
+    /// What the comments in an ECSV file's first blocks speak of, apart from its YAML.
     pub(crate) fn remarks_beside_yaml(&self) -> Result<Remarks> {
         let mut remarks = self.remarks.lock().clone();
         let is_yaml =
             |line| str::strip_prefix(line, "# ").is_some_and(|it| !it.trim().starts_with('#'));
         self.layout.comments.lines().filter(|line| !is_yaml(line)).for_each(|it| remarks.hear(it));
-        for block in self.blocks() {
-            comments_in(&block?.text).for_each(|it| self.layout.hear(&as_text(it), &mut remarks));
+        for block in self.blocks().take(BLOCKS_HEARD_AT_ONCE) {
+            remarks.join(&self.remarks_in(&block?));
         }
         Ok(remarks)
+    }
+
+    /// What the comments among the rows of `block` speak of.
+    pub(crate) fn remarks_in(&self, block: &Block) -> Remarks {
+        let mut remarks = Remarks::default();
+        comments_in(&block.text).for_each(|it| self.layout.hear(&as_text(it), &mut remarks));
+        remarks
     }
 
     fn records_of<'text>(&self, text: &'text str) -> Records<'text> {

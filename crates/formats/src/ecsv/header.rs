@@ -42,6 +42,7 @@ const LONGEST_ALIASED: usize = 256;
 /// Unicode reserves this for a program's own use.
 const HIDDEN_DASH: char = '\u{fdd0}';
 
+#[derive(Clone)]
 pub(crate) struct Header {
     pub(crate) fields: Vec<Field>,
     /// Whether each field's values are JSON, as those of a column of Python objects are.

@@ -1,4 +1,4 @@
-//! Parses a file only once, since its header has given the types. Opening it looks for its comments.
+//! Parses a file only once, since its header has given the types. Opening it looks for its first comments.
 
 use std::iter::zip;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use skyweave_batch::fixed_bytes;
 use skyweave_error::{Result, invalid};
 
+use super::Header;
 use super::values::Declared;
 use crate::astropy;
 use crate::batch::{BATCH_BYTES, assemble};
@@ -23,7 +24,7 @@ pub(crate) struct Part {
     sheet: Arc<Sheet>,
     schema: SchemaRef,
     columns: Vec<Column>,
-    are_json: Vec<bool>,
+    header: Arc<Header>,
 }
 
 impl SequentialFile for Part {
@@ -82,7 +83,26 @@ impl Part {
         header.remarks.join(&sheet.remarks_beside_yaml()?);
         let schema = Arc::new(Schema::new(header.fields.clone()));
         let (sheet, columns) = (Arc::new(sheet), astropy::columns(&schema, &header));
-        Ok(Self { sheet, columns, schema, are_json: header.are_json })
+        Ok(Self { sheet, columns, schema, header: Arc::new(header) })
+    }
+
+    /// Refuses a `block` whose comments cast a doubt that the columns were not marked with on opening.
+    fn check_is_heard(&self, block: &Block) -> Result<()> {
+        let late = self.sheet.remarks_in(block);
+        if late.is_empty() {
+            return Ok(());
+        }
+        let mut header = Header::clone(&self.header);
+        header.remarks.join(&late);
+        let marked = astropy::columns(&self.schema, &header);
+        if zip(marked, &self.columns).all(|(late, early)| late.field == early.field) {
+            return Ok(());
+        }
+        Err(invalid!(
+            "{} has a comment far down among its rows that speaks of a unit or a frame; \
+             move it up to just under the line of names, or delete it",
+            self.sheet.file
+        ))
     }
 
     fn decode(&self, block: &Block, selection: &Selection) -> Result<RecordBatch> {
@@ -90,8 +110,9 @@ impl Part {
         if !block.text.ends_with(b"\n") {
             return Err(invalid!("{file} ends inside a line; copy it again, or end the line"));
         }
+        self.check_is_heard(block)?;
         let declared = |(field, &position): (&FieldRef, &usize)| {
-            Declared::new(field.data_type(), self.are_json[position])
+            Declared::new(field.data_type(), self.header.are_json[position])
         };
         let mut columns: Vec<_> = zip(fields, &selection.columns).map(declared).collect();
         let mut rows = 0;

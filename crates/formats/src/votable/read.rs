@@ -214,10 +214,13 @@ impl<R: Read> Reader<R> {
     fn hear_the_rest(self) -> Result<Remarks> {
         let (Self { mut xml, data, .. }, mut later) = (self, Definitions::default());
         match data {
-            Some(Data::Binary(_)) => drop(pass_stream(&mut xml)?),
+            Some(Data::Binary(_)) => drop(xml.pass_text()?),
             Some(Data::Elements) => {
                 while xml.tag() != Tag::Close(b"TABLEDATA") {
                     xml.allow_more();
+                    if xml.tag() == Tag::Close(b"TR") {
+                        xml.pass_rows()?;
+                    }
                     xml.next()?;
                     later.remarks.hear(&decode(&xml.comments));
                 }
@@ -295,24 +298,13 @@ fn pass_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result
             Tag::Open(b"TR" | b"FITS" | b"PARQUET") => has_rows = true,
             Tag::Open(b"STREAM") => {
                 has_rows |= xml.attribute("href").is_some();
-                has_rows |= pass_stream(xml)?;
+                has_rows |= xml.pass_text()?;
             }
             Tag::Open(b"INFO") => check_info(xml)?,
             Tag::Close(b"TABLE") => return Ok(has_rows.then(|| Schema::new(fields))),
             _ => {}
         }
     }
-}
-
-/// Reads past the text of the STREAM that has just been opened, and says whether it has any.
-fn pass_stream(xml: &mut Xml<impl Read>) -> Result<bool> {
-    let (mut text, mut has_text) = (Vec::new(), false);
-    while xml.stream_into(&mut text)? {
-        has_text |= !text.is_empty();
-        text.clear();
-        xml.allow_more();
-    }
-    Ok(has_text)
 }
 
 /// Refuses a document if the INFO that has just been opened says that rows are missing. TAP says so

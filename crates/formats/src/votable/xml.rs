@@ -115,6 +115,39 @@ impl<R: Read> Xml<R> {
         Ok(bytes > 0)
     }
 
+    /// Passes over the same text unseen, and says whether it has more than spaces.
+    pub(super) fn pass_text(&mut self) -> Result<bool> {
+        let mut has_text = false;
+        loop {
+            self.allow_more();
+            let input = self.parser.get_mut();
+            let buffered = input.fill_buf().map_err(|cause| unreadable(&cause))?;
+            if buffered.is_empty() {
+                return Err(self.ended());
+            }
+            let bytes = memchr::memchr(b'<', buffered).unwrap_or(buffered.len());
+            has_text = has_text || !buffered[..bytes].trim_ascii_start().is_empty();
+            if bytes == 0 {
+                return Ok(has_text);
+            }
+            input.consume(bytes);
+        }
+    }
+
+    /// From between two rows, passes over the whole rows that are in the buffer, without parsing them.
+    /// It stops before a comment or the like, which may hide a tag, and before the end of the rows.
+    pub(super) fn pass_rows(&mut self) -> Result<()> {
+        const ROW_END: &[u8] = b"</TR>";
+        let input = self.parser.get_mut();
+        let buffered = input.fill_buf().map_err(|cause| unreadable(&cause))?;
+        let plain = [&b"<!"[..], b"<?", b"TABLEDATA"].iter().fold(buffered, |plain, stop| {
+            &plain[..memchr::memmem::find(plain, stop).unwrap_or(plain.len())]
+        });
+        let bytes = memchr::memmem::rfind(plain, ROW_END).map_or(0, |at| at + ROW_END.len());
+        input.consume(bytes);
+        Ok(())
+    }
+
     /// Reads what follows the document, which is where a compressed one has its checksum. It may be
     /// a second document, if files have been joined end to end.
     pub(super) fn has_more_tables(&mut self) -> Result<bool> {
