@@ -66,7 +66,7 @@ pub(crate) async fn check_source(place: &Place, ours: &Contents, source: Source<
     let Some(newest) = newest.filter(|newest| *newest > ours.origin.version) else { return Ok(()) };
     let now = source.contents_now().await?;
     if now.origin.version < newest {
-        return Err(Error::Conflict(format!(
+        return Err(Error::conflict(format!(
             "{place} has a back-up of version {newest}, and this store or cluster is only at version {}, so a restore would not give this one; back up an older copy to another place",
             now.origin.version
         )));
@@ -79,7 +79,7 @@ pub(crate) async fn check_source(place: &Place, ours: &Contents, source: Source<
 /// It is another's if its newest back-ups, or those of our own version, are not of our past.
 pub(crate) async fn check(place: &Place, ours: &Contents, source: Source<'_>) -> Result<()> {
     let refusal = || {
-        Err(Error::Conflict(format!(
+        Err(Error::conflict(format!(
             "{place} has the back-ups of another store or cluster; choose another place"
         )))
     };

@@ -188,7 +188,9 @@ fn found<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>> {
     match cause.kind() {
         ErrorKind::NotFound => Ok(None),
         ErrorKind::PermissionDenied => Err(Error::Denied(problem)),
-        ErrorKind::NotADirectory | ErrorKind::IsADirectory => Err(Error::InvalidInput(problem)),
+        ErrorKind::NotADirectory | ErrorKind::IsADirectory => {
+            Err(Error::InvalidInput(problem.into()))
+        }
         _ => Err(Error::unavailable(problem)),
     }
 }

@@ -461,7 +461,7 @@ impl Intake {
     }
 
     fn refusing(&self, refusal: Error) -> Error {
-        if self.is_repeat { Error::Conflict(refusal.to_string()) } else { refusal }
+        if self.is_repeat { Error::conflict(refusal) } else { refusal }
     }
 }
 

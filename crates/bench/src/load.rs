@@ -69,7 +69,7 @@ impl Bench {
         if self.receipt(name, &key)?.is_some_and(|receipt| receipt.rows == rows) {
             return Ok(true);
         }
-        Err(Error::Conflict(format!(
+        Err(Error::conflict(format!(
             "catalog '{name}' is not the sky {key}; \
              give the seed, scale and cone that it was loaded with, or use an empty store"
         )))

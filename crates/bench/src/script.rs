@@ -88,7 +88,7 @@ impl Bench {
     /// A key that is sent again stores nothing, and so would be timed as a very quick visit.
     fn refuse_if_played(&self, number: u16, part: Part) -> Result<()> {
         let refuse = |visit: Visit| match self.receipt(DETECTIONS, &visit.key)? {
-            Some(_) => Err(Error::Conflict(format!(
+            Some(_) => Err(Error::conflict(format!(
                 "night {number} has been played on this store; choose another, or name none"
             ))),
             None => Ok(()),

@@ -221,7 +221,7 @@ mod tests {
 
     #[test]
     fn a_conflict_leaves_a_doubt_until_the_call_is_closed() {
-        let (doubt, conflict) = (Doubt::default(), Error::Conflict("the name is taken".into()));
+        let (doubt, conflict) = (Doubt::default(), Error::conflict("the name is taken"));
         doubt.note_call(7, Moment::default());
         doubt.attempt_change(std::future::pending::<Result<()>>()).now_or_never();
         assert!(matches!(doubt.conclude_change(conflict.clone()), Error::OutcomeUnknown(_)));
@@ -238,7 +238,7 @@ mod tests {
 
     #[test]
     fn the_late_answer_of_an_attempt_that_was_written_off_decides_nothing() {
-        for late in [Ok(()), Err(Error::NotFound("a".into())), Err(Error::Conflict("b".into()))] {
+        for late in [Ok(()), Err(Error::NotFound("a".into())), Err(Error::conflict("b"))] {
             let doubt = Doubt::default();
             let attempt = doubt.attempt_change(async {
                 doubt.dispel();

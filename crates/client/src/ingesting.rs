@@ -3,9 +3,8 @@
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::FieldRef;
-use skyweave_error::{Error, Result, Stale, invalid};
+use skyweave_error::{Error, Result, Stale, Subject, invalid};
 use skyweave_formats::Table;
-use skyweave_ledger::conflict;
 use skyweave_protocol::{Ingest, Receipt};
 use tokio::task::spawn_blocking;
 
@@ -67,9 +66,10 @@ impl Sky {
         let (session, ingest) = (&self.0.session, Ingest { must_repeat: true, ..ingest });
         let asking = Ingesting::new(session, ingest, false, &input, &call);
         let sent = asking.send(&asking.ingest, &asking.doubt, &input);
-        let unstored = conflict(&batch.catalog, &asking.ingest.key);
         match self.0.runtime.wait(&mut call, sent) {
-            Err(refusal @ Error::Conflict(_)) if refusal != unstored => Err(refusal),
+            Err(refusal @ Error::Conflict(_)) if refusal.subject() != Some(&Subject::Key) => {
+                Err(refusal)
+            }
             _ => Ok(()),
         }
     }

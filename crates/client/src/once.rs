@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use arrow::array::StringArray;
 use skyweave_batch::hash_in_any_order;
-use skyweave_error::{Error, Result};
-use skyweave_ledger::{Look, rows_came_meanwhile};
+use skyweave_error::{Error, Result, Subject};
+use skyweave_ledger::Look;
 use skyweave_protocol::{KeyOfRows, Receipt};
 
 use crate::export::Shared;
@@ -90,7 +90,7 @@ impl Sky {
         let included = known.latest_keys.iter().find(is_included);
         match stored.or(included.map(|key| format!("some of these rows, with the key '{key}'"))) {
             None => Ok((batch, call.rest())),
-            Some(rows) => Err(Error::Conflict(format!(
+            Some(rows) => Err(Error::conflict(format!(
                 "nothing was added, for catalog '{}' already has {rows}; send only the new files or \
                  rows, or name each earlier batch in replaces. To store those rows a second time, \
                  give them a new key",
@@ -131,7 +131,7 @@ impl Batch {
         if receipt.retracted.is_none() || !self.key_of_rows.as_ref().is_some_and(is_earlier) {
             return Ok(receipt);
         }
-        Err(Error::Conflict(format!(
+        Err(Error::conflict(format!(
             "nothing was added, for these rows were retracted as batch '{}'; to store them again, \
              give them a new key",
             receipt.key
@@ -141,7 +141,10 @@ impl Batch {
     /// Whether it was `sent` in vain because its look no longer held. It must then be
     /// [looked for](Sky::keyed_by_rows) again.
     pub(crate) fn needs_another_look(&self, sent: &Result<Receipt>) -> bool {
-        sent.as_ref().is_err_and(|refusal| *refusal == rows_came_meanwhile(&self.catalog))
+        self.key_of_rows.is_some()
+            && sent
+                .as_ref()
+                .is_err_and(|refusal| refusal.subject() == Some(&Subject::RowsCameMeanwhile))
     }
 }
 

@@ -25,7 +25,7 @@ mod writer;
 
 pub use postcard::Error;
 pub use reader::from_bytes;
-pub use writer::{to_bytes, to_extend};
+pub use writer::{to_bytes, to_extend, to_lasting_bytes};
 
 type Result<T> = std::result::Result<T, Error>;
 

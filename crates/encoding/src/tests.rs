@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, from_bytes, golden, to_bytes};
+use crate::{Result, from_bytes, golden, to_bytes, to_lasting_bytes};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Old {
@@ -154,4 +154,20 @@ fn a_golden_sample_allows_a_new_field_and_nothing_else() {
 fn a_variant_without_a_sample_is_named() {
     let text = r#"Call {"Single":[1,true]}"#;
     assert_eq!(golden::variants_without_samples::<NewCall>(text), ["Named", "Placed", "Added"]);
+}
+
+#[test]
+fn lasting_bytes_change_with_a_value_and_not_with_a_field_that_is_unused() {
+    let old =
+        |rows, name: &str| (OldCall::Named { rows }, OldCall::Placed(1, Old { name: name.into() }));
+    let new = |added| {
+        let named = New { name: "a".into(), added: Vec::new() };
+        (NewCall::Named { rows: 0, added }, NewCall::Placed(1, named, 0))
+    };
+    let ours = to_lasting_bytes(&old(0, "a"));
+    assert_eq!(to_lasting_bytes(&new(None)), ours);
+    assert_ne!(to_lasting_bytes(&new(Some(0.0))), ours);
+    for other in [old(1, "a"), old(0, "a\0"), old(0, "")] {
+        assert_ne!(to_lasting_bytes(&other), ours);
+    }
 }

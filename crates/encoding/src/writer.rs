@@ -13,8 +13,13 @@ pub fn to_bytes(value: &impl Serialize) -> Result<Vec<u8>> {
 
 /// The same, after some other `bytes`.
 pub fn to_extend(value: &impl Serialize, bytes: Vec<u8>) -> Result<Vec<u8>> {
-    let mut writer = Writer(postcard::Serializer { output: Bytes(bytes) });
-    value.serialize(&mut writer).map(|()| writer.0.output.0)
+    Writer::write(value, bytes, false)
+}
+
+/// Bytes to hash, which cannot be read back. They differ for different values of one type, but stay the
+/// same when it gains a field, for as long as that is `None`, `false`, zero or empty.
+pub fn to_lasting_bytes(value: &impl Serialize) -> Result<Vec<u8>> {
+    Writer::write(value, Vec::new(), true)
 }
 
 struct Bytes(Vec<u8>);
@@ -39,7 +44,8 @@ impl Flavor for Bytes {
     }
 }
 
-struct Writer(postcard::Serializer<Bytes>);
+/// The flag says whether each frame loses the zeros at its end, which is what such fields are.
+struct Writer(postcard::Serializer<Bytes>, bool);
 
 /// The items of a list, a map or a tuple, or the fields of a struct or a variant.
 struct Items<'a> {
@@ -49,6 +55,11 @@ struct Items<'a> {
 }
 
 impl Writer {
+    fn write(value: &impl Serialize, bytes: Vec<u8>, trims_frames: bool) -> Result<Vec<u8>> {
+        let mut writer = Self(postcard::Serializer { output: Bytes(bytes) }, trims_frames);
+        value.serialize(&mut writer).map(|()| writer.0.output.0)
+    }
+
     /// One byte is kept for a frame's length, which nearly always needs no more.
     #[inline]
     fn begin(&mut self, has_frame: bool) -> Result<Items<'_>> {
@@ -82,6 +93,7 @@ impl Items<'_> {
     #[inline]
     fn finish(self) -> Result<()> {
         let (Some(start), bytes) = (self.start, &mut self.writer.0.output.0) else { return Ok(()) };
+        while self.writer.1 && bytes.len() > start && bytes.pop_if(|last| *last == 0).is_some() {}
         match bytes.len() - start {
             short @ ..0x80 => bytes[start - 1] = short as u8,
             long => {

@@ -1,6 +1,7 @@
 //! The errors that Skyweave's callers see. Each kind tells the caller what to do next.
 
 mod contain;
+mod refusal;
 mod setback;
 
 use std::fmt::Display;
@@ -10,6 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use contain::contain;
+pub use refusal::{Refusal, Subject};
 pub use setback::{Cause, Setback, Stale};
 
 /// The result of anything that can fail in Skyweave.
@@ -20,7 +22,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     /// The request or its data is wrong, and nothing was applied. Mend it and send it again.
     #[error("{0}")]
-    InvalidInput(String),
+    InvalidInput(Refusal),
     /// There is no such catalog or version.
     #[error("{0}")]
     NotFound(String),
@@ -29,7 +31,7 @@ pub enum Error {
     Denied(String),
     /// The key was used with other data. Choose another key.
     #[error("{0}")]
-    Conflict(String),
+    Conflict(Refusal),
     /// A query was refused, or an ingest certainly did not and will not commit. Try again.
     #[error("{0}")]
     Unavailable(Setback),
@@ -55,11 +57,33 @@ impl Error {
                 "cannot write {path} ({cause}); choose a place that you may write to"
             )),
             ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::IsADirectory => {
-                Self::InvalidInput(format!("cannot write {path} ({cause}); check the path"))
+                invalid!("cannot write {path} ({cause}); check the path")
             }
             _ => Self::unavailable(format!(
                 "cannot write {path} ({cause}); check the disk and try again"
             )),
+        }
+    }
+
+    /// An [`Error::Conflict`] that has no [`Subject`].
+    pub fn conflict(message: impl Display) -> Self {
+        Self::Conflict(message.to_string().into())
+    }
+
+    /// The same error with this `subject`, if it is of a kind that has one.
+    #[must_use]
+    pub fn about(mut self, subject: Subject) -> Self {
+        if let Self::InvalidInput(refusal) | Self::Conflict(refusal) = &mut self {
+            refusal.subject = Some(subject);
+        }
+        self
+    }
+
+    /// What this was [about](Self::about).
+    pub fn subject(&self) -> Option<&Subject> {
+        match self {
+            Self::InvalidInput(refusal) | Self::Conflict(refusal) => refusal.subject.as_ref(),
+            _ => None,
         }
     }
 
@@ -142,23 +166,19 @@ impl Error {
     /// The same error, marked as being about `row` of the `table`th table that came with a call.
     #[must_use]
     pub fn at_row(self, table: usize, row: u64) -> Self {
-        self.within(format_args!("row {row} of table {table}"))
+        self.within(row_mark(table, row)).about(Subject::Row { table, row })
     }
 
     /// Rewords the mark of [`Error::at_row`]. Only the caller knows which file that row was in.
     #[must_use]
     pub fn locate_row(self, locate: impl FnOnce(usize, u64) -> Option<String>) -> Self {
-        let reworded = |message: &str| {
-            let (mark, problem) = message.strip_prefix("row ")?.split_once(": ")?;
-            let (row, table) = mark.split_once(" of table ")?;
-            Some(format!("{}: {problem}", locate(table.parse().ok()?, row.parse().ok()?)?))
-        };
-        match self {
-            Self::InvalidInput(message) => {
-                Self::InvalidInput(reworded(&message).unwrap_or(message))
-            }
-            other => other,
+        if let Self::InvalidInput(refusal) = &self
+            && let Some(Subject::Row { table, row }) = refusal.subject
+            && let Some(place) = locate(table, row)
+        {
+            return Self::InvalidInput(refusal.replacen(&row_mark(table, row), &place, 1).into());
         }
+        self
     }
 
     /// The same kind of error, with `context` in front of its message. An overload still begins
@@ -166,10 +186,10 @@ impl Error {
     #[must_use]
     pub fn within(mut self, context: impl Display) -> Self {
         let label = Cause::Overloaded.label();
-        let (Self::InvalidInput(message)
+        let (Self::InvalidInput(Refusal { message, .. })
         | Self::NotFound(message)
         | Self::Denied(message)
-        | Self::Conflict(message)
+        | Self::Conflict(Refusal { message, .. })
         | Self::Unavailable(Setback { message, .. })
         | Self::OutcomeUnknown(message)
         | Self::Cancelled(message)) = &mut self;
@@ -179,10 +199,28 @@ impl Error {
     }
 }
 
+fn row_mark(table: usize, row: u64) -> String {
+    format!("row {row} of table {table}")
+}
+
 /// Builds an [`Error::InvalidInput`] from a format string.
 #[macro_export]
 macro_rules! invalid {
     ($($argument:tt)*) => {
-        $crate::Error::InvalidInput(format!($($argument)*))
+        $crate::Error::InvalidInput(format!($($argument)*).into())
     };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_is_located_by_its_subject_and_not_by_its_words() {
+        let locate = |error: Error| error.locate_row(|table, row| Some(format!("{table}/{row}")));
+        let marked = invalid!("bad").at_row(1, 7).within("the left side");
+        assert_eq!(locate(marked), invalid!("the left side: 1/7: bad"));
+        let lookalike = invalid!("row 7 of table 1: no such column");
+        assert_eq!(locate(lookalike.clone()), lookalike);
+    }
 }

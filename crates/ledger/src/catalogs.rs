@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
@@ -413,7 +413,7 @@ impl Catalogs {
         if !has_loads && self.last_dropped.after(name, as_of).is_some() {
             return Ok(());
         }
-        Err(Error::Conflict(format!(
+        Err(Error::conflict(format!(
             "nothing was dropped, for catalog '{name}' was created meanwhile, at version {}; ask again to drop that",
             newer.created
         )))
@@ -500,12 +500,13 @@ fn dropped_first(name: &str, key: &str, dropped: Version) -> Error {
 }
 
 pub(crate) fn taken(name: &str) -> Error {
-    Error::Conflict(format!("the name '{name}' is taken; choose another, or drop what has it"))
+    Error::conflict(format!("the name '{name}' is taken; choose another, or drop what has it"))
 }
 
 /// The error for a key that is sent with other data than it was first.
 pub fn conflict(catalog: &str, key: &str) -> Error {
-    Error::Conflict(format!(
+    Error::conflict(format!(
         "key '{key}' of catalog '{catalog}' was used with other data; choose a new key"
     ))
+    .about(Subject::Key)
 }

@@ -94,7 +94,7 @@ impl Catalogs {
     ) -> Result<()> {
         let named = self.load(name, key).map_or(&[][..], |load| &load.replaces);
         if !(keys.is_empty() || named.is_empty() || keys == named) {
-            return Err(Error::Conflict(format!(
+            return Err(Error::conflict(format!(
                 "an earlier part of load '{key}' replaces other batches; name the same ones with every part"
             )));
         }
@@ -113,7 +113,7 @@ impl Catalogs {
             }
             if let Some(at) = catalog.retracted.get(&batch.version) {
                 let successor = catalog.records_at_hand().find(|of| of.batch.version == at);
-                return Err(Error::Conflict(match successor {
+                return Err(Error::conflict(match successor {
                     _ if !named.is_empty() => format!(
                         "batch '{old}' was already retracted or replaced, at version {at}, so load '{key}' cannot finish; retract the load, and send all its parts again without replacing that batch"
                     ),
@@ -145,7 +145,7 @@ impl Catalogs {
         let spared = |old| has_replaced(old).map(|has| (!has).then_some(old)).transpose();
         match keys.iter().find_map(spared).transpose()? {
             None => Ok(()),
-            Some(old) => Err(Error::Conflict(format!(
+            Some(old) => Err(Error::conflict(format!(
                 "key '{key}' of catalog '{name}' was used without replacing '{old}'; retract that batch, or choose a new key"
             ))),
         }

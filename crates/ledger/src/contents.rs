@@ -106,7 +106,7 @@ impl State {
         match self.version() {
             _ if self.restored_from == Some(origin) => Ok(false),
             Version(0) => Ok(true),
-            version => Err(Error::Conflict(format!(
+            version => Err(Error::conflict(format!(
                 "nothing was restored, for there is data here, at version {version}; restore into a new store or cluster"
             ))),
         }
@@ -122,8 +122,8 @@ impl State {
         };
         let original = || self.catalogs.kept().filter(|catalog| catalog.created <= version);
         if self.calendar.horizon > restored.horizon || original().any(has_lost_rows) {
-            return Err(Error::Conflict(
-                "this back-up was restored here earlier, but some of it has since been dropped, renamed, retracted or expired; restore it into a new store or cluster".into(),
+            return Err(Error::conflict(
+                "this back-up was restored here earlier, but some of it has since been dropped, renamed, retracted or expired; restore it into a new store or cluster",
             ));
         }
         // A copy of a store's folder has the store's name, and may reach the same version by other steps.
@@ -133,8 +133,8 @@ impl State {
             is_here &= ours.map_or(Ok(false), |ours| ours.began_as(theirs, version))?;
         }
         if !is_here {
-            return Err(Error::Conflict(
-                "nothing was restored, for this began as the back-up of another copy of that store; restore it into a new store or cluster".into(),
+            return Err(Error::conflict(
+                "nothing was restored, for this began as the back-up of another copy of that store; restore it into a new store or cluster",
             ));
         }
         Ok(())

@@ -153,7 +153,7 @@ impl State {
         self.calendar.admit(epoch)?;
         let segments = Vec::from_iter(new.iter().map(|file| file.segment.clone()));
         self.check_safe(&segments, since)?;
-        let overtaken = || Error::Conflict("these records have been filed already".into());
+        let overtaken = || Error::conflict("these records have been filed already");
         let catalog = self.catalogs.by_creation.get_mut(&owner).ok_or_else(overtaken)?;
         if old.is_empty() {
             let through = catalog.filed_by(&new).ok_or_else(overtaken)?;

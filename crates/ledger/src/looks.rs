@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use serde::{Deserialize, Deserializer, Serialize};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, Subject};
 
 use crate::{Commit, OwnerId, State, Version};
 
@@ -97,7 +97,7 @@ impl State {
 
 /// The verdict on a commit whose sender must look for its rows again.
 pub fn rows_came_meanwhile(catalog: &str) -> Error {
-    Error::Conflict(format!(
+    Error::conflict(format!(
         "nothing was added, for catalog '{catalog}' may have got some of these rows meanwhile; send them again"
-    ))
+    )).about(Subject::RowsCameMeanwhile)
 }

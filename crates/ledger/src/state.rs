@@ -202,7 +202,7 @@ impl State {
                 self.decide(decision, since)?
             }
             Entry::Claim(..) | Entry::Decide { .. } => {
-                return Err(Error::Conflict("another process is the steward".into()));
+                return Err(Error::conflict("another process is the steward"));
             }
         }
         Ok(Outcome::at(self.version()))

@@ -93,7 +93,7 @@ impl State {
     ) -> Result<()> {
         let find = |&key| self.catalogs.with_id(owner)?.segments.get(key);
         let Some(logs) = old.iter().map(find).collect::<Option<Vec<_>>>() else {
-            return Err(Error::Conflict("these log segments have been flushed already".into()));
+            return Err(Error::conflict("these log segments have been flushed already"));
         };
         let rows = |segment: &Segment| u64::from(segment.committed_rows());
         if logs.into_iter().map(rows).sum::<u64>() != new.iter().map(rows).sum::<u64>() {

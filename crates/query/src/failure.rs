@@ -2,7 +2,7 @@
 
 use arrow::error::ArrowError;
 use datafusion::common::DataFusionError;
-use skyweave_error::{Error, invalid};
+use skyweave_error::{Error, Subject, invalid};
 
 /// Some of DataFusion's messages quote a whole plan.
 const LONGEST_CAUSE_BYTES: usize = 2000;
@@ -35,10 +35,10 @@ pub fn explain(failure: DataFusionError) -> Error {
 }
 
 /// What [`explain`] makes of a pool's refusal. Only the pool knows whether others were to blame.
-pub fn needs_more_memory() -> Error {
+fn needs_more_memory() -> Error {
     invalid!(
         "the statement needs more memory than it may have (a third of a gateway's --working-memory), for a step that cannot use the disk, such as a window, one huge group or a sort with a large LIMIT; ask for fewer rows, with a region, a filter or a small LIMIT, or choose fewer columns"
-    )
+    ).about(Subject::Memory)
 }
 
 /// A panic would come again on any machine, so it is not reported as something that may pass.

@@ -80,7 +80,7 @@ pub use constants::{NAMED, keep_written_digits, plain_digits};
 pub use declared_times::{keep_declared, sort_by_time};
 pub use durations::any_abs;
 pub use effort::Efforts;
-pub use failure::{broke, carry, explain, needs_more_memory};
+pub use failure::{broke, carry, explain};
 pub use fractions::as_in_conditions;
 pub use functions::{Positions, SkyFunction};
 pub use grammar::check_comment_ends;

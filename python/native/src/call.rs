@@ -22,10 +22,10 @@ mod errors {
 /// The exception of the same name.
 pub(crate) fn raise(error: Error) -> PyErr {
     match error {
-        Error::InvalidInput(message) => errors::InvalidInput::new_err(message),
+        Error::InvalidInput(message) => errors::InvalidInput::new_err(message.message),
         Error::NotFound(message) => errors::NotFound::new_err(message),
         Error::Denied(message) => errors::Denied::new_err(message),
-        Error::Conflict(message) => errors::Conflict::new_err(message),
+        Error::Conflict(message) => errors::Conflict::new_err(message.message),
         Error::Unavailable(setback) => errors::Unavailable::new_err(setback.message),
         Error::OutcomeUnknown(message) => errors::OutcomeUnknown::new_err(message),
         Error::Cancelled(message) => errors::Cancelled::new_err(message),

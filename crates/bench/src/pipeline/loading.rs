@@ -54,7 +54,7 @@ impl Plan {
         match self.detections_in(sky)?.cmp(&rows_of(&self.earlier)) {
             Ordering::Equal => Ok(()),
             Ordering::Less => Err(invalid!("'{detections}' has not been loaded; use --load first")),
-            Ordering::Greater => Err(Error::Conflict(format!(
+            Ordering::Greater => Err(Error::conflict(format!(
                 "this store has '{detections}' already; give another seed, or use an empty store"
             ))),
         }

@@ -147,7 +147,7 @@ impl Ingest {
             (terminal::rows(receipt.rows), self.catalog, receipt.version);
         let delivered = counts.and(written).and(printed);
         if let Some(retraction) = receipt.retracted {
-            return Err(Error::Conflict(format!(
+            return Err(Error::conflict(format!(
                 "these rows are not in '{catalog}', for batch '{}' was retracted at version \
                  {retraction}; to store them again, give a new --key",
                 receipt.key

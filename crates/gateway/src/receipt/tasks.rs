@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_ledger::{Layout, Match, State, Version};
 use skyweave_query::{Binding, Task, TaskCache};
 use skyweave_runtime::compiling::compile_for_visit;
@@ -55,8 +55,10 @@ impl Receipts {
         }
         let task =
             compile_for_visit(Binding::of_receipt(catalog, wanted, layouts), &self.view.workers);
-        let task =
-            task.await.map_err(|of| of.within(format_args!("the match '{}'", wanted.name)))?;
+        let task = task.await.map_err(|error| {
+            let name = &wanted.name;
+            error.within(format_args!("the match '{name}'")).about(Subject::Match(name.clone()))
+        })?;
         // A task drops repeated names, so it would not be charged for such a key.
         if task.binding().query.columns.len() == wanted.columns.len() {
             self.tasks.keep(key, &task);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_ledger::{
     CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Use, Version,
     split_name, without_suggestions,
@@ -309,11 +309,11 @@ impl Guarded {
     /// A key that is sent again is matched at its own version. A shared name may then have been that of a
     /// table which is hidden, and a mistake in such a match would be told with that table's columns.
     fn without_earlier_columns(&self, error: Error, matches: &[Match]) -> Error {
-        let Error::InvalidInput(message) = &error else { return error };
+        let Some(Subject::Match(at_fault)) = error.subject() else { return error };
         let known = self.gateway.view.roster.ledger.known();
         let may_tell = |wanted: &&Match| {
             self.who.needs_grant(&wanted.catalog)
-                && message.starts_with(&format!("the match '{}'", wanted.name))
+                && wanted.name == *at_fault
                 && known.catalogs.kept().any(|of| of.name == wanted.catalog && of.dropped.is_some())
         };
         match matches.iter().find(may_tell) {

@@ -6,8 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
-use skyweave_error::Error;
-use skyweave_query::needs_more_memory;
+use skyweave_error::{Error, Subject};
 
 use super::account::Account;
 
@@ -28,7 +27,7 @@ impl Pool {
     /// The error for the query's caller. A lack of memory is the statement's own fault only if it
     /// would have lacked it alone. The refusal cannot say so itself, for operators replace it.
     pub(crate) fn blame(&self, error: Error) -> Error {
-        if error != needs_more_memory() || !self.was_crowded.load(Relaxed) {
+        if error.subject() != Some(&Subject::Memory) || !self.was_crowded.load(Relaxed) {
             return error;
         }
         metrics::counter!("skyweave_overloads_total").increment(1);

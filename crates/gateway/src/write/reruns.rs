@@ -85,7 +85,7 @@ fn check_retracted(catalog: &Catalog, key: &str, batch: &Batch) -> Result<()> {
     if catalog.retracted.contains_key(&batch.version) {
         return Ok(());
     }
-    Err(Error::Conflict(format!(
+    Err(Error::conflict(format!(
         "nothing was added, for catalog '{}' has had these rows since version {}, with the key '{key}'; \
          to store them a second time, give them a new key",
         catalog.name, batch.version

@@ -134,7 +134,7 @@ fn check_margins_fit(contents: &Contents, tiling: &Tiling) -> Result<()> {
         let [here, there] =
             [tiling, &own].map(|cells| cells.fitting_margin(catalog.layout.margin).angle());
         if here < there {
-            return Err(Error::Conflict(format!(
+            return Err(Error::conflict(format!(
                 "nothing was restored, for an earlier restore or batch that failed has left cells here that are too small for the margin of catalog '{}'; restore into a new store or cluster",
                 catalog.name
             )));

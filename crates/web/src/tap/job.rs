@@ -178,7 +178,7 @@ impl Job {
     }
 
     fn while_pending(&self, change: impl FnOnce(&mut State) -> Result<()>) -> Result<()> {
-        let mut outcome = Err(Error::Conflict("the job has begun; make another".into()));
+        let mut outcome = Err(Error::conflict("the job has begun; make another"));
         self.state.send_modify(|state| {
             if matches!(state.phase, Phase::Pending) {
                 outcome = change(state);

@@ -11,10 +11,10 @@ const LONGEST_MESSAGE_BYTES: usize = 2000;
 
 pub(super) fn status(error: Error) -> Status {
     let (code, mut message) = match error {
-        Error::InvalidInput(message) => (Code::InvalidArgument, message),
+        Error::InvalidInput(message) => (Code::InvalidArgument, message.message),
         Error::NotFound(message) => (Code::NotFound, message),
         Error::Denied(message) => (Code::PermissionDenied, message),
-        Error::Conflict(message) => (Code::AlreadyExists, message),
+        Error::Conflict(message) => (Code::AlreadyExists, message.message),
         Error::Unavailable(setback) => (Code::Unavailable, setback.message),
         Error::Cancelled(message) => (Code::Cancelled, message),
         Error::OutcomeUnknown(message) => (Code::Unknown, message),

@@ -26,6 +26,7 @@ pub(super) fn holder_of(tokens: &Tokens, token: &str, request: &Request) -> Resu
     }
 }
 
+/// The client and the gateway each work this out, and one may know of more fields than the other.
 fn purpose_of(question: &Question) -> Result<Vec<u8>> {
-    skyweave_encoding::to_bytes(question).map_err(Error::internal)
+    skyweave_encoding::to_lasting_bytes(question).map_err(Error::internal)
 }

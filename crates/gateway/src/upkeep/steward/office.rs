@@ -88,7 +88,7 @@ impl Steward {
 
     async fn claim(&self, seen: &Term) -> Result<()> {
         if self.roster.latest().await?.term != *seen {
-            return Err(Error::Conflict("the steward has been heard from".into()));
+            return Err(Error::conflict("the steward has been heard from"));
         }
         self.roster.record(&Entry::Claim(self.name.clone(), seen.clone())).await.map(drop)
     }
