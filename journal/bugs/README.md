@@ -8,15 +8,12 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
-- [Damage to five bytes of the ledger's header is believed, and not mended](damaged_header_of_a_ledger_is_believed.md)
-- [A ledger's file that is deleted under an open store is not made again by that process](deleted_ledger_is_not_made_again_while_open.md)
 - [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
 - [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
-- [A slice of a catalog is doubted again for its RA's description](slice_of_a_described_catalog_is_doubted_again.md)
 
 ## Checked independently
 
@@ -611,7 +608,9 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](crowded_machine_heals_too_slowly.md)
 - [Two kinds of CSV with no text in their ids were refused](csv_ids_that_are_empty.md)
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](cut_off_steward_stays_after_another_gave_way.md)
+- [Damage to five bytes of the ledger's header was believed, and not mended](damaged_header_of_a_ledger_is_believed.md)
 - [A dataset with two epochs is refused in SQL](dataset_with_two_epochs_is_refused_in_sql.md)
+- [A ledger's file that was deleted under an open store was not made again by that process](deleted_ledger_is_not_made_again_while_open.md)
 - [A deposed leader kept a backlog that could never be committed](deposed_leader_keeps_a_backlog.md)
 - [A DISTINCT with a star could not be sorted by its count](distinct_star_cannot_sort_by_a_count.md)
 - [`cluster down` left a moved cluster running](down_leaves_a_moved_cluster_running.md)
@@ -745,6 +744,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A server that is behind cannot mend its ledger](server_that_is_behind_cannot_mend_its_ledger.md)
 - [A folder's sexagesimal file was skipped as invalid](sexagesimal_file_of_a_folder_is_skipped.md)
 - [A slash between remarks hid their units](slash_between_remarks_hides_their_units.md)
+- [A slice of a catalog was doubted again for its RA's description](slice_of_a_described_catalog_is_doubted_again.md)
 - [An election can be slow just after a slow spell](slow_election_after_a_slow_spell.md)
 - [A large visit with `associate` is never stored through a slow gateway](slow_gateways_visit_is_never_stored.md)
 - [A slow line with a long queue was taken for a cut one](slow_line_with_a_queue_is_taken_for_cut.md)

@@ -1,5 +1,7 @@
-# Damage to five bytes of the ledger's header is believed, and not mended
+# Damage to five bytes of the ledger's header was believed, and not mended
 
-**This is open.** Nothing is lost. [The check that found it](../0792-the-promises-on-format-13.md#what-is-broken) names the bytes, and the rule that a fix needs.
+**Found by** [an independent check](../0792-the-promises-on-format-13.md#what-is-broken), which says how it showed. Nothing was lost.
 
-**Its test** is [`damaged_header_of_a_ledger_is_believed.py`](../../tests/known_issues/damaged_header_of_a_ledger_is_believed.py), which is expected to fail.
+**Fix.** Another format in the header counts as damage if the spare is of this format and the segments vouch for it. So does a version that makes SQLite take the file for read-only. [The rule](../0884-the-spare-tells-damage-from-intent.md) says why that is safe.
+
+**Test.** [`test_spare.py`](../../tests/embedded/test_spare.py).

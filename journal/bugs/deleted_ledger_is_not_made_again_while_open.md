@@ -1,5 +1,7 @@
-# A ledger's file that is deleted under an open store is not made again by that process
+# A ledger's file that was deleted under an open store was not made again by that process
 
-**This is open.** Nothing is lost. [The check that found it](../0792-the-promises-on-format-13.md#what-is-broken) says how it shows, and why the same refusal is also a guard.
+**Found by** [an independent check](../0792-the-promises-on-format-13.md#what-is-broken), which says how it showed. Nothing was lost.
 
-**Its test** is [`deleted_ledger_is_not_made_again_while_open.py`](../../tests/known_issues/deleted_ledger_is_not_made_again_while_open.py), which is expected to fail.
+**Fix.** A query is answered from the spare, and a write makes the file again, if nothing has taken its name and the segments are in place and vouch for the spare. [The rule](../0884-the-spare-tells-damage-from-intent.md) says why that is safe.
+
+**Test.** [`test_spare.py`](../../tests/embedded/test_spare.py).

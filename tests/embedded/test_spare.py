@@ -340,3 +340,37 @@ def test_a_match_of_two_files_syncs_nothing(tmp_path, run_watched, star):
     for line in [BINARY, "match", *files, "--radius=1"], [sys.executable, "-c", program, *files]:
         assert not syncs_in(done := run_watched(*line, LIST_SYNCS="1", TMPDIR=str(tmp_path)))
         assert "1" in done.stdout
+
+
+@pytest.mark.parametrize(("place", "value"), [(18, 3), (18, 129), (60, 128), (62, 1), (63, 0)])
+def test_a_damaged_header_is_not_taken_for_another_format(tmp_path, place, value):
+    fill(tmp_path, 2)
+    with (tmp_path / "ledger.sqlite").open("r+b") as ledger:
+        ledger.seek(place)
+        ledger.write(bytes([value]))
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", all_sky(7, 100))
+    assert rows_in(tmp_path) == 300
+
+
+def test_another_format_is_believed_if_the_spare_is_not_of_this_one_either(tmp_path):
+    fill(tmp_path, 1)
+    with (ledger := tmp_path / "ledger.sqlite").open("r+b") as file:
+        file.seek(63)
+        file.write(b"\2")
+    (tmp_path / "ledger.spare").write_bytes(b"of a later release")
+    before = ledger.read_bytes()
+    with pytest.raises(skyweave.InvalidInput, match="upgrade Skyweave"):
+        skyweave.open(tmp_path)
+    assert ledger.read_bytes() == before
+
+
+def test_a_ledger_that_is_deleted_under_an_open_store_is_made_again(tmp_path):
+    fill(tmp_path, 1)
+    with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path) as other:
+        (tmp_path / "ledger.sqlite").unlink()
+        assert sky.search("stars").count() == 100
+        sky.ingest("stars", all_sky(7, 100))
+        other.ingest("stars", all_sky(8, 100))
+        assert sky.search("stars").count() == 300
+    assert rows_in(tmp_path) == 300

@@ -50,6 +50,25 @@ def test_so_it_does_about_an_error(sky, name, tmp_path, remark, ending):
     assert sky.ingest(name, copy, error="err:mas").rows == 1
 
 
+@pytest.mark.parametrize("description", ["RA, converted from hours", "was in radians"])
+def test_a_catalog_keeps_the_verdict_on_its_description(sky, name, tmp_path, description):
+    def described(*ras):
+        stars = {"id": range(len(ras)), "ra": ras, "dec": [0.0] * len(ras)}
+        return Table(stars, descriptions={"ra": description})
+
+    with pytest.raises(skyweave.InvalidInput, match="speaks of"):
+        sky.ingest(name, described(1.0, 2.0))
+    sky.ingest(name, described(1.0, 100.0))
+    sky.ingest(name, described(200.0))
+    with pytest.raises(skyweave.InvalidInput, match="speaks of"):
+        sky.ingest(name, described(3.0))
+    some = sky.search(name, where="ra < 5")
+    some.save(f"{name}_some")
+    some.write(copy := tmp_path / "some.fits")
+    for side in some, f"{name}_some", copy, sky.sql(f"SELECT * FROM {name} WHERE ra < 5"):
+        assert sky.match(side, name, 1).count() == 1
+
+
 @pytest.mark.parametrize("unit", ["hourangle", "rad"])
 def test_a_csv_does_not_pass_a_declared_unit_for_degrees(sky, tmp_path, unit):
     tables = {"t": Table(STAR | {"other": [1.5]}, units={"other": unit})}

@@ -54,6 +54,13 @@ pub(crate) fn new_layout(
         let stored = column_type(field, column == id, column == ra || column == dec)?;
         *field = Field::new(field.name(), stored, true).with_metadata(stored_metadata(field));
     }
+    // The rows are taken only if they rule out the unit that a description speaks of. A slice of them
+    // might not, so that verdict is kept.
+    if crate::RemarkedUnits::of([&fields[ra], &fields[dec]]).first().is_some() {
+        for half in [ra, dec] {
+            fields[half].metadata_mut().entry("unit".into()).or_insert_with(|| "deg".into());
+        }
+    }
     let schema = Arc::new(Schema::new(fields));
     Ok(Layout {
         motion: names.motion.find_with_marks(&schema, given)?,

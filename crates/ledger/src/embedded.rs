@@ -106,6 +106,9 @@ impl EmbeddedLog {
                     let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
                 }
             }
+            if files.is_deleted() {
+                files.make_again().map_err(|failure| failure.of(&files.path))?;
+            }
             let spare = files.mend_if_damaged(Check).map_err(|failure| failure.of(&files.path))?;
             spare.map_err(|error| error.within("its newest entries have no second copy"))
         };

@@ -23,12 +23,13 @@ impl FromPyObject<'_, '_> for Batch {
             batch_of(&data).map_err(|cause| cause.to_string())
         };
         catch_panic(import).and_then(|imported| imported).map(Self).map_err(|cause| {
-            raise(
-                (skyweave_error::invalid!(
+            raise(Error::InvalidInput(
+                format!(
                     "a batch cannot be read as Arrow ({cause}); \
                  convert any column of an unusual type, or leave it out"
-                )),
-            )
+                )
+                .into(),
+            ))
         })
     }
 }

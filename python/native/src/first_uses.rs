@@ -30,10 +30,10 @@ pub(crate) fn make_first_uses(
 
     let unfit = Schema::new(vec![Field::new("\0", DataType::Null, true)]).to_pyarrow(python);
     let kinds = [
-        Error::InvalidInput,
+        |message: String| Error::InvalidInput(message.into()),
         Error::NotFound,
         Error::Denied,
-        Error::Conflict,
+        Error::conflict,
         Error::unavailable,
         Error::OutcomeUnknown,
         Error::Cancelled,

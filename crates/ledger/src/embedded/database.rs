@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
-use rusqlite::{Connection, Transaction};
+use rusqlite::{Connection, ErrorCode, MAIN_DB, Transaction};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::hard_links::{self, is_linked};
 use skyweave_store::{NoFork, byte_locks};
@@ -38,6 +38,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(1);
 
 /// Where SQLite's header has four bytes that are left to the application.
 const STAMP_OFFSET: u64 = 68;
+
+/// SQLite takes a file for read-only if this byte of its header is over 2.
+const WRITE_VERSION_OFFSET: u64 = 18;
 
 /// Each use of the file shares this byte, which is far from SQLite's own, and parting takes it alone.
 /// A connection to the old file would otherwise take the new one's journal for that of a dead commit.
@@ -109,7 +112,10 @@ impl Opened {
                 let path = path.display();
                 let refusal =
                     invalid!("the ledger {path} is in format {format}, not {FORMAT}; {remedy}");
-                return Err(refusal.into());
+                return Err(Failure::OtherFormat(refusal));
+            }
+            if self.connection.is_readonly(MAIN_DB)? && has_unknown_write_version(path) {
+                return Err(damaged("a damaged header"));
             }
             self.is_ready = true;
         }
@@ -193,8 +199,12 @@ impl Database {
         // The journal of a commit that was cut short must never be played back into the new file.
         let has_journal = || journal.metadata().is_ok_and(|file| file.len() > 0);
         let begun = Transaction::new_unchecked(&opened.connection, Immediate);
+        let is_read_only =
+            |cause: &rusqlite::Error| cause.sqlite_error_code() == Some(ErrorCode::ReadOnly);
+        let is_locked_by_damage =
+            begun.as_ref().is_err_and(is_read_only) && has_unknown_write_version(&ledger);
         let _unchanging = match begun.map_err(Failure::from) {
-            Err(failure) if failure.is_damage() && !has_journal() => None,
+            Err(failure) if (failure.is_damage() || is_locked_by_damage) && !has_journal() => None,
             begun => Some(begun?),
         };
         let fill = |_: &mut File, draft: &Path| {
@@ -261,6 +271,12 @@ fn take_gate(path: &Path, is_alone: bool) -> io::Result<Option<File>> {
         std::thread::sleep(TRY_AGAIN_AFTER);
     }
     Ok(Some(file))
+}
+
+fn has_unknown_write_version(path: &Path) -> bool {
+    let mut version = [0];
+    let read = File::open(path).and_then(|file| file.read_at(&mut version, WRITE_VERSION_OFFSET));
+    read.is_ok() && version[0] > 2
 }
 
 fn stamp_for(file: &File) -> io::Result<[u8; 4]> {

@@ -13,6 +13,8 @@ pub(super) enum Failure {
     Damage(Error),
     /// The file lacks an entry that the store has seen. It is another store's, or old, or damaged.
     Disowned(Error),
+    /// Its header gives another format. That is damage if the spare is of this one, and is whole.
+    OtherFormat(Error),
     /// An append's entry may be in the log. After any other failure, it is not.
     InDoubt(Error),
     Other(Error),
@@ -38,6 +40,7 @@ impl Failure {
             Self::Sqlite(cause) => unavailable(path, &cause),
             Self::Damage(error)
             | Self::Disowned(error)
+            | Self::OtherFormat(error)
             | Self::InDoubt(error)
             | Self::Other(error) => error,
         }

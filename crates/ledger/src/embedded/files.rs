@@ -62,17 +62,26 @@ impl Files {
         work: impl Fn(&Self, &mut Connection) -> Outcome<T>,
     ) -> Outcome<T> {
         let mut is_suspect = intent == Intent::Write && self.is_damaged.load(Relaxed);
+        let on_spare = |failure| {
+            let stand_in = Self { spare: None, ..self.clone() };
+            let read = |mut copy| work(&stand_in, &mut copy);
+            self.load_spare(Connection::open_in_memory()?).map_or(Err(failure), read)
+        };
         for _ in 0..MOST_TRIES {
             if is_suspect && let Err(unmended @ Failure::Damage(_)) = self.mend_if_damaged(intent) {
                 if intent == Intent::Write {
                     return Err(unmended);
                 }
-                let stand_in = Self { spare: None, ..self.clone() };
-                let read = |mut copy| work(&stand_in, &mut copy);
-                return self.load_spare(Connection::open_in_memory()?).map_or(Err(unmended), read);
+                return on_spare(unmended);
             }
             match self.run_once(intent, &work) {
-                Err(failure) if self.spare.is_some() && failure.is_damage() => is_suspect = true,
+                Err(failure) if self.spare.is_some() && self.is_damage(&failure) => {
+                    is_suspect = true
+                }
+                Err(failure @ Failure::Other(_)) if self.is_deleted() => match intent {
+                    Intent::Write => self.make_again()?,
+                    Intent::Read | Intent::Check => return on_spare(failure),
+                },
                 Err(Failure::Disowned(_)) if !is_suspect => is_suspect = true,
                 done => return done,
             }

@@ -14,7 +14,7 @@ use rusqlite::Connection;
 use skyweave_error::{Error, Result};
 use skyweave_store::{Access, fresh_id};
 
-use super::database::real_paths;
+use super::database::{DURABLE, Database, real_paths};
 use super::failure::{Failure, Outcome};
 use super::files::{Files, Intent};
 use super::writers::checked_head;
@@ -27,7 +27,7 @@ impl Files {
         let examine = || self.database.with_new_connection(intent, |ledger| self.examine(ledger));
         let (inode, examined) = examine();
         let damage = match examined {
-            Err(damage) if damage.is_damage() => damage.of(&self.path),
+            Err(damage) if self.is_damage(&damage) => damage.of(&self.path),
             other => return other.inspect(|_| self.is_damaged.store(false, Relaxed)),
         };
         let mended = self.mend(inode, intent).and_then(|()| examine().1);
@@ -46,6 +46,27 @@ impl Files {
                 "{damage}. It cannot be mended ({cause}). {remedy}"
             )))
         })
+    }
+
+    /// Whether `failure` shows damage. A release with another format writes no spare that this one can load.
+    pub(super) fn is_damage(&self, failure: &Failure) -> bool {
+        failure.is_damage() || (matches!(failure, Failure::OtherFormat(_)) && self.can_load_spare())
+    }
+
+    /// Whether the ledger's file has been deleted from a store that is otherwise whole, and still in its place.
+    pub(super) fn is_deleted(&self) -> bool {
+        self.path.symlink_metadata().is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound)
+            && self.check_segments_in_place().is_ok()
+            && self.can_load_spare()
+    }
+
+    /// Makes such a file again, just as opening the store would. Every process then follows the new one.
+    pub(super) fn make_again(&self) -> Outcome<()> {
+        let _held = self.held_lock()?;
+        self.check_guard()?;
+        let mut opening = self.clone();
+        opening.database = Database::open(&self.path, DURABLE)?.into();
+        opening.mend_if_damaged(Intent::Write).map(drop)
     }
 
     fn mend(&self, inode: Option<u64>, intent: Intent) -> Outcome<()> {

@@ -26,6 +26,7 @@ use crate::Position;
 use crate::witness::Mark;
 
 /// It seeds the checksums, so a spare of another format is simply unsound, and is written anew.
+/// It must change whenever the format of the ledger's file does.
 const FORMAT: u64 = 1;
 
 const FOOTER_BYTES: usize = 24;
