@@ -39,3 +39,8 @@ and would be refused if it were a pure number. But that is just the definition: 
 and `4.74 * pm * d` is a speed, so each is now checked too, and `sep_in_mas * d_in_pc < a` is caught. Where parsecs meet a plain length, the angle is a radian.
 
 The price is that `a > 0.1 * d` is refused, since nothing says that 0.1 is in arcseconds. The manual gives `a / d > 0.1`.
+
+## Real files
+
+We counted again [as before](0700-free-text-only-casts-doubts.md#real-files), with the same packages' files, after these changes and [those to late remarks](0882-late-remarks-without-a-second-reading.md). Of 814 distinct files, `SELECT *` gives 507 the same
+as release 0.5 does, and both refuse the other 307. A match counts the same rows for 250, both refuse 563, and the one answer of NED's is still newly refused. `crates/formats/src` is 943 lines longer than in that release.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::record::{Base, Content, End, Identity, Mark, Name, Roster, Slot, blob};
@@ -101,7 +101,6 @@ pub(crate) enum Ask {
         #[serde(with = "blob")]
         message: Bytes,
         /// How long a commit would take if the sender led.
-        #[serde(deserialize_with = "default_if_absent")]
         commit_time: Duration,
     },
     /// A client's proposal, which a follower passes to its leader.
@@ -133,7 +132,6 @@ pub(crate) enum Ask {
         identity: Identity,
         pledge: Pledge,
         /// Whether the founder's log shows the member's disk to be old.
-        #[serde(deserialize_with = "default_if_absent")]
         is_outdated: bool,
     },
 
@@ -287,20 +285,10 @@ pub struct Status {
     /// Those of its [`Heritage`](crate::Heritage), if that is what its disk offers.
     pub(crate) digests: Vec<(u64, u64)>,
     /// How long its disk takes over a save.
-    #[serde(deserialize_with = "default_if_absent")]
     pub(crate) save_time: Duration,
     /// Whether a later turn than `tenancy` shows its folder to be old. It does not once the member
     /// has asked for one on a folder that was sound.
-    #[serde(deserialize_with = "default_if_absent")]
     pub(crate) is_last_turn: bool,
-}
-
-/// Reads a field at the end of a message. Members are upgraded one at a time, and 5727d02d sends none.
-#[allow(clippy::unnecessary_wraps, reason = "serde asks for a result")]
-fn default_if_absent<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
-    input: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 impl Status {
