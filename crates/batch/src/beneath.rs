@@ -13,9 +13,14 @@ use skyweave_error::{Error, Result};
 
 use crate::{check_unpacked, unpacked_bytes};
 
+/// Whether a column of this type has no values beneath it, and is stored as it is sent.
+pub(crate) fn is_flat(kind: &DataType) -> bool {
+    kind.is_primitive() || matches!(kind, DataType::Boolean | DataType::Utf8)
+}
+
 /// The same rows, in a form that is safe to convert if their own [`unpacked_bytes`] are few enough.
 pub fn convertible(column: &ArrayRef) -> Result<ArrayRef> {
-    if column.data_type().is_primitive() {
+    if is_flat(column.data_type()) {
         return Ok(column.clone());
     }
     let column = trimmed(column).map_err(Error::internal)?;

@@ -127,8 +127,25 @@ pub(crate) struct Doubts {
     has_weak_id: bool,
     /// How far the rows reach so far, if nothing else says what unit they are in.
     extent: Option<Mutex<Extent>>,
-    /// The units that remarks speak of and that the rows allow so far, once there are any rows.
-    remarked: Mutex<(RemarkedUnits, bool)>,
+    /// The units that remarks speak of.
+    remarked_of_heading: RemarkedUnits,
+    /// Those of them that the rows allow so far, once there are any rows.
+    remarked: Mutex<Option<RemarkedUnits>>,
+}
+
+/// A copy has seen none of the rows.
+impl Clone for Doubts {
+    fn clone(&self) -> Self {
+        let Self { refusal, unsure, has_weak_id, extent, remarked_of_heading, .. } = self;
+        Self {
+            refusal: refusal.clone(),
+            unsure: unsure.clone(),
+            has_weak_id: *has_weak_id,
+            extent: extent.as_ref().map(|_| Mutex::default()),
+            remarked_of_heading: *remarked_of_heading,
+            remarked: Mutex::default(),
+        }
+    }
 }
 
 impl Doubts {
@@ -143,20 +160,27 @@ impl Doubts {
         let [ra, dec] = stored.map(|field| given.field_with_name(field.name()));
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
         let extent = unit_of(position[0]).is_none().then(Mutex::default);
-        let remarked = Mutex::new((RemarkedUnits::of(position), false));
+        let (remarked_of_heading, remarked) = (RemarkedUnits::of(position), Mutex::default());
         let unsure = unsure_columns(given, layout);
         if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
             let refusal = check_later_position(position, stored)
                 .and_then(|()| check_epochs_are_kept(given, position[0], layout))
                 .err();
-            return Ok(Self { refusal, unsure, has_weak_id: false, extent, remarked });
+            return Ok(Self {
+                refusal,
+                unsure,
+                has_weak_id: false,
+                extent,
+                remarked_of_heading,
+                remarked,
+            });
         }
         check_position(given, position)?;
         check_errors_are_not_gaias(layout)?;
         let has_weak_id = matches!(purpose, Purpose::Create(_))
             && names.id.is_none()
             && may_name_a_group(layout.schema.field(layout.id).name());
-        Ok(Self { refusal: None, unsure, has_weak_id, extent, remarked })
+        Ok(Self { refusal: None, unsure, has_weak_id, extent, remarked_of_heading, remarked })
     }
 
     /// A load may be cut into slices of RA, so a part's range says little. It is not judged if its
@@ -174,9 +198,11 @@ impl Doubts {
 
     /// Looks at a chunk's positions as they were given, before any RA is taken modulo 360.
     pub(crate) fn see_positions(&self, ra: &[f64], dec: &[f64]) -> Result<()> {
-        let (units, has_rows) = &mut *self.remarked.lock().map_err(Error::internal)?;
-        units.see(ra.iter().copied().zip(dec.iter().copied()));
-        *has_rows |= !ra.is_empty();
+        if !ra.is_empty() {
+            let mut remarked = self.remarked.lock().map_err(Error::internal)?;
+            let units = remarked.get_or_insert(self.remarked_of_heading);
+            units.see(ra.iter().copied().zip(dec.iter().copied()));
+        }
         Ok(())
     }
 
@@ -210,7 +236,7 @@ impl Doubts {
     /// Refuses a table whose rows fill just the range of the sky in hours or in radians, or that
     /// only lie within it, if a remark speaks of that unit.
     pub(crate) fn check_ranges(&self, layout: &Layout) -> Result<()> {
-        if let (units, true) = *self.remarked.lock().map_err(Error::internal)? {
+        if let Some(units) = *self.remarked.lock().map_err(Error::internal)? {
             units.check(layout.schema.field(layout.ra).name())?;
         }
         let Some(extent) = &self.extent else { return Ok(()) };

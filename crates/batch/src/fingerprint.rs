@@ -13,6 +13,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, UInt64Type};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, Ids, Layout, Segment, Version};
 use skyweave_sky::{Cell, rows_in, with_vectors};
+use skyweave_store::fixed_values;
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// The fingerprint of rows that have stored types, of which the first is at `first_place`.
@@ -105,7 +106,8 @@ fn each_from(columns: &[ArrayRef], mut hashes: Vec<u64>, first_item: u64) -> Vec
 /// as its column's number, which tells it from a null among its members or in any other column.
 fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item: u64) {
     let mut null_bytes = Vec::new();
-    let before = column.nulls().map(|nulls| (nulls, hashes.to_vec()));
+    let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
+    let before = nulls.map(|nulls| (nulls, hashes.to_vec()));
     match column.data_type() {
         DataType::Boolean => mix_bytes(hashes, |row| [u8::from(column.as_boolean().value(row))]),
         DataType::Utf8 => mix_bytes(hashes, |row| column.as_string::<i32>().value(row)),
@@ -133,8 +135,9 @@ fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item:
         }
         other => {
             // What is left is of fixed width, or has only nulls.
-            let (Some(width), data) = (other.primitive_width(), column.to_data()) else { return };
-            let values = &data.buffers()[0][data.offset() * width..];
+            let Some((width, values)) = other.primitive_width().zip(fixed_values(column)) else {
+                return;
+            };
             match width {
                 4 => mix_words::<4>(hashes, values),
                 8 => mix_words::<8>(hashes, values),

@@ -6,12 +6,13 @@ use arrow::array::{
     Array, ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, UInt64Array, new_null_array,
 };
 use arrow::compute::{CastOptions, cast, cast_with_options, concat};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Position, Radius};
 
+use crate::beneath::is_flat;
 use crate::doubts::Doubts;
 use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
@@ -83,16 +84,19 @@ impl Chunk {
     }
 }
 
-/// How the columns of one table become those of a catalog.
+/// How the columns of one table become those of a catalog. A copy serves for another table with the
+/// same heading, for it has seen none of the rows.
+#[derive(Clone)]
 pub struct Intake {
     /// The catalog's columns, as they must be to hold the table.
     pub layout: Arc<Layout>,
-    /// The table's column for each of them, or none for row numbers and for one that it lacks.
+    segment_schema: SchemaRef,
+    /// The table's column for each of the catalog's, or none for row numbers and for one that it lacks.
     sources: Vec<Option<usize>>,
     /// The values that were declared as one number. As `sources`, they follow the table's columns.
     constants: Vec<f64>,
     /// Why the table may give only nulls to a column, if that is so.
-    refusals: Vec<Option<Error>>,
+    refusals: Arc<[Option<Error>]>,
     is_repeat: bool,
     is_guessed: bool,
     given: Schema,
@@ -172,10 +176,11 @@ impl Intake {
         let sources = layout.schema.fields().iter().map(source).collect();
         let doubts = Doubts::new(given, names, &layout, purpose)?;
         Ok(Self {
+            segment_schema: layout.segment_schema(),
             layout,
             sources,
             constants,
-            refusals,
+            refusals: refusals.into(),
             is_repeat,
             is_guessed,
             given: sent,
@@ -197,7 +202,7 @@ impl Intake {
         // The columns that were given as numbers follow the table's, which has one more now.
         intake.sources.iter_mut().flatten().for_each(|it| *it += usize::from(*it >= sent.len()));
         intake.sources.push(Some(sent.len()));
-        Ok(Self { given: given.clone(), ..intake })
+        Ok(Self { given: given.clone(), segment_schema: intake.layout.segment_schema(), ..intake })
     }
 
     /// The same, if the table's types are known to be guessed or declared. Only under a guessed type
@@ -238,8 +243,9 @@ impl Intake {
         let is_same = |(found, declared): (&FieldRef, &FieldRef)| {
             // A sender may have unpacked a column already, to keep its message small.
             let (kind, given) = (found.data_type(), declared.data_type());
-            found.name() == declared.name()
-                && (kind == given || Some(kind) == stored_type(given).as_ref())
+            Arc::ptr_eq(found, declared)
+                || (found.name() == declared.name()
+                    && (kind == given || Some(kind) == stored_type(given).as_ref()))
         };
         if found.len() != declared.len() || !found.iter().zip(declared).all(is_same) {
             return Err(invalid!(
@@ -247,7 +253,7 @@ impl Intake {
             ));
         }
         let sent = |source: &Option<usize>| batch.columns().get((*source)?);
-        for values in self.sources.iter().filter_map(sent) {
+        for values in self.sources.iter().filter_map(sent).filter(|of| !is_flat(of.data_type())) {
             convertible(values)?;
         }
         let bytes = |(field, source): (&FieldRef, &Option<usize>)| {
@@ -287,7 +293,7 @@ impl Intake {
         columns.push(Arc::new(keys));
         columns.push(Arc::new(UInt64Array::from_iter_values((first_place..).take(order.len()))));
         let rows =
-            RecordBatch::try_new(self.layout.segment_schema(), columns).map_err(Error::internal)?;
+            RecordBatch::try_new(self.segment_schema.clone(), columns).map_err(Error::internal)?;
         Ok((Run::new(rows, order, noted.into())?, fingerprint))
     }
 
@@ -329,9 +335,10 @@ impl Intake {
         chunk: Chunk,
         place: impl Fn(f64, f64) -> Result<Position>,
     ) -> Result<Vec<ArrayRef>> {
-        let mut columns = (0..self.sources.len())
-            .map(|column| self.convert(&chunk, column))
-            .collect::<Result<Vec<_>>>()?;
+        let mut columns = Vec::with_capacity(self.segment_schema.fields().len());
+        for column in 0..self.sources.len() {
+            columns.push(self.convert(&chunk, column)?);
+        }
         let layout = &self.layout;
         let blame = |error: Error, column: usize, row: usize| {
             let error =
@@ -408,7 +415,7 @@ impl Intake {
         // This is the usual case, and for a small batch the rest costs more than its values do.
         if let [batch] = &chunk.batches[..]
             && let Some(values) = batch.columns().get(source)
-            && field.data_type().is_primitive()
+            && is_flat(field.data_type())
             && [values.data_type(), self.given.field(source).data_type()] == [field.data_type(); 2]
         {
             return Ok(values.clone());

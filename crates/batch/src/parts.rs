@@ -67,6 +67,9 @@ pub fn for_sending(part: &RecordBatch) -> Result<RecordBatch> {
     let own = |(column, field): (&ArrayRef, &FieldRef)| {
         let (name, given) = (field.name(), column.data_type());
         let must_unpack = shared_bytes > LARGEST_ROW_BYTES && may_share(given);
+        if !must_unpack && field.is_nullable() && field.metadata().is_empty() {
+            return Ok((field.clone(), column.clone()));
+        }
         let strictly = CastOptions { safe: false, ..CastOptions::default() };
         let column = match stored_type(given).filter(|_| must_unpack) {
             None => column.clone(),
@@ -76,7 +79,7 @@ pub fn for_sending(part: &RecordBatch) -> Result<RecordBatch> {
                 })?
             }
         };
-        Ok((Field::new(name, column.data_type().clone(), true), column))
+        Ok((Arc::new(Field::new(name, column.data_type().clone(), true)), column))
     };
     let (fields, columns): (Vec<_>, _) =
         zip(part.columns(), part.schema_ref().fields()).map(own).collect::<Result<_>>()?;

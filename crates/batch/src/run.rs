@@ -19,7 +19,8 @@ const MOST_ROWS_SORTED_LATE: usize = 512;
 /// Checked rows with the columns of a segment, in order of key.
 #[derive(Clone)]
 pub struct Run {
-    rows: ScratchRows,
+    /// Copies of a run share this, for a wide table has many columns to count references to.
+    rows: Arc<ScratchRows>,
     /// The order that `rows` have yet to be put in. A [log segment](crate::log_of) sorts those of all
     /// its batches at once, which is far cheaper than sorting a hundred short columns for each.
     pending_order: Option<UInt32Array>,
@@ -35,16 +36,26 @@ impl Run {
         let key = key_column(rows.num_columns());
         if rows.num_rows() <= MOST_ROWS_SORTED_LATE {
             let keys = as_keys(&sort::arrange(rows.column(key), &order)?);
-            return Ok(Self { keys, rows: rows.into(), pending_order: Some(order), seen });
+            return Ok(Self {
+                keys,
+                rows: Arc::new(rows.into()),
+                pending_order: Some(order),
+                seen,
+            });
         }
         let rows = arranged(rows, &order)?;
-        Ok(Self { keys: as_keys(rows.column(key)), rows: rows.into(), pending_order: None, seen })
+        Ok(Self {
+            keys: as_keys(rows.column(key)),
+            rows: Arc::new(rows.into()),
+            pending_order: None,
+            seen,
+        })
     }
 
     pub(crate) fn rows_in_order(&self) -> Result<ScratchRows> {
         match &self.pending_order {
             Some(order) => Ok(arranged(self.rows.load()?, order)?.into()),
-            None => Ok(self.rows.clone()),
+            None => Ok(ScratchRows::clone(&self.rows)),
         }
     }
 
@@ -55,14 +66,14 @@ impl Run {
 
     /// The same run, which no longer shares any memory with the table that it was made from.
     pub fn detached(self) -> Result<Self> {
-        Ok(Self { rows: self.rows_in_order()?, pending_order: None, ..self })
+        Ok(Self { rows: self.rows_in_order()?.into(), pending_order: None, ..self })
     }
 
     /// The same run, moved to disk if `scratch` has no room for it in memory.
     pub fn kept_in(self, scratch: &Scratch) -> Result<Self> {
         let rows = scratch.keep(self.rows_in_order()?.load()?)?;
         let keys = as_keys(&rows.view_column(key_column(rows.num_columns()))?);
-        Ok(Self { keys, rows, pending_order: None, seen: self.seen })
+        Ok(Self { keys, rows: rows.into(), pending_order: None, seen: self.seen })
     }
 
     /// Its keys, which are sure to be in order whatever has happened to the disk.

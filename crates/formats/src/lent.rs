@@ -1,6 +1,11 @@
 //! Copies a batch out of memory that its owner may edit later, as Python may a NumPy array.
 
-use arrow::array::{Array, ArrayRef, AsArray, MutableArrayData, RecordBatch, make_array};
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, MutableArrayData, PrimitiveArray, RecordBatch,
+    downcast_primitive_array, make_array,
+};
 use arrow::error::ArrowError;
 use skyweave_error::{Result, invalid};
 
@@ -16,8 +21,17 @@ pub fn copy_of_lent(batch: &RecordBatch) -> Result<RecordBatch> {
     assemble(batch.schema_ref(), columns, batch.num_rows())
 }
 
+/// For a small batch, the general way costs several times as much as copying the values does.
+fn copy_numbers<T: ArrowPrimitiveType>(numbers: &PrimitiveArray<T>) -> ArrayRef {
+    let copy = PrimitiveArray::<T>::new(numbers.values().to_vec().into(), None);
+    Arc::new(copy.with_data_type(numbers.data_type().clone()))
+}
+
 /// The text of a dictionary or of views stays shared, because NumPy never holds text in that form.
 fn copy_column(column: &dyn Array) -> Result<ArrayRef, ArrowError> {
+    if column.nulls().is_none() {
+        downcast_primitive_array!(column => return Ok(copy_numbers(column)), _ => {});
+    }
     if let Some(coded) = column.as_any_dictionary_opt() {
         let values = coded.values();
         let is_primitive = values.data_type().is_primitive();

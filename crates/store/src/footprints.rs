@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{ArrayData, RecordBatch};
+use arrow::array::{Array, ArrayData, AsArray, RecordBatch};
+use arrow::buffer::Buffer;
+
+use crate::fixed_values;
 
 /// What an array takes besides its values.
 const BYTES_PER_ARRAY: usize = 128;
@@ -21,16 +24,30 @@ impl Footprints {
     /// All that `batch` keeps in memory, but for what it shares with the batch before.
     pub fn added_by(&mut self, batch: &RecordBatch) -> usize {
         let before = std::mem::take(&mut self.last);
-        let arrays: usize = batch.columns().iter().map(|column| self.note(&column.to_data())).sum();
+        let arrays: usize = batch.columns().iter().map(|column| self.note_column(column)).sum();
         let new = self.last.iter().filter(|(address, _)| !before.contains_key(address));
         BYTES_PER_ARRAY * arrays + new.map(|(_, bytes)| bytes).sum::<usize>()
     }
 
-    /// Notes the allocations of `array`, and counts it and the arrays inside it.
-    fn note(&mut self, array: &ArrayData) -> usize {
-        for buffer in array.buffers().iter().chain(array.nulls().map(|nulls| nulls.buffer())) {
+    /// The same as [`Self::note`], but most columns need no copy of their description.
+    fn note_column(&mut self, column: &dyn Array) -> usize {
+        let flags = || Some(column.as_boolean_opt()?.values().inner());
+        let Some(values) = fixed_values(column).or_else(flags) else {
+            return self.note(&column.to_data());
+        };
+        self.note_buffers([values].into_iter().chain(column.nulls().map(|nulls| nulls.buffer())));
+        1
+    }
+
+    fn note_buffers<'a>(&mut self, buffers: impl Iterator<Item = &'a Buffer>) {
+        for buffer in buffers {
             self.last.insert(buffer.data_ptr().addr().get(), buffer.capacity());
         }
+    }
+
+    /// Notes the allocations of `array`, and counts it and the arrays inside it.
+    fn note(&mut self, array: &ArrayData) -> usize {
+        self.note_buffers(array.buffers().iter().chain(array.nulls().map(|nulls| nulls.buffer())));
         1 + array.child_data().iter().map(|child| self.note(child)).sum::<usize>()
     }
 }

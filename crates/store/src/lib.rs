@@ -69,7 +69,7 @@ pub use scratch::{Charge, Quota, Scratch};
 pub use scratch_file::ScratchFile;
 pub use scrub::PackCheck;
 pub use selection::Selection;
-pub use size::{array_bytes, batch_bytes};
+pub use size::{array_bytes, batch_bytes, fixed_values};
 pub use spill::ScratchRows;
 pub use store::{PackFile, Store, Usage};
 pub use strips::STRIP_ROWS;

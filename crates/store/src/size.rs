@@ -1,11 +1,17 @@
 //! How many bytes rows take. A slice counts for itself, not for the buffers that it shares.
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, RecordBatch, downcast_primitive_array};
+use arrow::buffer::Buffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
 
 /// The size of a batch's own rows. Arrow's measures count whole buffers that slices share.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| array_bytes(column)).sum()
+}
+
+/// The values of an array of numbers or times. Arrow's usual way to them first copies its description.
+pub fn fixed_values(array: &dyn Array) -> Option<&Buffer> {
+    downcast_primitive_array!(array => Some(array.values().inner()), _ => None)
 }
 
 /// The size of an array's own values.
@@ -18,6 +24,7 @@ pub fn array_bytes(array: &dyn Array) -> usize {
     }
     let views_bytes = array.len() * VIEW_BYTES;
     match array.data_type() {
+        DataType::Boolean => array.len().div_ceil(8) * (1 + usize::from(array.nulls().is_some())),
         DataType::Utf8View => views_bytes + array.as_string_view().total_buffer_bytes_used(),
         DataType::BinaryView => views_bytes + array.as_binary_view().total_buffer_bytes_used(),
         DataType::Dictionary(..) => array_bytes(array.as_any_dictionary().keys()),
@@ -35,11 +42,6 @@ pub fn array_bytes(array: &dyn Array) -> usize {
         // Rare layouts whose children don't shrink with a slice get a nominal width.
         DataType::RunEndEncoded(..) => views_bytes,
         other if other.is_nested() => views_bytes,
-        // This is what Arrow would say, but it would first copy the array's description.
-        other if other.is_primitive() => {
-            array.len() * other.primitive_width().unwrap_or(VIEW_BYTES)
-                + if array.null_count() > 0 { array.len().div_ceil(8) } else { 0 }
-        }
         _ => array.to_data().get_slice_memory_size().unwrap_or(views_bytes),
     }
 }

@@ -1,9 +1,12 @@
 //! Chooses a table's position when neither half is named: by its UCDs first, and then by its names.
 
-use arrow::datatypes::DataType;
+use std::cell::RefCell;
+
+use arrow::datatypes::{DataType, Fields, Schema};
 
 use super::{Name, Role};
 use crate::frames::{OTHER_FRAME, implied_frame, says_icrs};
+use crate::heading_bytes;
 use crate::labels::{Standing, unit_in_name};
 use crate::types::stored_type;
 use crate::units::unit_of;
@@ -14,9 +17,30 @@ const MOST_TRIES: usize = 16;
 /// The columns of RA and declination.
 type Pair = [usize; 2];
 
+/// No thread keeps a larger heading than this.
+const LARGEST_KEPT_BYTES: usize = 64 << 10;
+
+thread_local! {
+    static LAST_GUESS: RefCell<Option<(Fields, [Option<usize>; 2])>> = const { RefCell::new(None) };
+}
+
+/// The [`position`] among the columns of `schema`. A sender asks several times for each batch, and
+/// all its batches have the same columns, so the last answer is kept.
+pub(super) fn position_in(schema: &Schema) -> [Option<usize>; 2] {
+    LAST_GUESS.with_borrow_mut(|last| match last {
+        Some((fields, pair)) if fields == schema.fields() => *pair,
+        _ => {
+            let pair = position(&Name::each_in(schema));
+            *last = (heading_bytes(schema) <= LARGEST_KEPT_BYTES)
+                .then(|| (schema.fields().clone(), pair));
+            pair
+        }
+    })
+}
+
 /// RA and declination, as far as they can be found. They are never guessed apart, for a table may
 /// have several pairs of them.
-pub(super) fn position(all: &[Name<'_>]) -> [Option<usize>; 2] {
+fn position(all: &[Name<'_>]) -> [Option<usize>; 2] {
     if let pair @ [Some(_), Some(_)] = [Role::Ra, Role::Dec].map(|role| role.exported(all)) {
         return pair;
     }

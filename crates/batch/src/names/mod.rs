@@ -97,13 +97,13 @@ impl Role {
         if let Some(name) = self.given(names) {
             return schema.index_of(name).ok();
         }
-        let all = &Name::each_in(schema);
         if self == Self::Id {
+            let all = &Name::each_in(schema);
             return self.exported(all).or_else(|| self.candidates(all).first().copied());
         }
         match self.opposite().given(names).and_then(|name| schema.index_of(name).ok()) {
-            Some(other) => self.companion(other, all),
-            None => guess::position(all)[usize::from(self == Self::Dec)],
+            Some(other) => self.companion(other, &Name::each_in(schema)),
+            None => guess::position_in(schema)[usize::from(self == Self::Dec)],
         }
     }
 
