@@ -19,6 +19,7 @@ impl fmt::Display for Timings {
 }
 
 /// Measures one phase after another.
+#[derive(Clone)]
 pub struct Stopwatch {
     phase_began: Instant,
     timings: Timings,

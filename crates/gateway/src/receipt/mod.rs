@@ -55,11 +55,13 @@ pub(crate) struct Stored {
     pub(crate) shared: Vec<SharedPairs>,
     /// The objects of its rows, if they have just been worked out.
     pub(crate) objects: Option<Objects>,
+    /// Whether the gateway's log has had a line for its group, which does for all the batches.
+    pub(crate) has_line: bool,
 }
 
 impl Stored {
     pub(crate) fn new(state: State, version: Version, rows: u64) -> Self {
-        Self { state, version, rows, shared: Vec::new(), objects: None }
+        Self { state, version, rows, shared: Vec::new(), objects: None, has_line: false }
     }
 }
 
@@ -106,7 +108,7 @@ impl Receipts {
         let asked = asked.map(|catalog| Objects::unread(&catalog.layout));
         let objects = stored.objects.take().or(receipt.objects).or(asked);
         let receipt = Receipt { era: self.view.era(&stored.state), objects, ..receipt };
-        let (ticket, Stored { state, shared, .. }) =
+        let (ticket, Stored { state, shared, has_line, .. }) =
             (self.desk.issue_for_receipt(ingest.author.as_ref()), stored);
         let find = |tables| {
             let (receipts, ticket) = (self.clone(), ticket.clone());
@@ -116,14 +118,18 @@ impl Receipts {
         };
         let pairs = tables.map_or_else(|| stream::empty().boxed(), find);
 
-        let (receipts, span) = (self.clone(), tracing::Span::current());
-        let (catalog, key) = (ingest.catalog.clone(), ingest.key.clone());
+        let user = ingest.author.as_ref().map(|author| author.user.clone());
+        let line = (!has_line).then(|| (user, ingest.catalog.clone(), ingest.key.clone()));
+        let receipts = self.clone();
         let Receipt { rows, version, .. } = receipt;
         let finish = async move {
             stopwatch.lap("match");
             receipts.waits.end(wait, version);
             let (timings, version) = (stopwatch.finish("skyweave_ingest_seconds"), version.0);
-            tracing::info!(parent: &span, catalog, key, rows, version, %timings, "ingested");
+            if let Some((user, catalog, key)) = line {
+                let user = user.as_deref();
+                tracing::info!(user, catalog, key, rows, version, %timings, "ingested");
+            }
             Ok(Sequel::Timings(timings))
         };
         let rest = ticket.deliver_pairs(pairs.chain(stream::once(finish)).boxed(), place);

@@ -14,6 +14,8 @@ use super::Receipts;
 const MOST_MATCHES: usize = 100;
 const MOST_TEXT_BYTES: usize = 256 << 10;
 
+const USUAL_MATCH_BYTES: usize = 256;
+
 /// Tasks by what was asked and the addresses of the two layouts. A task holds its layouts, so no other
 /// can come to have their addresses.
 pub(crate) type Tasks = TaskCache<(Vec<u8>, [usize; 2])>;
@@ -48,7 +50,8 @@ impl Receipts {
         wanted: &Match,
         layouts: [&Arc<Layout>; 2],
     ) -> Result<Arc<Task>> {
-        let asked = postcard::to_stdvec(&(catalog, wanted)).map_err(Error::internal)?;
+        let asked = postcard::to_extend(&(catalog, wanted), Vec::with_capacity(USUAL_MATCH_BYTES));
+        let asked = asked.map_err(Error::internal)?;
         let key = (asked, layouts.map(|layout| Arc::as_ptr(layout).addr()));
         if let Some(task) = self.tasks.get(&key) {
             return Ok(task);

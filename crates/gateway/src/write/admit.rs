@@ -9,6 +9,7 @@ use skyweave_ledger::{Fingerprint, Layout, Match, State, Target, Version, confli
 use skyweave_protocol::{Heading, Ingest};
 use skyweave_sky::Radius;
 
+use super::fits::Fits;
 use super::{Writer, reruns};
 use crate::receipt::tasks::check_matches;
 use crate::view::names::{catalog_for_batch, check_names};
@@ -76,7 +77,7 @@ impl Writer {
         let Ingest { catalog, key, matches, .. } = ingest;
         let state =
             self.view.keys.recall_batch(state, (catalog, key, &replaced_by(ingest))).await?;
-        let admitted = admit(state, ingest, heading, self.view.settings.tiling.margin)?;
+        let admitted = admit(state, ingest, heading, self.view.settings.tiling.margin, &self.fits)?;
         if let Some((layout, version)) = admitted.matched_as(ingest)? {
             self.receipts.tasks_of((catalog, layout), matches, (&admitted.state, version)).await?;
         }
@@ -85,7 +86,13 @@ impl Writer {
 }
 
 /// Decides whether a batch with this `heading` may come in. A new catalog gets this `margin`, if it fits.
-fn admit(state: State, ingest: &Ingest, heading: &Heading, margin: Radius) -> Result<Admitted> {
+fn admit(
+    state: State,
+    ingest: &Ingest,
+    heading: &Heading,
+    margin: Radius,
+    fits: &Fits,
+) -> Result<Admitted> {
     let (Ingest { catalog, key, matches, part, as_of, .. }, replaces) =
         (ingest, replaced_by(ingest));
     state.check_attempt(catalog, key, *part, *as_of)?;
@@ -121,8 +128,7 @@ fn admit(state: State, ingest: &Ingest, heading: &Heading, margin: Radius) -> Re
     {
         return Err(conflict(catalog, key));
     }
-    let take = if ingest.associate.is_some() { Intake::with_objects } else { Intake::new };
-    let intake = match take(&heading.schema, &heading.names, purpose) {
+    let intake = match fits.intake(ingest, heading, purpose) {
         Err(_) if earlier.is_some() => return Err(conflict(catalog, key)),
         Err(error) => {
             let is_new = state.catalogs.get(catalog).is_none();

@@ -124,7 +124,8 @@ impl Writer {
                     let (rows, commits) =
                         (Staged::Cells(segments.clone()), vec![batch.commit.clone()]);
                     let entry = entry_of(staging, (&ingest.catalog, &batch.target), rows, commits);
-                    let published = self.publish(staging, Publish { epoch: *epoch, ..entry }).await;
+                    let published =
+                        Box::pin(self.publish(staging, Publish { epoch: *epoch, ..entry })).await;
                     stopwatch.lap("commit");
                     let rows = batch.commit.fingerprint.rows;
                     published.map(|(outcome, state)| Stored::new(state, outcome.version, rows))

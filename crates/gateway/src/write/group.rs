@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 
 use super::Writer;
 use super::commit::{Pending, entry_of};
+use super::group_line::write_line;
 use super::objects::tables_of;
 use super::pacing::Credit;
 use super::shares::Seat;
@@ -284,11 +285,16 @@ impl Writer {
         let mut matches =
             rows.map(|rows| GroupMatches::new(&terms.catalog, rows, outcome.numbering.clone()));
         let mut objects = objects.into_iter().flatten();
+        let has_line = count > 1;
+        if has_line {
+            write_line(&terms.catalog, &members, &outcome);
+        }
         for (number, Member { commit, verdict, mut stopwatch, .. }) in (0..).zip(members) {
             let objects = objects.next();
             let stored = outcome.verdict(number).version().map(|version| Stored {
                 shared: matches.as_mut().map(|all| all.add(number, &commit)).unwrap_or_default(),
                 objects,
+                has_line,
                 ..Stored::new(state.clone(), version, commit.fingerprint.rows)
             });
             stopwatch.lap("commit");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use skyweave_batch::needs_latest_columns;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{columns_changed, conflict};
+use skyweave_ledger::{Fingerprint, columns_changed, conflict};
 use skyweave_protocol::{Acknowledgement, Ingest, Rows, Stopwatch};
 use skyweave_runtime::turns::Asker;
 
@@ -83,7 +83,6 @@ impl Writer {
     ) -> Result<Stored> {
         let target = admitted.target(ingest);
         let Admitted { intake, earlier, .. } = admitted;
-        let layout = intake.layout.clone();
         let incoming = Incoming {
             intake: Arc::new(intake),
             batches: rows.batches,
@@ -95,18 +94,7 @@ impl Writer {
         };
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
-            let sent = self.sorter.fingerprint(incoming).await.map_err(|error| match error {
-                Error::Conflict(_) => conflict(&ingest.catalog, &ingest.key),
-                other => other,
-            })?;
-            self.catch_up_if_embedded().await?;
-            self.check_rows_are_new(ingest, (sent, &layout), &[]).await?;
-            // A key that was made from the rows vouches for them, in whatever order they come.
-            let is_same =
-                sent == fingerprint || (ingest.must_be_new && sent.rows == fingerprint.rows);
-            if !is_same && !self.is_stored_as(ingest, fingerprint, sent).await? {
-                return Err(conflict(&ingest.catalog, &ingest.key));
-            }
+            Box::pin(self.check_is_repeat(ingest, incoming, fingerprint)).await?;
             stopwatch.lap("check");
             // No lease was held while the rows came, so the segments may have changed meanwhile.
             let state = self.view.roster.ledger.known();
@@ -117,7 +105,7 @@ impl Writer {
         }
         let sorted = self.sorter.sort(incoming, &self.sorter.scratch).await?;
         self.catch_up_if_embedded().await?;
-        self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
+        self.check_rows_are_new(ingest, (sorted.fingerprint, &sorted.layout), &sorted.runs).await?;
         // Its sender only asks which batch has these rows.
         if ingest.must_repeat {
             return Err(conflict(&ingest.catalog, &ingest.key));
@@ -126,9 +114,31 @@ impl Writer {
         let batch = Pending::new(ingest, target, sorted.fingerprint, &sorted.seen);
         let route = match self.fit_for_a_group(&batch, &sorted).await? {
             Some(small) => Route::InGroup(small),
-            None => self.stage_alone(ingest, &sorted, stopwatch).await?,
+            None => Box::pin(self.stage_alone(ingest, &sorted, stopwatch)).await?,
         };
         self.commit(batch, route, stopwatch).await
+    }
+
+    /// Succeeds if the `incoming` rows are those that have the key already, and had this `fingerprint`.
+    async fn check_is_repeat(
+        &self,
+        ingest: &Ingest,
+        incoming: Incoming,
+        fingerprint: Fingerprint,
+    ) -> Result<()> {
+        let layout = incoming.intake.layout.clone();
+        let sent = self.sorter.fingerprint(incoming).await.map_err(|error| match error {
+            Error::Conflict(_) => conflict(&ingest.catalog, &ingest.key),
+            other => other,
+        })?;
+        self.catch_up_if_embedded().await?;
+        self.check_rows_are_new(ingest, (sent, &layout), &[]).await?;
+        // A key that was made from the rows vouches for them, in whatever order they come.
+        let is_same = sent == fingerprint || (ingest.must_be_new && sent.rows == fingerprint.rows);
+        if !is_same && !self.is_stored_as(ingest, fingerprint, sent).await? {
+            return Err(conflict(&ingest.catalog, &ingest.key));
+        }
+        Ok(())
     }
 
     /// An embedded store does not follow its ledger. While a slow batch was read, other processes may

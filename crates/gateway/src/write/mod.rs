@@ -19,7 +19,9 @@ mod candidates;
 mod cells;
 mod changes;
 mod commit;
+mod fits;
 mod group;
+mod group_line;
 mod handover;
 mod headings;
 mod ingest;
@@ -44,6 +46,7 @@ use skyweave_protocol::Priority;
 use skyweave_runtime::workers::take_turn;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::fits::Fits;
 use self::group::Groups;
 use self::pacing::Pacing;
 use self::shares::Shares;
@@ -67,6 +70,7 @@ pub(crate) struct Writer {
     flushing: Arc<Flushing>,
     /// Places for each priority, so that loads and look-ups never take those of visits.
     places: [Arc<Semaphore>; 2],
+    fits: Fits,
     groups: Groups,
     pacing: Pacing,
     shares: Shares,
@@ -94,6 +98,7 @@ impl Writer {
             receipts,
             flushing,
             places,
+            fits: Fits::default(),
             groups,
             pacing,
             shares,

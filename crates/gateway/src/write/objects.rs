@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef, UInt64Type};
 use futures::stream::StreamExt;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, OBJECT_ID};
@@ -35,18 +35,20 @@ pub(super) fn with_object_column(ingest: &Ingest, rows: Rows) -> Result<Rows> {
             own.name()
         ));
     }
-    let extend = |batch: Result<RecordBatch>| {
-        let (schema, mut columns, rows) = batch?.into_parts();
-        columns.push(Arc::new(Int64Array::from_value(0, super::association::check_rows(rows)?)));
-        RecordBatch::try_new(extended(&schema), columns).map_err(Error::internal)
-    };
     let heading = Heading { schema: extended(&schema), names };
+    let usual = heading.schema.clone();
+    let extend = move |batch: Result<RecordBatch>| {
+        let (own, mut columns, rows) = batch?.into_parts();
+        let schema = if Arc::ptr_eq(&own, &schema) { usual.clone() } else { extended(&own) };
+        columns.push(Arc::new(Int64Array::from_value(0, super::association::check_rows(rows)?)));
+        RecordBatch::try_new(schema, columns).map_err(Error::internal)
+    };
     Ok(Rows { heading, batches: batches.map(extend).boxed() })
 }
 
 fn extended(schema: &Schema) -> SchemaRef {
-    let mut fields = schema.fields().to_vec();
-    fields.push(Field::new(OBJECT_ID, DataType::Int64, true).into());
+    let added = Arc::new(Field::new(OBJECT_ID, DataType::Int64, true));
+    let fields = Fields::from_iter(schema.fields().iter().cloned().chain([added]));
     Schema::new_with_metadata(fields, schema.metadata().clone()).into()
 }
 
