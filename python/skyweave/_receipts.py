@@ -18,15 +18,15 @@ def receipt_of(
     limits: tuple[float | None, bool | None],
 ) -> Receipt:
     """It goes on working once its store is closed. Its calls have these `limits`."""
-    rest, stream = fields.pop("rest"), fields.pop("objects")
+    rest, objects = fields.pop("rest"), fields.pop("objects")
 
     def read_pairs(name: str) -> pa.Table:
         with Call(f"{catalog} x {name}", *limits) as call:
             return rest.pairs(native, catalog, name, call).table(call)
 
     def read_objects() -> pa.Table:
-        if stream is not None:
-            return pa.ipc.open_stream(stream).read_all()
+        if objects is not None:
+            return objects
         with Call(catalog, *limits) as call:
             return rest.objects(native, catalog, call).table(call)
 

@@ -65,9 +65,17 @@ fn column_of(field: &FieldRef) -> Option<Column<'_>> {
     Some((field.name(), kind as u8, field.is_nullable(), metadata))
 }
 
+/// Whether a column of this type has a short encoding.
+pub fn has_type(kind: &DataType) -> bool {
+    TYPES.contains(kind)
+}
+
 /// The short encoding of `schema`, if it has one.
 pub fn encode(schema: &Schema) -> Option<Vec<u8>> {
-    let columns = schema.fields().iter().map(column_of).collect::<Option<Vec<_>>>()?;
+    let mut columns = Vec::with_capacity(schema.fields().len());
+    for field in schema.fields() {
+        columns.push(column_of(field)?);
+    }
     let mut bytes = Vec::with_capacity(2 * least_bytes(&columns));
     bytes.push(MARK);
     let mut bytes = postcard::to_extend(&columns, bytes).ok()?;

@@ -24,4 +24,4 @@ pub use secrets::{
     Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls, sender_tls,
 };
 pub use skyweave_protocol::{Principal, Right};
-pub use tokens::{Tokens, is_narrowed, narrow, token_in};
+pub use tokens::{Tokens, check_purpose, is_narrowed, narrow, token_in};

@@ -54,6 +54,20 @@ pub fn is_narrowed(token: &str) -> bool {
     parts_of_narrowed(token).is_some()
 }
 
+/// Refuses the `holder` of a [recognised](Tokens::recognise) token if that has been narrowed, unless
+/// it was to this `purpose`.
+pub fn check_purpose(token: &str, holder: &Principal, purpose: Option<&[u8]>) -> Result<()> {
+    match parts_of_narrowed(token) {
+        Some([.., only]) if purpose.is_none_or(|purpose| name_of(purpose) != only) => {
+            Err(Error::Denied(format!(
+                "this token of {} is a partition's, and can only read that one result; {REMEDY}",
+                holder.user
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// What was signed, the proof and the purpose.
 fn parts_of_narrowed(token: &str) -> Option<[&str; 3]> {
     let (rest, purpose) = token.rsplit_once('.')?;
@@ -143,21 +157,8 @@ impl Tokens {
 
     /// The holder of `token`, if it is good and has not been narrowed.
     pub fn identify(&self, token: Option<&str>) -> Result<Principal> {
-        self.identify_for(token, None)
-    }
-
-    /// The same, but it may have been narrowed to this `purpose`.
-    pub fn identify_for(&self, token: Option<&str>, purpose: Option<&[u8]>) -> Result<Principal> {
         let holder = self.recognise(token)?;
-        match token.and_then(parts_of_narrowed) {
-            Some([.., only]) if purpose.is_none_or(|purpose| name_of(purpose) != only) => {
-                Err(Error::Denied(format!(
-                    "this token of {} is a partition's, and can only read that one result; {REMEDY}",
-                    holder.user
-                )))
-            }
-            _ => Ok(holder),
-        }
+        check_purpose(token.unwrap_or_default(), &holder, None).map(|()| holder)
     }
 
     /// Whose `token` this is, if it is good for anything at all. It may be narrowed, so this grants no right.

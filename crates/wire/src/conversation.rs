@@ -24,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::unconstrained;
 use tokio::time::sleep;
 
+use crate::corked::Corked;
 use crate::link::{CONNECTION_WINDOW_BYTES, MOST_EARLY_RESETS, STREAM_WINDOW_BYTES};
 
 /// A client holds further calls back.
@@ -42,7 +43,8 @@ pub(crate) type Reader = BoxFuture<'static, ()>;
 
 /// The serving end of one connection.
 pub(crate) struct Conversation<Link> {
-    connection: Connection<Paced<Link>, Bytes>,
+    connection: Connection<Paced<Corked<Link>>, Bytes>,
+    link: Corked<Link>,
     pace: Arc<Pace>,
     readers: FuturesUnordered<Reader>,
     pinging: BoxFuture<'static, ()>,
@@ -51,7 +53,9 @@ pub(crate) struct Conversation<Link> {
 impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
     pub(crate) async fn begin(link: Link, keep_alive_every: Duration) -> io::Result<Self> {
         let pace = Arc::new(Pace { frames_left: FRAMES_AT_A_TIME.into() });
-        let link = Paced { link, pace: pace.clone(), head: Vec::new(), bytes_due: PREFACE_BYTES };
+        let (link, head) = (Corked::new(link), Vec::new());
+        let paced =
+            Paced { link: link.clone(), pace: pace.clone(), head, bytes_due: PREFACE_BYTES };
         let handshake = Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -59,11 +63,11 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
             .max_frame_size(LARGEST_FRAME_BYTES)
             .max_header_list_size(LARGEST_HEADERS_BYTES)
             .max_pending_accept_reset_streams(MOST_EARLY_RESETS)
-            .handshake(link);
+            .handshake(paced);
         let mut connection = handshake.await.map_err(io::Error::other)?;
         let pings = connection.ping_pong().ok_or(io::ErrorKind::Unsupported)?;
         let pinging = keep_pinging(pings, keep_alive_every).boxed();
-        Ok(Self { connection, pace, readers: FuturesUnordered::new(), pinging })
+        Ok(Self { connection, link, pace, readers: FuturesUnordered::new(), pinging })
     }
 
     /// Hands each call to `take`, until the connection ends. This may be dropped and called again.
@@ -73,9 +77,13 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
     ) {
         poll_fn(|context| {
             self.pace.frames_left.store(FRAMES_AT_A_TIME, Relaxed);
+            self.link.cork();
             while let Poll::Ready(call) = self.connection.poll_accept(context) {
                 let Some(Ok((call, responder))) = call else { return Poll::Ready(()) };
                 self.readers.extend(take(call, responder));
+            }
+            if let Poll::Ready(Err(_)) = self.link.uncork(context) {
+                return Poll::Ready(());
             }
             // The runtime must not cut the readers' turn short, for the next turn reads more.
             let mut readers = unconstrained(poll_fn(|context| {

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Priority, User};
+use skyweave_protocol::{Principal, Priority, User};
 use skyweave_security::{Gate, Place, Role, token_in};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -69,6 +69,8 @@ pub(crate) struct Outsider {
     pub(crate) user: User,
     /// The token or the pass.
     pub(crate) credentials: String,
+    /// As in [`Identity`].
+    pub(crate) holder: Option<Arc<Principal>>,
     pub(crate) meter: Meter,
     pub(crate) outflow: Outflow,
 }
@@ -77,6 +79,8 @@ pub(crate) struct Outsider {
 pub(crate) struct Identity {
     pub(crate) user: User,
     pub(crate) is_admin: bool,
+    /// What a token lets its holder do. A pass has none of this.
+    pub(crate) holder: Option<Arc<Principal>>,
 }
 
 type Identify = dyn Fn(Option<&str>) -> Result<Identity> + Send + Sync;
@@ -233,10 +237,10 @@ impl Connection {
     fn admit(&self, call: &Request<RecvStream>, calls: &Calls) -> Result<Outsider> {
         let header = call.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let credentials = header.and_then(token_in).unwrap_or_default();
-        let Identity { user, is_admin } = (self.door.identify)(Some(&credentials))?;
+        let Identity { user, is_admin, holder } = (self.door.identify)(Some(&credentials))?;
         self.place.admit_user(&user)?;
         let (outflow, meter) = (calls.outflows.open(&user)?, calls.inflow.open(&user, is_admin));
-        Ok(Outsider { user, credentials, meter, outflow })
+        Ok(Outsider { user, credentials, holder, meter, outflow })
     }
 
     /// Sends an admitted call to its route, and charges for what goes in and what comes out.

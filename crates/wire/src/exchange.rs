@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
 use arrow_flight::{
@@ -10,6 +11,7 @@ use arrow_flight::{
     HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
 };
 use async_trait::async_trait;
+use axum::http;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -19,9 +21,11 @@ use skyweave_error::{Cause, Error, Result, Setback};
 use skyweave_security::Role;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
+use tower::ServiceExt;
 
 use crate::declared::Trust;
 use crate::door::Caller;
+use crate::ending::ending_promptly;
 use crate::inflow::Meter;
 use crate::narrow::widened_bytes;
 use crate::parcel::{LARGEST_PARCEL_BYTES, open, or_error, pack};
@@ -58,8 +62,16 @@ impl Inbox {
     pub(crate) async fn parcel<Note: DeserializeOwned>(
         &mut self,
     ) -> Result<(Note, Vec<RecordBatch>)> {
+        self.parcel_under(|_| None).await
+    }
+
+    /// The same, if its note may say that its batches are under a heading which has come already.
+    pub(crate) async fn parcel_under<Note: DeserializeOwned>(
+        &mut self,
+        heading_of: impl FnOnce(&Note) -> Option<SchemaRef>,
+    ) -> Result<(Note, Vec<RecordBatch>)> {
         let parcel = self.receive().await?;
-        self.open(parcel)
+        self.open(parcel, heading_of)
     }
 
     /// The same, with the bytes that the batches were decoded from.
@@ -68,21 +80,26 @@ impl Inbox {
     ) -> Result<((Note, Vec<RecordBatch>), Bytes)> {
         let parcel = self.receive().await?;
         let body = parcel.data_body.clone();
-        Ok((self.open(parcel)?, body))
+        Ok((self.open(parcel, |_| None)?, body))
     }
 
     /// A parcel's note alone. Whatever rows came with it are never decoded.
     pub(crate) async fn note<Note: DeserializeOwned>(&mut self) -> Result<Note> {
         let parcel = self.receive().await?;
-        Ok(self.open(parcel.with_data_body(Vec::new()))?.0)
+        Ok(self.open(parcel.with_data_body(Vec::new()), |_| None)?.0)
     }
 
-    fn open<Note: DeserializeOwned>(&self, parcel: FlightData) -> Result<(Note, Vec<RecordBatch>)> {
+    fn open<Note: DeserializeOwned>(
+        &self,
+        parcel: FlightData,
+        heading_of: impl FnOnce(&Note) -> Option<SchemaRef>,
+    ) -> Result<(Note, Vec<RecordBatch>)> {
         if let Some(meter) = &self.meter {
             meter.admit_parcel(parcel.app_metadata.len(), widened_bytes(&parcel.data_body))?;
         }
         let is_trusted = self.meter.as_ref().is_none_or(Meter::is_admin);
-        open(parcel, if is_trusted { Trust::Some } else { Trust::None }).map_err(self.broken)?
+        open(parcel, if is_trusted { Trust::Some } else { Trust::None }, heading_of)
+            .map_err(self.broken)?
     }
 
     async fn receive(&mut self) -> Result<FlightData> {
@@ -116,8 +133,9 @@ pub(crate) async fn call(
         })?;
         request.metadata_mut().insert("authorization", bearer);
     }
+    let channel = channel.clone().map_request(|call: http::Request<_>| call.map(ending_promptly));
     let mut client =
-        FlightServiceClient::new(channel.clone()).max_decoding_message_size(LARGEST_PARCEL_BYTES);
+        FlightServiceClient::new(channel).max_decoding_message_size(LARGEST_PARCEL_BYTES);
     let exchange: BoxFuture<'_, _> = Box::pin(client.do_exchange(request));
     let response = exchange.await.map_err(|status| failure(to, &status, broken))?;
     Ok(Inbox { from: to.to_owned(), parcels: response.into_inner().boxed(), broken, meter: None })

@@ -6,9 +6,11 @@
 //! Flight's other methods, on a gateway's port only, are Flight SQL.
 
 mod conversation;
+mod corked;
 mod declared;
 mod dialling;
 mod door;
+mod ending;
 mod exchange;
 mod flight_sql;
 mod frames;

@@ -103,7 +103,9 @@ impl Narrower {
         for word in words::<WORD>(block) {
             let (byte, bit) = (end_bit / 8 % BLOCK_BYTES, end_bit % 8);
             pending |= (word.wrapping_sub(base) as u64) << bit;
-            offsets[byte..byte + 8].copy_from_slice(&pending.to_le_bytes());
+            if let Some(room) = offsets[byte..].first_chunk_mut() {
+                *room = pending.to_le_bytes();
+            }
             pending >>= (bit + bits) / 8 * 8;
             end_bit += bits;
         }
@@ -156,10 +158,10 @@ impl Write for Narrower {
 /// Words are signed, so that small numbers on both sides of zero lie close together.
 #[inline(always)]
 fn words<const WORD: usize>(block: &[u8]) -> impl Iterator<Item = i64> {
-    block.as_chunks::<WORD>().0.iter().map(|word| {
-        let mut bytes = [0; 8];
-        bytes[8 - WORD..].copy_from_slice(word);
-        i64::from_le_bytes(bytes) >> (64 - 8 * WORD)
+    block.as_chunks::<WORD>().0.iter().map(|word| match *word.as_slice() {
+        [a, b, c, d] => i32::from_le_bytes([a, b, c, d]).into(),
+        [a, b, c, d, e, f, g, h] => i64::from_le_bytes([a, b, c, d, e, f, g, h]),
+        _ => 0,
     })
 }
 
@@ -225,7 +227,7 @@ fn take_words<'a, const WORD: usize>(
     for (number, word) in words.iter_mut().enumerate() {
         let (byte, bit) = (number * bits / 8 % BLOCK_BYTES, number * bits % 8);
         let offset = u64::from_le_bytes(*offsets[byte..].first_chunk()?) >> bit & ((1 << bits) - 1);
-        word.copy_from_slice(&base.wrapping_add_unsigned(offset).to_le_bytes()[..WORD]);
+        *word = *base.wrapping_add_unsigned(offset).to_le_bytes().first_chunk()?;
     }
     Some(block)
 }

@@ -2,6 +2,7 @@
 
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
+use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
@@ -32,21 +33,34 @@ fn is_understood(protocol: u8) -> bool {
 /// Arrow's usual 64 would add about 600 bytes to every segment, however few its rows.
 const ALIGNMENT_BYTES: usize = 8;
 
+const USUAL_NOTE_BYTES: usize = 256;
+
 /// Packs a note and its batches.
 pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<FlightData> {
-    let label = to_extend(&Result::<_>::Ok(note), vec![PROTOCOL]).map_err(Error::internal)?;
-    let body = write_body(batches).map_err(Error::internal)?;
+    pack_under(None, note, batches)
+}
+
+/// The same, for batches of a table whose `heading` the other end has had.
+pub(crate) fn pack_under(
+    heading: Option<&SchemaRef>,
+    note: &impl Serialize,
+    batches: &[RecordBatch],
+) -> Result<FlightData> {
+    let mut label = Vec::with_capacity(USUAL_NOTE_BYTES);
+    label.push(PROTOCOL);
+    let label = to_extend(&Result::<_>::Ok(note), label).map_err(Error::internal)?;
+    let body = write_body(batches, heading).map_err(Error::internal)?;
     Ok(FlightData::new().with_app_metadata(label).with_data_body(body))
 }
 
 /// Unless all are [plain], neighbouring batches with one schema share an Arrow stream.
-fn write_body(batches: &[RecordBatch]) -> Result<Vec<u8>, ArrowError> {
+fn write_body(batches: &[RecordBatch], heading: Option<&SchemaRef>) -> Result<Vec<u8>, ArrowError> {
     if batches.is_empty() {
         return Ok(Vec::new());
     }
     let bytes: usize = batches.iter().map(|batch| batch_bytes(batch) * 33 / 32 + 2048).sum();
     let mut body = Narrower::with_capacity(bytes.min(LARGEST_PARCEL_BYTES));
-    if let Some(schemas) = plain::schemas_of(batches) {
+    if let Some(schemas) = plain::schemas_of(batches, heading) {
         plain::write(batches, &schemas, &mut body)?;
         return Ok(body.finish());
     }
@@ -72,9 +86,11 @@ pub(crate) fn or_error(parcel: Result<FlightData>) -> FlightData {
 type Contents<Note> = Result<(Note, Vec<RecordBatch>)>;
 
 /// The contents of a parcel, or why it cannot be read. That is no verdict of its sender's.
+/// Its note may tell under which heading it was [packed](pack_under).
 pub(crate) fn open<Note: DeserializeOwned>(
     parcel: FlightData,
     trust: Trust,
+    heading_of: impl FnOnce(&Note) -> Option<SchemaRef>,
 ) -> Result<Contents<Note>, String> {
     let (&protocol, label) =
         parcel.app_metadata.split_first().ok_or_else(|| garbled("it is empty"))?;
@@ -93,7 +109,9 @@ pub(crate) fn open<Note: DeserializeOwned>(
     let streams = widen(&parcel.data_body, LARGEST_PARCEL_BYTES)
         .ok_or_else(|| garbled("its body is malformed or too large"))?;
     if plain::is_plain(&streams) {
-        let batches = contain(|| plain::read(&streams).ok_or("its rows are malformed"));
+        let heading = heading_of(&note);
+        let batches =
+            contain(|| plain::read(&streams, heading.as_ref()).ok_or("its rows are malformed"));
         return Ok(Ok((note, batches.map_err(garbled)?)));
     }
     Ok(read_streams(streams, trust).map_err(garbled)?.map(|batches| (note, batches)))
@@ -167,7 +185,7 @@ mod tests {
         let read = |protocol| {
             let note = to_extend(&Result::<_>::Ok(Later(1, 2, "new")), vec![protocol]).unwrap();
             let parcel = FlightData::new().with_app_metadata(note);
-            open::<Today>(parcel, Trust::None).unwrap().map(|(note, _)| note)
+            open::<Today>(parcel, Trust::None, |_| None).unwrap().map(|(note, _)| note)
         };
         assert_eq!(read(PROTOCOL + 1), Ok(Today(1, 2)));
         for other in [PROTOCOL - 2, PROTOCOL + 2] {
@@ -200,6 +218,6 @@ mod tests {
         ];
         let parts = |whole: RecordBatch| [whole.slice(3, 777), whole.slice(5, 0), whole];
         let batches: Vec<_> = columns.into_iter().map(table).flat_map(parts).collect();
-        assert_eq!(open(pack(&7, &batches).unwrap(), Trust::None), Ok(Ok((7, batches))));
+        assert_eq!(open(pack(&7, &batches).unwrap(), Trust::None, |_| None), Ok(Ok((7, batches))));
     }
 }

@@ -1,7 +1,8 @@
 //! A body for batches of [plain columns](plain_schema), without the headers of Arrow's streams.
 //!
 //! Those take about 100 bytes for each column, and must be built, verified and decoded for every
-//! message. For a batch of 55 rows, that is more work than its values are.
+//! message. For a batch of 55 rows, that is more work than its values are. Nor does a body repeat the
+//! *heading* of its table, which the other end has had already: that counts as the schema before the first.
 //!
 //! ```text
 //! body   = mark, batches: u32, batch*
@@ -19,7 +20,7 @@ use arrow::array::{
     downcast_primitive, downcast_primitive_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType, SchemaRef, ToByteSlice};
+use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Schema, SchemaRef, ToByteSlice};
 use bytes::BufMut;
 use skyweave_protocol::plain_schema::{self, MARK};
 
@@ -28,12 +29,28 @@ use crate::narrow::Narrower;
 /// An array takes some 150 bytes once it is decoded, however few it was sent in.
 const MOST_ARRAYS: usize = 4096;
 
+/// Whether `batch` can be read with the columns of `heading`. Their descriptions may differ.
+fn is_under(batch: &RecordBatch, heading: &Schema) -> bool {
+    let suits = |((own, values), declared): ((&FieldRef, &ArrayRef), &FieldRef)| {
+        (own.name(), own.data_type()) == (declared.name(), declared.data_type())
+            && (declared.is_nullable() || values.null_count() == 0)
+            && plain_schema::has_type(own.data_type())
+    };
+    let columns = batch.schema_ref().fields().iter().zip(batch.columns());
+    batch.num_columns() == heading.fields().len() && columns.zip(heading.fields()).all(suits)
+}
+
 /// The encoded schema of each batch, if all can be sent in this way.
-pub(crate) fn schemas_of(batches: &[RecordBatch]) -> Option<Vec<Vec<u8>>> {
+pub(crate) fn schemas_of(
+    batches: &[RecordBatch],
+    heading: Option<&SchemaRef>,
+) -> Option<Vec<Vec<u8>>> {
     let fits = |of: &RecordBatch| of.num_columns() > 0 && u32::try_from(of.num_rows()).is_ok();
     let arrays: usize = batches.iter().map(RecordBatch::num_columns).sum();
+    let are_under = heading.is_some_and(|heading| batches.iter().all(|of| is_under(of, heading)));
     let encode = |(number, batch): (usize, &RecordBatch)| {
-        let is_as_before = number > 0 && batches[number - 1].schema_ref() == batch.schema_ref();
+        let is_as_before =
+            are_under || (number > 0 && batches[number - 1].schema_ref() == batch.schema_ref());
         if is_as_before { Some(Vec::new()) } else { plain_schema::encode(batch.schema_ref()) }
     };
     (arrays <= MOST_ARRAYS && batches.iter().all(fits))
@@ -91,11 +108,11 @@ pub(crate) fn is_plain(body: &[u8]) -> bool {
 }
 
 /// The batches of a stranger's body, unless it is malformed. It may panic, so it must be contained.
-pub(crate) fn read(body: &Buffer) -> Option<Vec<RecordBatch>> {
+pub(crate) fn read(body: &Buffer, heading: Option<&SchemaRef>) -> Option<Vec<RecordBatch>> {
     let (mut reader, mut batches, mut arrays) = (Reader { body, at: 1 }, Vec::new(), 0);
     for _ in 0..reader.count()? {
         let schema = match reader.count()? {
-            0 => batches.last().map(RecordBatch::schema)?,
+            0 => batches.last().map(RecordBatch::schema_ref).or(heading)?.clone(),
             length => plain_schema::decode(reader.bytes(length)?)?,
         };
         arrays += schema.fields().len();
@@ -141,7 +158,8 @@ impl<'a> Reader<'a> {
             let is_flag = *field.data_type() == DataType::Boolean;
             bits.push((nulls, if is_flag { Some(self.bits(rows)?) } else { None }));
         }
-        let mut columns = Vec::<ArrayRef>::with_capacity(fields.len());
+        // A gateway may add a column for objects.
+        let mut columns = Vec::<ArrayRef>::with_capacity(fields.len() + 1);
         for (field, (nulls, flags)) in fields.iter().zip(bits) {
             columns.push(match flags {
                 Some(flags) => Arc::new(BooleanArray::new(flags, nulls)),
@@ -162,6 +180,8 @@ impl<'a> Reader<'a> {
                 Arc::new(PrimitiveArray::<$kind>::new(self.numbers(rows)?, nulls))
             };
         }
+        // A stranger's heading may have any type.
+        plain_schema::has_type(kind).then_some(())?;
         Some(downcast_primitive! {
             kind => (numbers),
             DataType::Utf8 => {
@@ -177,13 +197,14 @@ impl<'a> Reader<'a> {
 #[cfg(test)]
 mod tests {
     use arrow::array::{Float32Array, Int8Array, TimestampSecondArray};
+    use arrow::datatypes::Field;
 
     use super::*;
     use crate::narrow::widen;
 
     fn body_of(batches: &[RecordBatch]) -> Buffer {
         let mut body = Narrower::with_capacity(0);
-        write(batches, &schemas_of(batches).unwrap(), &mut body).unwrap();
+        write(batches, &schemas_of(batches, None).unwrap(), &mut body).unwrap();
         widen(&body.finish(), usize::MAX).unwrap()
     }
 
@@ -205,18 +226,47 @@ mod tests {
         for (start, end) in (0..=21).flat_map(|end| (0..=end).map(move |start| (start, end))) {
             let slice = table.slice(start, end - start);
             let batches = [slice.clone(), table.clone(), slice.project(&[3, 1]).unwrap()];
-            assert_eq!(read(&body_of(&batches)).unwrap(), batches);
+            assert_eq!(read(&body_of(&batches), None).unwrap(), batches);
         }
+    }
+
+    #[test]
+    fn a_body_leaves_out_the_columns_of_its_heading_unless_they_differ() {
+        let table = table();
+        let with_first = |change: fn(Field) -> Field| {
+            let mut fields = table.schema().fields().to_vec();
+            fields[0] = change(Field::clone(&fields[0])).into();
+            Arc::new(Schema::new(fields))
+        };
+        let is_left_out = |heading: SchemaRef| {
+            let (batches, mut body) = ([table.clone()], Narrower::with_capacity(0));
+            let schemas = schemas_of(&batches, Some(&heading)).unwrap();
+            write(&batches, &schemas, &mut body).unwrap();
+            let read = read(&widen(&body.finish(), usize::MAX).unwrap(), Some(&heading)).unwrap();
+            assert_eq!(read[0].columns(), table.columns());
+            assert_eq!(
+                read[0].schema(),
+                if schemas[0].is_empty() { heading } else { table.schema() }
+            );
+            schemas[0].is_empty()
+        };
+        assert!(is_left_out(with_first(|of| of.with_metadata([("a".into(), "b".into())].into()))));
+        assert!(!is_left_out(with_first(|of| of.with_name("other"))));
+        assert!(!is_left_out(with_first(|of| of.with_nullable(false))));
+        assert!(!is_left_out(with_first(|of| of.with_data_type(DataType::UInt8))));
+        assert!(!is_left_out(table.schema().project(&[0]).unwrap().into()));
     }
 
     #[test]
     fn a_body_that_is_cut_short_or_changed_is_refused_or_else_valid() {
         let body = body_of(&[table()]);
-        assert!((0..body.len()).all(|length| read(&body.slice_with_length(0, length)).is_none()));
+        assert!(
+            (0..body.len()).all(|length| read(&body.slice_with_length(0, length), None).is_none())
+        );
         for (at, mask) in (0..body.len()).flat_map(|at| [1, 0x10, 0x80, 0xff].map(|of| (at, of))) {
             let mut changed = body.to_vec();
             changed[at] ^= mask;
-            for batch in read(&Buffer::from_slice_ref(changed)).unwrap_or_default() {
+            for batch in read(&Buffer::from_slice_ref(changed), None).unwrap_or_default() {
                 batch.columns().iter().for_each(|of| of.to_data().validate_full().unwrap());
             }
         }

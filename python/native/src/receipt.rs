@@ -67,7 +67,9 @@ pub(crate) fn receipt_fields(
     fields.set_item("matches", matches)?;
     fields.set_item("unread", unread)?;
     fields.set_item("has_objects", receipt.objects.is_some())?;
-    fields.set_item("objects", receipt.objects.as_mut().and_then(|of| of.stream.take()))?;
+    let objects = receipt.objects.as_mut().and_then(|objects| objects.rows.take());
+    let objects = objects.map(|rows| export(python, rows.schema(), vec![rows]));
+    fields.set_item("objects", objects.transpose()?)?;
     fields.set_item("expired", receipt.has_expired)?;
     fields.set_item("retracted", receipt.retracted.is_some())?;
     fields.set_item("retracted_at", receipt.retracted.map(|version| version.0))?;

@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Int64Type;
-use arrow::ipc::reader::StreamReader;
 use skyweave_client::Receipt;
 use skyweave_error::{Error, Result};
 use skyweave_synth::Spot;
@@ -14,12 +13,8 @@ use crate::digest::column;
 
 /// The object of each of a batch's `spots`, as its receipt has it.
 pub(super) fn objects_in(receipt: &Receipt, spots: &[Spot]) -> Result<Option<Vec<i64>>> {
-    let Some(stream) = receipt.objects.as_ref().and_then(|objects| objects.stream.as_ref()) else {
-        return Ok(None);
-    };
-    let tables =
-        StreamReader::try_new(&stream[..], None).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    objects_of(&tables.map_err(Error::internal)?, spots).map(Some)
+    let rows = receipt.objects.as_ref().and_then(|objects| objects.rows.as_ref());
+    rows.map(|rows| objects_of(std::slice::from_ref(rows), spots)).transpose()
 }
 
 /// The same, from `tables` of ids and objects.

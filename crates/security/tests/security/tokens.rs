@@ -4,7 +4,7 @@ use std::fs;
 
 use skyweave_error::{Error, Result};
 use skyweave_security::Right::{Admin, Ingest, Read};
-use skyweave_security::{GatewaySecrets, Principal, Tokens, create_secrets, narrow};
+use skyweave_security::{GatewaySecrets, Principal, Tokens, check_purpose, create_secrets, narrow};
 use tempfile::TempDir;
 
 fn cluster() -> (TempDir, Tokens) {
@@ -109,8 +109,12 @@ fn a_narrowed_token_serves_one_purpose_and_cannot_be_altered() {
     let (_dir, tokens) = cluster();
     let whole = tokens.issue("vera", &[Admin]).unwrap();
     let token = narrow(&whole, b"this").unwrap();
-    let serves =
-        |token: &str, purpose: Option<&[u8]>| tokens.identify_for(Some(token), purpose).is_ok();
+    let serves = |token: &str, purpose: Option<&[u8]>| {
+        tokens
+            .recognise(Some(token))
+            .and_then(|holder| check_purpose(token, &holder, purpose))
+            .is_ok()
+    };
     assert!(serves(&token, Some(b"this")) && serves(&whole, Some(b"this")));
     assert!(!serves(&token, Some(b"that")) && !serves(&token, None));
     assert_eq!(narrow(&token, b"that"), None);

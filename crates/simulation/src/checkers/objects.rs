@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
-use arrow::ipc::reader::StreamReader;
 use skyweave_ledger::{OBJECT_ID, Publish, Version, companion_name};
 use skyweave_protocol::Receipt;
 use skyweave_reference::{Source, separation_arcsec};
@@ -109,7 +108,7 @@ pub(crate) fn on_rows(
 }
 
 pub(crate) fn on_receipt(world: &World, parcel: &Parcel, receipt: &Receipt) {
-    let Some(stream) = receipt.objects.as_ref().and_then(|objects| objects.stream.as_ref()) else {
+    let Some(rows) = receipt.objects.as_ref().and_then(|objects| objects.rows.as_ref()) else {
         if receipt.objects.is_none()
             && world.has_objects_in(&parcel.catalog)
             && !receipt.has_expired
@@ -118,9 +117,7 @@ pub(crate) fn on_receipt(world: &World, parcel: &Parcel, receipt: &Receipt) {
         }
         return;
     };
-    let tables = StreamReader::try_new(&stream[..], None).and_then(Iterator::collect);
-    let tables: Vec<_> = tables.expect("a gateway wrote them");
-    let given = ObjectIds::from_iter(pairs_in(&tables, ""));
+    let given = ObjectIds::from_iter(pairs_in(std::slice::from_ref(rows), ""));
     world.trace.count("objects of receipts checked", given.len());
     if world.history.lock().object_ids.get(&receipt.version) != Some(&given) {
         world.trace.violate(Promise::Objects, format_args!("{} got {given:?}", parcel.key));

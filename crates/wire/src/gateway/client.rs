@@ -11,13 +11,16 @@ use skyweave_ledger::{CallOutcome, Change, Mark, Position, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
     Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply, Route, Rows, Run,
-    Running, Sequel, Service, Shipment, User,
+    Running, Service, Shipment, User,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
 
-use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
+use super::{
+    Request, receive_acknowledgement, receive_series, receive_shipment, send_series,
+    send_series_under, send_shipment,
+};
 use crate::exchange::{Inbox, Outbox, call, single};
 use crate::link::Link;
 
@@ -45,8 +48,10 @@ impl RemoteGateway {
     }
 
     async fn ask(&self, request: Request, tables: Vec<Rows>) -> Result<Inbox> {
-        let tables = stream::iter(tables)
-            .flat_map(|rows| send_series(rows.batches.map_ok(|batch| ((), vec![batch]))));
+        let tables = stream::iter(tables).flat_map(|Rows { heading, batches }| {
+            let items = batches.map_ok(|batch| ((), vec![batch]));
+            send_series_under(move |()| Some(heading.schema.clone()), items)
+        });
         self.ask_with(request, tables.boxed()).await
     }
 
@@ -74,16 +79,6 @@ impl RemoteGateway {
         )
         .await
     }
-}
-
-/// A receipt, and then the series that completes it.
-async fn receive_acknowledgement(mut inbox: Inbox) -> Result<Acknowledgement> {
-    let receipt = inbox.note().await?;
-    let rest = receive_series(Arc::new(Mutex::new(inbox))).map_ok(|received| match received {
-        (Sequel::Pairs(number, _), batches) => Sequel::Pairs(number, batches),
-        (other, _) => other,
-    });
-    Ok(Acknowledgement { receipt, rest: rest.boxed() })
 }
 
 #[async_trait]

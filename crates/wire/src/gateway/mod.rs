@@ -10,13 +10,15 @@ mod server;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Contents, Leaps, Mark, Position};
 use skyweave_protocol::{
-    Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Run, Shipment,
+    Acknowledgement, Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Receipt, Run,
+    Sequel, Shipment,
 };
 use tokio::sync::Mutex;
 
@@ -25,7 +27,7 @@ pub use narrowed::token_to_read;
 pub use server::serve_gateway;
 
 use crate::exchange::{Inbox, Outbox, single};
-use crate::parcel::pack;
+use crate::parcel::pack_under;
 
 /// The note of a call's first parcel.
 #[derive(Serialize, Deserialize)]
@@ -106,7 +108,18 @@ type Item<Note> = Result<(Note, Vec<RecordBatch>)>;
 
 /// Sends `items` and then the closing parcel. The other end stops at an error, if there is one.
 fn send_series<Note: Serialize>(items: impl Stream<Item = Item<Note>> + Send + 'static) -> Outbox {
-    let parcels = items.map(|item| item.and_then(|(note, batches)| pack(&Some(note), &batches)));
+    send_series_under(|_| None, items)
+}
+
+/// The same, if the other end has had the heading of each item's batches.
+fn send_series_under<Note: Serialize>(
+    heading_of: impl Fn(&Note) -> Option<SchemaRef> + Send + 'static,
+    items: impl Stream<Item = Item<Note>> + Send + 'static,
+) -> Outbox {
+    let parcels = items.map(move |item| {
+        let (note, batches) = item?;
+        pack_under(heading_of(&note).as_ref(), &Some(note), &batches)
+    });
     parcels.chain(single(&None::<()>, &[])).boxed()
 }
 
@@ -114,11 +127,53 @@ fn send_series<Note: Serialize>(items: impl Stream<Item = Item<Note>> + Send + '
 fn receive_series<Note: DeserializeOwned + Send + 'static>(
     inbox: Arc<Mutex<Inbox>>,
 ) -> BoxStream<'static, Item<Note>> {
-    let next = |inbox: Arc<Mutex<Inbox>>| async move {
-        let (note, batches): (Option<Note>, _) = inbox.lock().await.parcel().await?;
-        Ok(note.map(|note| ((note, batches), inbox)))
+    receive_series_under(|_| None, inbox)
+}
+
+/// The same, for one that was sent with [`send_series_under`].
+fn receive_series_under<Note: DeserializeOwned + Send + 'static, HeadingOf>(
+    heading_of: HeadingOf,
+    inbox: Arc<Mutex<Inbox>>,
+) -> BoxStream<'static, Item<Note>>
+where
+    HeadingOf: Fn(&Note) -> Option<SchemaRef> + Send + Sync + 'static,
+{
+    let next = |(inbox, heading_of): (Arc<Mutex<Inbox>>, HeadingOf)| async move {
+        let of_note = |note: &Option<Note>| heading_of(note.as_ref()?);
+        let (note, batches) = inbox.lock().await.parcel_under(of_note).await?;
+        Ok(note.map(|note| ((note, batches), (inbox, heading_of))))
     };
-    stream::try_unfold(inbox, next).boxed()
+    stream::try_unfold((inbox, heading_of), next).boxed()
+}
+
+/// The heading of each part of `receipt` that follows it.
+fn headings_in(receipt: &Receipt) -> impl Fn(&Sequel) -> Option<SchemaRef> + use<> {
+    let schemas = Vec::from_iter(receipt.matches.iter().map(|table| table.schema.clone()));
+    move |sequel| match sequel {
+        Sequel::Pairs(number, _) => schemas.get(*number).cloned(),
+        _ => None,
+    }
+}
+
+/// Sends a receipt with the objects of its rows, and then the series that completes it.
+fn send_acknowledgement(Acknowledgement { receipt, rest }: Acknowledgement) -> Outbox {
+    let rest = rest.map_ok(|sequel| match sequel {
+        Sequel::Pairs(number, batches) => (Sequel::Pairs(number, Vec::new()), batches),
+        other => (other, Vec::new()),
+    });
+    let objects = receipt.objects.as_ref().map_or(&[][..], |objects| objects.rows.as_slice());
+    single(&receipt, objects).chain(send_series_under(headings_in(&receipt), rest)).boxed()
+}
+
+async fn receive_acknowledgement(mut inbox: Inbox) -> Result<Acknowledgement> {
+    let (mut receipt, mut rows): (Receipt, _) = inbox.parcel().await?;
+    receipt.objects.iter_mut().for_each(|objects| objects.rows = rows.pop());
+    let rest = receive_series_under(headings_in(&receipt), Arc::new(Mutex::new(inbox)));
+    let rest = rest.map_ok(|received| match received {
+        (Sequel::Pairs(number, _), batches) => Sequel::Pairs(number, batches),
+        (other, _) => other,
+    });
+    Ok(Acknowledgement { receipt, rest: rest.boxed() })
 }
 
 /// The note of a shipment's first parcel.

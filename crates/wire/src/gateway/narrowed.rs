@@ -3,7 +3,7 @@
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Principal, Run};
 use skyweave_query::Question;
-use skyweave_security::{Tokens, is_narrowed, narrow};
+use skyweave_security::{check_purpose, is_narrowed, narrow};
 
 use super::Request;
 
@@ -14,15 +14,15 @@ pub fn token_to_read(token: &str, question: &Question) -> Result<String> {
     })
 }
 
-/// The holder of `token`, unless that has been narrowed to something other than `request`.
-pub(super) fn holder_of(tokens: &Tokens, token: &str, request: &Request) -> Result<Principal> {
+/// Refuses the `holder` of a `token` that has been narrowed to something other than `request`.
+pub(super) fn check_is_good_for(request: &Request, token: &str, holder: &Principal) -> Result<()> {
     match request {
         // Every reader sends these beside its question.
-        Request::Ping | Request::Reading(_) => tokens.recognise(Some(token)),
+        Request::Ping | Request::Reading(_) => Ok(()),
         Request::Run(Run { question, save: None, .. }, _) if is_narrowed(token) => {
-            tokens.identify_for(Some(token), Some(&purpose_of(question)?))
+            check_purpose(token, holder, Some(&purpose_of(question)?))
         }
-        _ => tokens.identify(Some(token)),
+        _ => check_purpose(token, holder, None),
     }
 }
 

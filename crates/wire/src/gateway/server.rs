@@ -7,9 +7,10 @@ use async_trait::async_trait;
 use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_protocol::Principal;
 use skyweave_protocol::stock::{Holding, Stock};
 use skyweave_protocol::{
-    Acknowledgement, Entrance, Heading, MOST_BATCHES, Priority, Remainder, Rows, Sequel, User,
+    Acknowledgement, Entrance, Heading, MOST_BATCHES, Priority, Remainder, Rows, User,
 };
 use skyweave_security::{Right, Tokens, check_exposure, is_narrowed};
 use tokio::net::TcpListener;
@@ -17,9 +18,12 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_rustls::rustls::ServerConfig;
 use tonic::service::Routes;
-use tracing::Instrument;
+use tracing::{Instrument, Span};
 
-use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
+use super::{
+    Request, receive_series, receive_series_under, receive_shipment, send_acknowledgement,
+    send_series, send_shipment,
+};
 use crate::door::{self, Caller, Calls, Door, Identity, Outsider};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
 use crate::flight_sql;
@@ -58,7 +62,7 @@ pub async fn serve_gateway(
     let identify = Box::new(move |token: Option<&str>| {
         let holder = tokens.recognise(token)?;
         let is_admin = holder.has(Right::Admin) && !token.is_some_and(is_narrowed);
-        Ok(Identity { user: holder.user.as_str().into(), is_admin })
+        Ok(Identity { user: holder.user.as_str().into(), is_admin, holder: Some(holder.into()) })
     });
     let (keep_alive_every, members) = (KEEP_ALIVE_EVERY, None);
     door::serve(listener, Door { tls, keep_alive_every, identify, members, high, low }).await
@@ -77,7 +81,14 @@ struct Port {
 #[async_trait]
 impl Handler for Port {
     async fn handle(&self, caller: Caller, mut inbox: Inbox) -> Result<Outbox> {
-        let Caller::Outsider(Outsider { user, credentials: token, outflow, .. }) = caller else {
+        let Caller::Outsider(Outsider {
+            user,
+            credentials: token,
+            holder: Some(holder),
+            outflow,
+            ..
+        }) = caller
+        else {
             return Err(Error::Denied("a gateway takes tokens, and not certificates".into()));
         };
         let request: Request = inbox.note().await?;
@@ -85,16 +96,21 @@ impl Handler for Port {
         if (self.priority, request.priority()) == (Priority::High, Priority::Low) {
             return Err(Error::Denied("this connection is for visits; use another".into()));
         }
+        // A batch's own line names its user, and a span would cost more than checking its token.
+        let span = match request {
+            Request::Ping | Request::Ingest(..) => Span::none(),
+            _ => tracing::info_span!("call", %user),
+        };
         let served = async {
             let place = self.place_for(&user, &request).await?;
             if has_series(&request) {
                 outflow.promise()?;
             }
-            let outbox = self.serve(&token, request, Arc::new(Mutex::new(inbox)));
+            let outbox = self.serve((&token, holder), request, Arc::new(Mutex::new(inbox)));
             // A batch keeps its place until the last of its pairs has been read.
             Ok(outbox.await?.inspect(move |_| _ = &place).boxed())
         };
-        let served: Result<_> = served.instrument(tracing::info_span!("call", %user)).await;
+        let served: Result<_> = served.instrument(span).await;
         served.inspect_err(|error| tracing::info!(%user, %error, "refused"))
     }
 }
@@ -130,15 +146,16 @@ impl Port {
 
     async fn serve(
         &self,
-        token: &str,
+        (token, holder): (&str, Arc<Principal>),
         request: Request,
         inbox: Arc<Mutex<Inbox>>,
     ) -> Result<Outbox> {
-        let holder = super::narrowed::holder_of(&self.tokens, token, &request)?;
-        let (user, gateway) = (holder.user.clone(), self.gateway.clone().enter(holder));
+        super::narrowed::check_is_good_for(&request, token, &holder)?;
+        let gateway = self.gateway.clone().enter(Principal::clone(&holder));
         let rows = |heading: Heading| {
-            let batches =
-                receive_series(inbox.clone()).map_ok(|((), batches)| stream::iter(batches).map(Ok));
+            let schema = heading.schema.clone();
+            let batches = receive_series_under(move |()| Some(schema.clone()), inbox.clone());
+            let batches = batches.map_ok(|((), batches)| stream::iter(batches).map(Ok));
             Rows { heading, batches: batches.try_flatten().boxed() }
         };
         Ok(match request {
@@ -150,7 +167,7 @@ impl Port {
             Request::Chart(catalog) => {
                 let mut chart = gateway.chart(catalog).await?;
                 if let Some(chart) = &mut chart {
-                    chart.access.pass = self.tokens.pass_for(&user);
+                    chart.access.pass = self.tokens.pass_for(&holder.user);
                 }
                 single(&chart, &[])
             }
@@ -216,14 +233,6 @@ async fn with_first_pairs(Acknowledgement { receipt, rest }: Acknowledgement) ->
     let mut rest = Box::pin(rest.peekable());
     let _ = timeout(LONGEST_WAIT, rest.as_mut().peek()).await;
     Acknowledgement { receipt, rest }
-}
-
-fn send_acknowledgement(Acknowledgement { receipt, rest }: Acknowledgement) -> Outbox {
-    let rest = rest.map_ok(|sequel| match sequel {
-        Sequel::Pairs(number, batches) => (Sequel::Pairs(number, Vec::new()), batches),
-        other => (other, Vec::new()),
-    });
-    single(&receipt, &[]).chain(send_series(rest)).boxed()
 }
 
 #[cfg(test)]

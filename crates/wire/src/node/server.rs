@@ -38,7 +38,7 @@ pub async fn serve_node(
     // Only senders are charged, and they have the same memory on either kind of connection.
     let calls = Calls::new(routes, Inflow::of_a_node());
     let identify = Box::new(move |pass: Option<&str>| {
-        Ok(Identity { user: passes.check(pass)?.into(), is_admin: false })
+        Ok(Identity { user: passes.check(pass)?.into(), is_admin: false, holder: None })
     });
     let (high, low) = (calls.clone(), calls);
     let keep_alive_every = KEEP_ALIVE_EVERY;
