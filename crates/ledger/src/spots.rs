@@ -75,11 +75,13 @@ impl Spots {
 fn touch(cell: Cell, theirs: &[Key], ours: &[Key], order: u8) -> bool {
     let theirs = &theirs[rows_in(theirs, cell.keys())];
     let has_ours = |near: Cell| !rows_in(ours, near.keys()).is_empty();
+    // Finding a cell's neighbours is most of the work, and the cell itself usually settles it.
+    let is_beside_ours = |cell: Cell| has_ours(cell) || cell.with_neighbours().any(has_ours);
     match theirs {
         [] => false,
-        &[only] => Cell::containing(only, order).with_neighbours().any(has_ours),
+        &[only] => is_beside_ours(Cell::containing(only, order)),
         _ => {
-            cell.with_neighbours().any(has_ours)
+            is_beside_ours(cell)
                 && (cell.order() == order
                     || cell.children().any(|child| touch(child, theirs, ours, order)))
         }
