@@ -17,7 +17,7 @@ from skyweave import (
     _datasets,
     _forking,
     _native,
-    _nested,
+    _pandas,
     _reading,
     _streams,
     _unused,
@@ -63,6 +63,9 @@ class Names(NamedTuple):
 
 
 _forking.prepare_extension(Names())
+
+_NUMBERS = ["i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f8", "timestamp[s]"]
+_USUAL_TYPES = {pa.type_for_alias(name).id for name in [*_NUMBERS, "bool", "utf8", "large_utf8"]}
 
 
 @contextmanager
@@ -113,9 +116,10 @@ def sending(
         convert = partial(_to_arrow, argument, names=names, known_names=known_names)
         rows = _unused.converted(table, convert) if purpose == "match" else convert(table)
         _check_positions_are_not_renamed(argument, rows.schema, names, known_names)
+        unusual = _unusual_types(rows.schema)
         if purpose == "ingest":
-            _check_names_are_whole(rows.schema)
-        rows = _without_categories_of_extensions(rows)
+            _check_names_are_whole(rows.schema.names, unusual.values())
+        rows = _without_categories_of_extensions(rows, unusual)
         _streams.begin(argument, table)
         # Any reader may be DuckDB's, and so must be over before a relation runs.
         may_be_duckdbs = _streams.is_relation(table) or isinstance(table, pa.RecordBatchReader)
@@ -123,9 +127,10 @@ def sending(
             rows = _read_all(argument, rows)
         if isinstance(rows, pa.Table):
             batches = rows.to_batches()
-            addresses = _addresses.Watch(rows.schema)
-            for batch in batches:
-                addresses.check(batch)
+            if unusual:
+                addresses = _addresses.Watch(rows.schema)
+                for batch in batches:
+                    addresses.check(batch)
             native, feeder = _native.Table.of_memory(rows.schema, batches, names), None
         else:
             native, feed = _native.Table.of_feed(rows.schema, names)
@@ -209,7 +214,7 @@ def _to_arrow(
         # Through Arrow's C interface, its errors would keep their words but lose their kinds.
         return pa.RecordBatchReader.from_batches(table.schema, table.batches())
     if is_instance(table, "pandas", "DataFrame"):
-        return _from_pandas(table)
+        return _pandas.table_of_frame(table)
     if is_instance(table, "polars", "DataFrame"):
         return _from_polars(table)
     if is_instance(table, "polars", "LazyFrame"):
@@ -241,14 +246,18 @@ def _to_arrow(
     )
 
 
-def _check_names_are_whole(fields: Iterable[pa.Field]) -> None:
+def _unusual_types(schema: pa.Schema) -> dict[int, pa.DataType]:
+    """The types of the columns that need a closer look, by their places. Most tables have none."""
+    return {place: kind for place, kind in enumerate(schema.types) if kind.id not in _USUAL_TYPES}
+
+
+def _check_names_are_whole(names: list[str], kinds: Iterable[pa.DataType]) -> None:
     """Arrow's C interface ends a name at its first NUL, which is harmless only if that pads it."""
-    for field in fields:
-        if "\0" in field.name.rstrip("\0"):
-            raise InvalidInput(
-                f"column {field.name!r:.80} has a NUL character in its name; rename it"
-            )
-        _check_names_are_whole(map(field.type.field, range(field.type.num_fields)))
+    for name in names if "\0" in "".join(names) else ():
+        if "\0" in name.rstrip("\0"):
+            raise InvalidInput(f"column {name!r:.80} has a NUL character in its name; rename it")
+    if inner := [kind.field(place) for kind in kinds for place in range(kind.num_fields)]:
+        _check_names_are_whole([field.name for field in inner], (field.type for field in inner))
 
 
 def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str]) -> None:
@@ -285,12 +294,12 @@ def _check_positions_are_not_renamed(
 
 
 def _without_categories_of_extensions(
-    rows: pa.Table | pa.RecordBatchReader,
+    rows: pa.Table | pa.RecordBatchReader, unusual: dict[int, pa.DataType]
 ) -> pa.Table | pa.RecordBatchReader:
     """Arrow for Rust would forget what such categories are, and so the frequency of periods."""
     plain = {
         place: rows.schema.field(place).with_type(kind.value_type)
-        for place, kind in enumerate(rows.schema.types)
+        for place, kind in unusual.items()
         if isinstance(kind, pa.DictionaryType) and isinstance(kind.value_type, pa.BaseExtensionType)
     }
     if not plain:
@@ -323,25 +332,4 @@ def _from_polars(frame: Any) -> pa.Table:
             metadata=None if unit is None else {"unit": _columns.unit_as_text(unit)},
         )
         table = table.set_column(table.schema.get_field_index(name), field, values)
-    return table
-
-
-def _from_pandas(frame: Any) -> pa.Table:
-    """A named index becomes a column, and any other is left out."""
-    named = [name for name in frame.index.names if name is not None and name not in frame]
-    frame = frame.reset_index(named)
-    table = pa.Table.from_pandas(frame, preserve_index=False)
-    for position, field in enumerate(table.schema):
-        if _nested.may_have_changed(field.type):
-            rows = frame.iloc[:, position].array
-            values, unit = _nested.restore(field.name, rows, table[position])
-            labelled = (
-                field
-                if unit is None
-                else field.with_metadata({"unit": _columns.unit_as_text(unit)})
-            )
-            table = table.set_column(position, labelled, values)
-        elif field.type == pa.binary() and frame.dtypes.iloc[position].kind == "S":
-            # This refuses the column if pyarrow has cut a value short.
-            _columns.array_and_unit(field.name, frame.iloc[:, position])
     return table
