@@ -32,7 +32,7 @@ const HEAD_BYTES: usize = 2 << 20;
 
 /// So much of an ECSV file is searched for comments when it is opened. All of it would mean unpacking
 /// or downloading it twice. journal/0882-late-remarks-without-a-second-reading.md has the cost.
-const BLOCKS_HEARD_AT_ONCE: usize = 4;
+const BYTES_HEARD_AT_ONCE: usize = 8 << 20;
 
 /// A run of whole records.
 pub(crate) struct Block {
@@ -84,8 +84,12 @@ impl Sheet {
         let is_yaml =
             |line| str::strip_prefix(line, "# ").is_some_and(|it| !it.trim().starts_with('#'));
         self.layout.comments.lines().filter(|line| !is_yaml(line)).for_each(|it| remarks.hear(it));
-        for block in self.blocks().take(BLOCKS_HEARD_AT_ONCE) {
-            remarks.join(&self.remarks_in(&block?));
+        let (mut blocks, mut heard_bytes) = (self.blocks(), 0);
+        while heard_bytes < BYTES_HEARD_AT_ONCE
+            && let Some(block) = blocks.next().transpose()?
+        {
+            heard_bytes += block.text.len();
+            remarks.join(&self.remarks_in(&block));
         }
         Ok(remarks)
     }
