@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
-use skyweave_protocol::{Patience, Peer, Service};
-use skyweave_store::fresh_id;
+use skyweave_protocol::{Backoff, Patience, Peer, Service};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::patch::Patch;
@@ -20,11 +20,11 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// `health` says nothing of a gateway that is down, and waits only this long to find that out.
 const WAIT_FOR_NEWS_OF_A_DISK: Duration = Duration::from_secs(1);
 
-/// Each overload doubles the pause, this many times at most, so that a flood does not spin.
-const MOST_DOUBLINGS: u32 = 3;
+/// Each overload doubles the pause, so that a flood does not spin.
+const AFTER_OVERLOADS: Backoff = Backoff::new(PAUSE_BETWEEN_ROUNDS, Duration::from_millis(1600));
 
-/// A sender with this many calls at its patch's gateway goes on to the next gateway.
-const CALLS_OF_A_BUSY_GATEWAY: usize = 64;
+/// A patch's batches go on to the next gateway only when their own has refused them so often.
+const REFUSALS_BEFORE_MOVING: usize = 3;
 
 /// How late a round of attempts may still begin.
 #[derive(Clone, Copy)]
@@ -77,15 +77,14 @@ impl Gateways {
         order
     }
 
-    /// The same, except that the gateways of a `patch` come in its order while they have room.
+    /// The same, except that the gateways of a `patch` come in its order, however busy they are.
     fn in_order_for(&self, patch: Option<Patch>) -> Vec<GatewayPeer> {
         let mut order = self.in_order();
         if let Some(patch) = patch {
             let first = patch.first_of(self.all().iter().map(|gateway| gateway.address()));
             order.sort_by_cached_key(|gateway| {
                 let rank = (gateway.address() != first).then(|| patch.rank_of(gateway.address()));
-                let load = gateway.calls() / CALLS_OF_A_BUSY_GATEWAY;
-                (gateway.is_suspect(Patience::SHORT), load, rank)
+                (gateway.is_suspect(Patience::SHORT), rank)
             });
         }
         order
@@ -126,6 +125,7 @@ impl Gateways {
             return call(only.clone()).await;
         }
         let (began, mut first_fault, mut overloads) = (Instant::now(), None, 0);
+        let mut backoff = AFTER_OVERLOADS;
         loop {
             // A small batch's rows go with each attempt, so it pauses after each refusal. But a round
             // lasts until its every attempt has ended, so it goes on if another gateway is overdue.
@@ -144,10 +144,11 @@ impl Gateways {
             };
             // A patch's batches that were refused move on together, so that they still share groups.
             let mut order = self.in_order_for(patch);
-            let refused = patch.map_or(0, |_| overloads as usize);
+            let refused = patch.map_or(0, |_| overloads / REFUSALS_BEFORE_MOVING);
             let answering = order.iter().take_while(|of| !of.is_suspect(Patience::SHORT)).count();
             order[..answering].rotate_left(refused % answering.max(1));
-            let error = match urgency.race(order, attempt).await {
+            let question = |gateway: GatewayPeer| gateway.far.clone().now().map_ok(drop);
+            let error = match urgency.race(order, attempt, question).await {
                 Err(error) if error.may_pass() => error,
                 result => return result,
             };
@@ -155,7 +156,7 @@ impl Gateways {
                 // A gateway has answered, so a later fault is a new one.
                 first_fault = None;
                 overloads += 1;
-                backoff(overloads)
+                backoff.fail() + error.retry_after()
             } else {
                 PAUSE_BETWEEN_ROUNDS
             };
@@ -175,12 +176,6 @@ impl Gateways {
             }
         }
     }
-}
-
-/// A pause of random length, so that those who were refused together do not come back together.
-fn backoff(overloads: u32) -> Duration {
-    let longest = PAUSE_BETWEEN_ROUNDS * (1 << (overloads - 1).min(MOST_DOUBLINGS));
-    longest.mul_f64(0.5 + f64::from(fresh_id().as_u128() as u8) / 512.0)
 }
 
 /// Whether `grpc://host:port,host:port` or `grpc+tls://...` asks for TLS, and its addresses.
@@ -256,7 +251,8 @@ mod tests {
             chosen.insert(first);
         }
         assert_eq!(chosen.len(), 4);
-        let times = Vec::from_iter(tried(&gateways, 0, 2).await.into_iter().map(|(_, time)| time));
+        let (names, times): (Vec<_>, Vec<_>) = tried(&gateways, 0, 3).await.into_iter().unzip();
+        assert!(names[0] == names[2] && names[2] != names[3], "{names:?}");
         assert!(times[0] < times[1] && times[1] < times[2]);
     }
 

@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use crate::call::{SharedProgress, time_left};
 use crate::gateways::Gateways;
 use crate::input::locate;
-use crate::patch::Patch;
+use crate::patch::hints_of;
 use crate::receipt::with_all_tables;
 use crate::session::new_call;
 use crate::{Batch, Call, Doubt, Input, Session, Sky};
@@ -231,10 +231,11 @@ impl<'a> Ingesting<'a> {
             progress.restart(inputs);
             input.rows_to_store(progress)
         };
-        let has_choice = session.gateways.all().len() > 1 && ingest.part.is_none();
-        let patch = has_choice.then(|| Patch::of(input)).flatten();
+        let is_remote = matches!(session.gateways, Gateways::Remote(..));
+        let hints = if is_remote { hints_of(input, ingest.part.is_some()) } else { ingest.hints };
+        let ingest = &Ingest { hints, ..ingest.clone() };
         let (row_count, time_left) = (input.table.rows(), time_left(self.deadline));
-        let sent = session.send_from(patch, ingest, doubt, rows, row_count, time_left).await;
+        let sent = session.send(ingest, doubt, rows, row_count, time_left).await;
         locate(sent, inputs).or_else(|error| doubt.acknowledged().ok_or(error))
     }
 }

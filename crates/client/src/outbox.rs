@@ -12,9 +12,10 @@ use tokio::task::spawn_blocking;
 use crate::doubt::in_doubt;
 use crate::ingesting::Ingesting;
 use crate::input::locate;
-use crate::{Batch, Call, Session, Sky};
+use crate::{Batch, Call, Courier, Session, Sky};
 
-/// Further batches wait for their turn here, since the gateways would only refuse them.
+/// Further batches wait for their turn here, but for small ones in memory, which wait in their
+/// connection's [window](crate::window), where live ones can pass them.
 const MOST_UNDER_WAY: usize = 512;
 
 /// So many tables without a key are looked for at once. Each of those takes a thread, and hashes on every core.
@@ -78,7 +79,11 @@ impl Outbox {
         batch.input.table = locate(copy, std::slice::from_ref(&batch.input))?;
 
         let (sky, call) = (self.sky.clone(), Call::default().within(call.time_left()));
-        let (turn, second_turn) = (self.turns.clone().acquire_owned(), self.second_turn.clone());
+        let table = &batch.input.table;
+        let is_small = table.is_in_memory() && table.rows() < Some(Courier::LEAST_ROWS);
+        let places = u32::from(is_once || !is_small || batch.part.is_some());
+        let turn = self.turns.clone().acquire_many_owned(places);
+        let second_turn = self.second_turn.clone();
         let looks = is_once.then(|| self.looks.clone());
         self.sky.0.runtime.start(async move {
             let _turn = turn.await;

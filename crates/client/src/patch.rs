@@ -7,7 +7,9 @@
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
+use skyweave_protocol::Hints;
 use skyweave_sky::{Cell, Position};
+use skyweave_store::batch_bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Courier, Input};
@@ -22,9 +24,17 @@ const FEWEST_GATEWAYS_FOR_THAT: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Patch(pub(crate) Cell);
 
+/// What a gateway is told of `input` before it reads a row. A part of a load is in no patch.
+pub(crate) fn hints_of(input: &Input, is_a_part: bool) -> Hints {
+    let batches = input.table.is_in_memory().then(|| input.table.read().ok()).flatten();
+    let bytes = batches.into_iter().flatten().flatten().map(|rows| batch_bytes(&rows) as u64).sum();
+    let patch = (!is_a_part).then(|| Patch::of(input)).flatten();
+    Hints { bytes, patch: patch.map(|Patch(cell)| cell), ..Hints::default() }
+}
+
 impl Patch {
     /// None unless the table is small and in memory, and its first row has a position.
-    pub(crate) fn of(Input { table, names }: &Input) -> Option<Self> {
+    fn of(Input { table, names }: &Input) -> Option<Self> {
         if table.rows()? >= Courier::LEAST_ROWS || !table.is_repeatable() || table.is_in_files() {
             return None;
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{CallOutcome, Change, Version};
 use skyweave_protocol::{
-    Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Recipient, Rows, Service,
+    Field, Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Recipient, Rows, Service,
 };
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,10 +21,10 @@ use crate::Courier;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
 use crate::patch::Patch;
-use crate::scouting::Scouting;
+use crate::scouting::{Scouting, Urgency};
 use crate::sending::Sending;
 use crate::unused_keys::UnusedKeys;
-use crate::window::{Turn, Windows};
+use crate::window::{Turn, Windows, widening_after};
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
 const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
@@ -74,7 +74,8 @@ pub struct Session {
     keys_in_doubt: Mutex<HashMap<BatchName, Vec<Doubt>>>,
     /// The latest version that a cluster has told this connection of.
     heard: Mutex<Option<Moment>>,
-    windows: Windows,
+    small_batches: Windows,
+    visits: Windows,
     early_looks: UnusedKeys,
     last_looks: UnusedKeys,
     /// How long its relayed batches, its handovers and its quick questions usually take.
@@ -96,7 +97,12 @@ impl Session {
     }
 
     pub(crate) fn new(gateways: Gateways) -> Self {
-        let (keys_in_doubt, heard, windows, early_looks, last_looks) = Default::default();
+        let (keys_in_doubt, heard, early_looks, last_looks) = Default::default();
+        let is_remote = matches!(gateways, Gateways::Remote(..));
+        let [small_batches, visits] = match is_remote {
+            true => [Windows::narrow(), Windows::for_visits()],
+            false => [Windows::wide(), Windows::wide()],
+        };
         let [relays, handovers, questions] =
             [FIRST_BATCH_IS_LATE, FIRST_BATCH_IS_LATE, FIRST_QUESTION_IS_LATE].map(Scouting::new);
         Self {
@@ -104,7 +110,8 @@ impl Session {
             courier: None,
             keys_in_doubt,
             heard,
-            windows,
+            small_batches,
+            visits,
             early_looks,
             last_looks,
             relays,
@@ -188,30 +195,40 @@ impl Session {
         row_count: Option<u64>,
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
-        self.send_from(None, ingest, doubt, rows, row_count, time_left).await
-    }
-
-    /// The same, for a batch that may be known to lie in a `patch`.
-    pub(crate) async fn send_from(
-        &self,
-        patch: Option<Patch>,
-        ingest: &Ingest,
-        doubt: &Doubt,
-        rows: impl Fn() -> Rows,
-        row_count: Option<u64>,
-        time_left: Option<Duration>,
-    ) -> Result<Receipt> {
-        let ingest = &Ingest { call: Some(new_call()), ..ingest.clone() };
+        let (catalog, patch) = (&ingest.catalog, ingest.hints.patch.map(Patch));
+        let mut ingest = Ingest { call: Some(new_call()), ..ingest.clone() };
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
         // A rerun would pass for this call's own work if it had been stored since that version.
         let heard = || self.heard.lock().filter(|_| ingest.part.is_none() && !ingest.must_be_new);
         let (as_of, began) = (heard(), Instant::now());
+        let is_load =
+            ingest.part.is_some() || row_count.is_none_or(|rows| rows > MOST_ROWS_OF_A_VISIT);
+        let mut persistence = match time_left {
+            Some(_) => Persistence::in_all(most_of(time_left)),
+            None if is_load => {
+                Persistence { after_a_fault: Some(LONG_PERSISTENCE), in_all: LOAD_PERSISTENCE }
+            }
+            None => Persistence::of(LONG_PERSISTENCE),
+        };
+        let (is_small, mut turn) = (row_count < Some(Courier::LEAST_ROWS), None);
+        if !is_load {
+            let windows = if is_small { &self.small_batches } else { &self.visits };
+            let in_line = windows.queue(catalog, ingest.hints.patch.map(Field::of));
+            turn = Some(self.wait_for_turn(in_line, &ingest, doubt, persistence.in_all).await?);
+        }
+        let (as_of, left) = (as_of.or_else(heard), Instant::now());
+        ingest.hints.is_backlog = turn.as_ref().is_some_and(Turn::is_in_a_backlog);
         let staged = match self.courier.as_ref().zip(row_count) {
-            Some((courier, count)) => courier.stage(&self.gateways, ingest, &rows, count).await,
+            Some((courier, count)) => courier.stage(&self.gateways, &ingest, &rows, count).await,
             None => None,
         };
+        persistence.in_all = persistence.in_all.saturating_sub(began.elapsed());
+        // Another gateway would store it apart from its neighbours, so it had better wait for its own.
+        ingest.hints.may_wait = patch.map(|_| persistence.in_all / 2);
+        let ingest = &ingest;
         let urgency = match row_count {
             _ if staged.is_some() => self.handovers.of(Patience::SHORT, 1),
+            _ if ingest.hints.is_backlog => Urgency::of_a_backlog(),
             _ if patch.is_some() => self.relays.in_a_crowd(),
             Some(rows @ ..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => {
                 self.relays.of(Patience::BRIEF, 1 + (rows / ROWS_THAT_DOUBLE_A_RELAY) as u32)
@@ -219,24 +236,16 @@ impl Session {
             Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF.into(),
             _ => Patience::LONG.into(),
         };
-        let is_load =
-            ingest.part.is_some() || row_count.is_none_or(|rows| rows > MOST_ROWS_OF_A_VISIT);
-        let mut persistence = match time_left {
-            Some(_) => Persistence::in_all(most_of(time_left).saturating_sub(began.elapsed())),
-            None if is_load => {
-                Persistence { after_a_fault: Some(LONG_PERSISTENCE), in_all: LOAD_PERSISTENCE }
-            }
-            None => Persistence::of(LONG_PERSISTENCE),
-        };
-        let is_small = !is_load && row_count < Some(Courier::LEAST_ROWS);
-        let (mut turn, queued) = (None, Instant::now());
-        if is_small {
-            turn = Some(self.wait_for_turn(ingest, doubt, persistence.in_all).await?);
-            persistence.in_all = persistence.in_all.saturating_sub(queued.elapsed());
-        }
-        let as_of = as_of.or_else(heard);
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
-        let note = |sent: &Result<_>| turn.iter().for_each(|turn| turn.note(sent.as_ref().err()));
+        let note = |sent: &Result<Result<Receipt>>| {
+            // A gateway sees only the end of a visit that went straight to the nodes.
+            let widening = |receipt: &Receipt| match is_small {
+                true => receipt.widening,
+                false => widening_after(left.elapsed()).min(receipt.widening),
+            };
+            let ended = sent.as_ref().and_then(Result::as_ref).map(widening);
+            turn.iter().for_each(|turn| turn.note(ended));
+        };
         let attempt = |gateway| sending.try_at(gateway).inspect(note);
         let sent = self
             .gateways
@@ -318,14 +327,15 @@ impl Session {
         Ok(outcome)
     }
 
-    /// A small batch's turn to be sent, if that comes early enough in the `time` that it has.
+    /// A batch's turn to be sent, if that comes early enough in the `time` that it has.
     async fn wait_for_turn<'a>(
-        &'a self,
-        ingest: &'a Ingest,
+        &self,
+        turn: Turn<'a>,
+        ingest: &Ingest,
         doubt: &Doubt,
         time: Duration,
     ) -> Result<Turn<'a>> {
-        let (turn, at_most) = (self.windows.queue(&ingest.catalog), time.mul_f64(PART_FOR_A_TURN));
+        let at_most = time.mul_f64(PART_FOR_A_TURN);
         let mut look = pin!(maybe_done(async {
             sleep(at_most / 2).await;
             let gap = time.min(LONG_PERSISTENCE).mul_f64(PART_BETWEEN_EARLY_LOOKS);

@@ -7,6 +7,7 @@ mod setback;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +95,8 @@ impl Error {
 
     /// A failure that may pass, with the `cause` that says how to go on.
     pub fn because(cause: Cause, problem: impl Display) -> Self {
-        Self::Unavailable(Setback { message: format!("{}{problem}", cause.label()), cause })
+        let message = format!("{}{problem}", cause.label());
+        Self::Unavailable(Setback { message, cause, retry_after_ms: 0 })
     }
 
     /// A failure with [`Cause::Internal`].
@@ -105,6 +107,23 @@ impl Error {
     /// A refusal with [`Cause::Overloaded`].
     pub fn overloaded(problem: impl Display) -> Self {
         Self::because(Cause::Overloaded, problem)
+    }
+
+    /// The same, where there is likely to be room after `pause`.
+    pub fn overloaded_for(pause: Duration, problem: impl Display) -> Self {
+        let mut refusal = Self::overloaded(problem);
+        if let Self::Unavailable(setback) = &mut refusal {
+            setback.retry_after_ms = pause.as_millis().try_into().unwrap_or(u16::MAX);
+        }
+        refusal
+    }
+
+    /// How long the caller has been told to wait before it tries again.
+    pub fn retry_after(&self) -> Duration {
+        match self {
+            Self::Unavailable(setback) => Duration::from_millis(setback.retry_after_ms.into()),
+            _ => Duration::ZERO,
+        }
     }
 
     /// A refusal with [`Cause::Outdated`].

@@ -12,6 +12,9 @@ pub struct Setback {
     pub message: String,
     /// What tells the caller how to go on.
     pub cause: Cause,
+    /// How long the caller had best wait before it tries again. It is zero if that is not known.
+    #[serde(default)]
+    pub retry_after_ms: u16,
 }
 
 /// The causes that call for something other than simply trying again.
@@ -65,7 +68,7 @@ impl Cause {
 
 impl From<&str> for Setback {
     fn from(message: &str) -> Self {
-        Self { message: message.to_owned(), cause: Cause::Other }
+        Self { message: message.to_owned(), cause: Cause::Other, retry_after_ms: 0 }
     }
 }
 

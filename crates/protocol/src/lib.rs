@@ -4,6 +4,7 @@
 //! cross the wire, and neither side can tell.
 
 mod abridged;
+mod admission;
 mod backoff;
 mod backup;
 mod chain;
@@ -29,6 +30,7 @@ pub mod stock;
 mod timings;
 mod user;
 
+pub use admission::{Field, Hints, Line, TIME_TO_STORE, widening};
 pub use backoff::Backoff;
 pub use backup::{SegmentRows, Shipment};
 pub use chain::{Chain, Relay, Relayed, Stop};

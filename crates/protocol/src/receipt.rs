@@ -44,6 +44,10 @@ pub struct Receipt {
     pub digest: Option<Digest>,
     /// The object of each of its rows, if its catalog has objects.
     pub objects: Option<crate::Objects>,
+    /// How many more small batches its sender should have under way from now on, or fewer if this is
+    /// negative. The client heeds it by itself.
+    #[serde(default)]
+    pub widening: f32,
 }
 
 /// One table of a receipt.

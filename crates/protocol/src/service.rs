@@ -21,8 +21,8 @@ use skyweave_sky::{EVERY_KEY, Key};
 use skyweave_store::SegmentId;
 
 use crate::{
-    Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Page, Ping, Poll,
-    Receipt, Recipient, Remainder, Route, Running, Shipment, User,
+    Acknowledgement, Chart, Era, Handover, Health, Hints, Metrics, Moment, Outline, Page, Ping,
+    Poll, Receipt, Recipient, Remainder, Route, Running, Shipment, User,
 };
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
@@ -232,6 +232,9 @@ pub struct Ingest {
     pub author: Option<Author>,
     /// A random number that all the attempts of one call share.
     pub call: Option<u64>,
+    /// What decides when it is let in.
+    #[serde(default)]
+    pub hints: Hints,
 }
 
 impl Ingest {
@@ -257,6 +260,7 @@ impl Ingest {
             replaces,
             author: None,
             call: None,
+            hints: Hints::default(),
         }
     }
 }

@@ -15,6 +15,12 @@ impl From<&str> for User {
     }
 }
 
+impl From<User> for Arc<str> {
+    fn from(User(name): User) -> Self {
+        name
+    }
+}
+
 impl fmt::Display for User {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(&self.0)

@@ -12,6 +12,7 @@
 #![expect(clippy::expect_used, reason = "a simulator that is itself at fault should stop")]
 
 mod asked;
+mod backlog;
 mod checkers;
 mod cluster;
 mod dice;
@@ -46,6 +47,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
+pub use crate::backlog::Work;
 pub use crate::checkers::Promise;
 use crate::dice::Dice;
 pub use crate::peak::{Blow, Night};
@@ -134,6 +136,15 @@ pub fn run_peak(seed: u64, night: Night, blow: Blow, filter: Option<&str>) -> (O
     let outcome = traced(seed, filter, play);
     waits_ms.sort_unstable();
     (outcome, waits_ms)
+}
+
+/// Has a camera send so many `visits`, all at once if they are a backlog, and says what that cost.
+pub fn run_backlog(seed: u64, visits: usize, is_backlog: bool) -> (Outcome, Work) {
+    let mut work = Work::default();
+    let play = |trace| {
+        work = backlog::play(&world::World::of_limited_capacity(seed, trace), visits, is_backlog);
+    };
+    (traced(seed, None, play), work)
 }
 
 fn traced(seed: u64, filter: Option<&str>, play: impl FnOnce(Arc<Trace>) + Send) -> Outcome {

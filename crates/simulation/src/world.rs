@@ -39,6 +39,8 @@ pub(crate) struct World {
     pub(crate) has_overtaking: bool,
     /// Whether entries that found objects are late.
     pub(crate) has_late_objects: bool,
+    /// If set, a node serves one call at a time, and is busy until then. Senders keep to patches too.
+    pub(crate) busy_until_ms: Option<Mutex<Vec<u64>>>,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -96,6 +98,13 @@ impl World {
         Arc::new(Self { has_objects: night == Night::Camera, ..plain })
     }
 
+    /// The same for a camera, with nodes that can fall behind.
+    pub(crate) fn of_limited_capacity(seed: u64, trace: Arc<Trace>) -> Arc<Self> {
+        let plain = Self::plain(Setup::at_peak(), Dice::new(seed), None, trace);
+        let busy_until_ms = Some(vec![0; plain.setup.nodes].into());
+        Arc::new(Self { has_objects: true, busy_until_ms, ..plain })
+    }
+
     fn plain(setup: Setup, dice: Dice, bug: Option<Bug>, trace: Arc<Trace>) -> Self {
         Self {
             disks: Mutex::new(Disks::new(setup.nodes, bug)),
@@ -117,6 +126,7 @@ impl World {
             has_late_handovers: false,
             has_overtaking: false,
             has_late_objects: false,
+            busy_until_ms: None,
             dice,
             trace,
         }

@@ -21,7 +21,6 @@ use skyweave_protocol::{
     Acknowledgement, Ingest, Matches, Objects, Receipt, Sequel, Stopwatch, Timings,
 };
 use skyweave_sky::Cell;
-use tokio::sync::OwnedSemaphorePermit;
 
 use self::group_matches::SharedPairs;
 use self::tables::{Finding, Tables};
@@ -30,7 +29,7 @@ use self::tasks::Tasks;
 pub(crate) use self::waits::Wait;
 use self::waits::Waits;
 use crate::read::Reader;
-use crate::sharing::Desk;
+use crate::sharing::{Admitted, Desk};
 use crate::view::View;
 use crate::view::names::catalog_for_batch;
 
@@ -41,7 +40,7 @@ pub(crate) type Settled<'a> = &'a [&'a [Cell]];
 pub(crate) struct Arrival {
     pub(crate) stopwatch: Stopwatch,
     wait: Wait,
-    place: OwnedSemaphorePermit,
+    place: Admitted,
 }
 
 /// A batch, or a part of one, that the ledger has.
@@ -67,7 +66,7 @@ impl Stored {
 
 impl Arrival {
     /// That of a batch which has just been given a `place`, after its `wait` began.
-    pub(crate) fn new(wait: Wait, place: OwnedSemaphorePermit) -> Self {
+    pub(crate) fn new(wait: Wait, place: Admitted) -> Self {
         Self { stopwatch: Stopwatch::start(), wait, place }
     }
 }
@@ -107,7 +106,8 @@ impl Receipts {
             ingest.associate.and_then(|_| stored.state.catalogs.called(catalog.0, catalog.1));
         let asked = asked.map(|catalog| Objects::unread(&catalog.layout));
         let objects = stored.objects.take().or(receipt.objects).or(asked);
-        let receipt = Receipt { era: self.view.era(&stored.state), objects, ..receipt };
+        let (era, widening) = (self.view.era(&stored.state), place.widening());
+        let receipt = Receipt { era, objects, widening, ..receipt };
         let (ticket, Stored { state, shared, has_line, .. }) =
             (self.desk.issue_for_receipt(ingest.author.as_ref()), stored);
         let find = |tables| {
@@ -257,5 +257,6 @@ fn bare(key: &str, version: Version, rows: u64) -> Receipt {
         era,
         digest,
         objects: None,
+        widening: 0.0,
     }
 }

@@ -13,7 +13,6 @@ use skyweave_ledger::{Holders, Nodes, Segment, State};
 use skyweave_protocol::{Backoff, Hedge, Patience, Relay, Relayed, RepeatBudget, Stage, Stop};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_store::{StagingId, fresh_id};
-use tokio::time::Instant;
 
 use super::Stager;
 use super::staging::{Group, Staging};
@@ -29,18 +28,12 @@ const AFTER_FAILURES: Backoff = Backoff::new(Duration::from_secs(1), Duration::f
 pub(crate) struct Relaying {
     hedge: Hedge,
     backoff: Mutex<Backoff>,
-    usual: Mutex<Duration>,
 }
 
 impl Relaying {
     pub(super) fn new(budget: Arc<RepeatBudget>) -> Self {
         let hedge = Hedge::new(LOWEST_BAR, Patience::BRIEF.silence, budget);
-        Self { hedge, backoff: AFTER_FAILURES.into(), usual: Mutex::default() }
-    }
-
-    /// How long a group usually takes to store.
-    pub(crate) fn usual(&self) -> Duration {
-        *self.usual.lock()
+        Self { hedge, backoff: AFTER_FAILURES.into() }
     }
 }
 
@@ -50,8 +43,8 @@ impl Stager {
         &self,
         describe: impl Fn(StagingId) -> Group,
     ) -> Result<(Arc<Staging>, Vec<Segment>)> {
-        let Relaying { hedge, backoff, usual } = &*self.relaying;
-        let (state, began) = (self.roster.ledger.known(), Instant::now());
+        let Relaying { hedge, backoff } = &*self.relaying;
+        let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
         let logs = describe(staging.id);
         let relayed = self.relay(&staging, &logs, &state).await.inspect_err(|error| {
@@ -67,8 +60,6 @@ impl Stager {
             }
             _ => self.stage_group(&staging, logs, &state, hedge.patience()).await?,
         };
-        let usual = &mut *usual.lock();
-        *usual = (3 * *usual + began.elapsed()) / 4;
         Ok((staging, staged))
     }
 

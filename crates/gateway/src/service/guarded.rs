@@ -362,7 +362,8 @@ impl Service for Guarded {
 
     async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
         self.check_batch(&outline.visit.catalog, &outline.visit.matches).await?;
-        self.gateway.clone().route(outline).await.map_err(|error| self.discreet(error))
+        let planned = self.gateway.writer.plan_route(outline, self.who.author().user).await;
+        planned.map_err(|error| self.discreet(error))
     }
 
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {

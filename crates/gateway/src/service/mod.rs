@@ -15,9 +15,9 @@ use skyweave_ledger::{
     CallOutcome, Change, ChangeRequest, Entry, Ledger, Mark, Position, Space, Version,
 };
 use skyweave_protocol::{
-    Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
-    Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply, Route, Rows,
-    Run, Running, Service, Shipment, User,
+    Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Hints, Ingest,
+    Metrics, Moment, Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply,
+    Route, Rows, Run, Running, Service, Shipment, User,
 };
 use skyweave_runtime::{Workers, telemetry};
 use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
@@ -152,8 +152,7 @@ impl Service for Gateway {
     }
 
     async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
-        let _admitted = self.writer.take_place().await?;
-        self.writer.plan_route(outline).await
+        self.writer.plan_route(outline, Arc::default()).await
     }
 
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
@@ -246,7 +245,7 @@ impl Service for Gateway {
         {
             host.close_to_others().await?;
         }
-        let _admitted = self.writer.take_place().await?;
+        let _admitted = self.writer.take_place(Arc::default(), Hints::default()).await?;
         self.writer.take_shipment(shipment).await
     }
 
@@ -318,7 +317,10 @@ impl Service for Gateway {
             state.check_digest(version, digest)?;
         }
         let place = match run.is_for_a_batch {
-            true => Place::OF_A_BATCH,
+            true => {
+                let admitted = self.writer.take_place(run.user.clone().into(), Hints::default());
+                Place::of_a_batch(ticket.guard(admitted).await?)
+            }
             false => ticket.guard(self.desk.admit(&ticket, uploads.is_empty())).await?,
         };
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();

@@ -1,6 +1,7 @@
 //! Sharing a gateway among its users: admitting queries, bounding what they hold, and ending them.
 
 mod account;
+mod admission;
 mod pool;
 mod reading;
 mod rota;
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use self::account::Account;
 pub(crate) use self::account::Holding;
+pub(crate) use self::admission::{Admission, Admitted};
 pub(crate) use self::pool::Pool;
 use self::rota::Rota;
 use self::streams::Debtor;
@@ -100,12 +102,18 @@ struct Share {
 pub(crate) struct Place {
     /// A run that has such a place must give it up if its plan turns out to be large.
     pub(crate) is_for_small: bool,
-    _held: Option<Holding>,
+    _held: Box<dyn Send + Sync>,
 }
 
 impl Place {
-    /// That of a run which is part of a batch. Its port has given it one of a batch's places.
-    pub(crate) const OF_A_BATCH: Self = Self { is_for_small: false, _held: None };
+    /// That of a run which is part of a batch, and has been `admitted` as one.
+    pub(crate) fn of_a_batch(admitted: Admitted) -> Self {
+        Self::new(false, admitted)
+    }
+
+    fn new(is_for_small: bool, held: impl Send + Sync + 'static) -> Self {
+        Self { is_for_small, _held: Box::new(held) }
+    }
 }
 
 struct Queue {
@@ -204,21 +212,20 @@ impl Desk {
     /// A place to plan and run in. If it `may_be_small`, one that is kept for small runs will do.
     pub(crate) async fn admit(&self, ticket: &Ticket, may_be_small: bool) -> Result<Place> {
         let share = self.share(&ticket.user);
-        if let _held @ Some(_) = share.any.places.try_take(1) {
-            return Ok(Place { is_for_small: false, _held });
+        if let Some(held) = share.any.places.try_take(1) {
+            return Ok(Place::new(false, held));
         }
         let is_for_small = may_be_small;
         let Queue { places, waiting } = if is_for_small { &share.small } else { &share.any };
-        if let _held @ Some(_) = places.try_take(1) {
-            return Ok(Place { is_for_small, _held });
+        if let Some(held) = places.try_take(1) {
+            return Ok(Place::new(is_for_small, held));
         }
         // A refusal that comes after the caller's timeout explains nothing.
         let patience = WAIT_FOR_A_TURN.min(ticket.time_left() / 4);
         if let Ok(_waiting) = waiting.try_acquire()
-            && let _held @ Some(_) =
-                timeout(patience, places.wait_for(|| places.try_take(1))).await.ok()
+            && let Some(held) = timeout(patience, places.wait_for(|| places.try_take(1))).await.ok()
         {
-            return Ok(Place { is_for_small, _held });
+            return Ok(Place::new(is_for_small, held));
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
         let (user, all) = (&ticket.user, self.places.held());

@@ -1,51 +1,67 @@
 //! Letting concurrent work leave together, without making lone work wait.
 //!
 //! An item that finds nothing under way leaves at once. Those that come meanwhile leave as one
-//! group when it has ended, as in a database's group commit. So groups grow with the load.
+//! group when it has ended, as in a database's group commit. Only a few groups are under way, and the
+//! oldest item's goes next. So when everything is slow, groups grow, and each item is less work.
 //!
 //! That alone would cut a burst into many small groups, if groups end quickly. So where items have
-//! lately come in a crowd, the first of them waits briefly for the others.
+//! lately come in a crowd, the first of them waits for as long as others keep coming.
+//!
+//! A group has the items of one field, for the nodes of every field in it would have to read it.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use skyweave_protocol::Priority;
+use skyweave_protocol::{Field, Priority};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-/// With none, one, two, or more groups under way, the next leaves this long after the last one did.
-/// So a group that is stuck on a slow node holds up others only briefly, but when everything is
-/// slow, groups grow and there is less work for each item.
+/// With none, one, two, or more groups under way that it has a field in common with, the next leaves
+/// this long after the last one did. So a group that is stuck holds up others only briefly.
 const GAPS_MS: [u64; 4] = [0, 25, 100, 400];
+
+/// With so many groups under way in all, the next leaves only after the longest gap.
+const MOST_UNDER_WAY: usize = 6;
 
 /// A full group leaves at once, so a sender who fills groups delays nobody else.
 const MOST_ITEMS: usize = 256;
 const MOST_BYTES: usize = 4 << 20;
 
-/// An item waits this long for each other one that is expected.
-const WAIT_PER_ITEM: Duration = Duration::from_millis(1);
+/// Fewer items are not worth a file and an entry, so the fields that have so few share a group.
+/// Those are an array's, whose cameras each send one batch. See journal/0810-one-admission.md.
+const FEWEST_OF_A_FIELD: usize = 8;
 
-/// A small machine takes a crowd in more slowly than that. So the wait is up to so many times as
-/// long, while no pause between two items is longer than this.
-const MOST_STRETCH: u32 = 3;
-const PAUSE_IN_A_CROWD: Duration = Duration::from_millis(8);
+/// An item waits for a crowd until there is a pause of this long for each other one that is expected.
+const PAUSE_PER_ITEM: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(10);
+
+/// A camera's detectors reach a small machine within about this time.
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
+
+/// A backlog is taken in slowly, for it gives way to visits, and nobody minds if it waits so many times as long.
+const PATIENCE_OF_A_BACKLOG: u32 = 8;
 
 /// No more items than this are waited for. A larger group would save little for each of them.
-const MOST_EXPECTED: usize = 32;
-
-/// So no item waits longer than this for a second one.
-const LONGEST_WAIT: Duration = WAIT_PER_ITEM.saturating_mul(MOST_EXPECTED as u32 - 1);
+const MOST_EXPECTED: usize = 64;
 
 /// A crowd is expected again for this long.
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 /// The items that are waiting, by the kind that they can share a group with.
 pub(crate) struct Gathering<Kind, Item>(Arc<Mutex<Kinds<Kind, Item>>>);
+
+/// What decides an item's group, besides its kind.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Traits {
+    pub(crate) field: Option<Field>,
+    pub(crate) bytes: usize,
+    pub(crate) is_backlog: bool,
+}
 
 struct Kinds<Kind, Item> {
     queues: BTreeMap<Kind, Queue<Item>>,
@@ -62,15 +78,33 @@ struct Crowd {
 
 /// Whenever there is a queue, a task is sending its groups off.
 struct Queue<Item> {
-    /// Each with its bytes, and when it came.
-    items: VecDeque<(Item, usize, Instant)>,
-    bytes: usize,
-    /// How many items are in the groups that have left and not ended.
-    under_way: usize,
+    /// The oldest first.
+    lots: Vec<Lot<Item>>,
+    /// The groups that have left and not ended, in that order.
+    under_way: Vec<Departure>,
+    /// How many items those lots and groups have.
+    present: usize,
     crowd: Crowd,
-    least_wait: Duration,
-    /// Tells that task that the queue has its first item, or all that it waits for.
+    /// Tells that task that a group may be due sooner than it thought.
     news: Arc<Notify>,
+}
+
+/// Items of one field that are to leave together.
+struct Lot<Item> {
+    field: Option<Field>,
+    is_backlog: bool,
+    items: Vec<Item>,
+    bytes: usize,
+    first_came: Instant,
+    last_came: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Departure {
+    /// None if it has several.
+    field: Option<Field>,
+    items: usize,
+    at: Instant,
 }
 
 impl<Kind, Item> Default for Gathering<Kind, Item> {
@@ -80,23 +114,22 @@ impl<Kind, Item> Default for Gathering<Kind, Item> {
 }
 
 impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<Kind, Item> {
-    /// Has `item`, which takes so many `bytes`, passed to `run` with others of its `kind`.
-    /// Once a second item has come, its group stays open for `least_wait` unless it is full.
-    /// All this goes on even if the caller does not.
+    /// Has `item` passed to `run` with others of its `kind` and field.
+    /// This goes on even if the caller does not.
     pub(crate) fn join<Run: Future<Output = ()> + Send + 'static>(
         &self,
         kind: Kind,
-        (item, bytes): (Item, usize),
-        least_wait: Duration,
+        item: Item,
+        traits: Traits,
         run: impl Fn(Vec<Item>) -> Run + Send + 'static,
     ) {
         let news = {
             let Kinds { queues, crowds } = &mut *self.0.lock();
             let queue = match queues.entry(kind.clone()) {
-                Entry::Occupied(queue) => return queue.into_mut().push(item, bytes, least_wait),
+                Entry::Occupied(queue) => return queue.into_mut().push(item, traits),
                 Entry::Vacant(none) => none.insert(Queue::new(crowds.remove(&kind))),
             };
-            queue.push(item, bytes, least_wait);
+            queue.push(item, traits);
             queue.news.clone()
         };
         Priority::current().runtime().spawn(Self(self.0.clone()).send_off(kind, news, run));
@@ -109,38 +142,35 @@ impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<
         news: Arc<Notify>,
         run: impl Fn(Vec<Item>) -> Run,
     ) {
-        let (mut running, mut last_left) = (FuturesUnordered::new(), Instant::now());
+        let mut running = FuturesUnordered::new();
         loop {
-            let gap = Duration::from_millis(GAPS_MS[running.len().min(GAPS_MS.len() - 1)]);
-            let (due, group);
+            let (next, group, now);
             {
                 let Kinds { queues, crowds } = &mut *self.0.lock();
                 let Some(queue) = queues.get_mut(&kind) else { return };
-                due = queue.ready_at().map(|ready| ready.max(last_left + gap));
-                let is_due = due.is_some_and(|due| due <= Instant::now());
-                group = (is_due || queue.is_full()).then(|| queue.take());
-                if due.is_none() && running.is_empty() {
+                now = Instant::now();
+                next = queue.next(now);
+                group = next.filter(|&(due, _)| due <= now).map(|(_, lot)| queue.take(lot));
+                if next.is_none() && running.is_empty() {
                     crowds.insert(kind.clone(), queue.crowd);
                     crowds.retain(|_, crowd| crowd.items > 1 && crowd.is_recent());
                     queues.remove(&kind);
                     return;
                 }
             }
-            if let Some(group) = group {
-                let items = group.len();
-                running.push(tokio::spawn(run(group)).map(move |_| items));
-                last_left = Instant::now();
+            if let Some((group, departure)) = group {
+                running.push(tokio::spawn(run(group)).map(move |_| departure));
                 continue;
             }
             tokio::select! {
                 biased;
                 Some(ended) = running.next() => {
                     if let Some(queue) = self.0.lock().queues.get_mut(&kind) {
-                        queue.under_way -= ended;
+                        queue.end(ended);
                     }
                 }
                 () = news.notified() => {}
-                () = sleep_until(due.unwrap_or(last_left)), if due.is_some() => {}
+                () = sleep_until(next.map_or(now, |(due, _)| due)), if next.is_some() => {}
             }
         }
     }
@@ -156,94 +186,142 @@ impl Crowd {
     }
 }
 
-impl<Item> Queue<Item> {
-    fn new(crowd: Option<Crowd>) -> Self {
-        let (items, bytes, under_way, least_wait, news) = Default::default();
-        Self { items, bytes, under_way, crowd: crowd.unwrap_or(Crowd::of(0)), least_wait, news }
+impl<Item> Lot<Item> {
+    fn is_full(&self) -> bool {
+        self.items.len() >= MOST_ITEMS || self.bytes >= MOST_BYTES
     }
 
-    fn push(&mut self, item: Item, bytes: usize, least_wait: Duration) {
-        self.least_wait = least_wait;
-        self.items.push_back((item, bytes, Instant::now()));
-        self.bytes += bytes;
-        let present = Crowd::of(self.items.len() + self.under_way);
+    fn is_worth_a_group(&self) -> bool {
+        self.items.len() >= FEWEST_OF_A_FIELD || self.bytes >= MOST_BYTES / FEWEST_OF_A_FIELD
+    }
+}
+
+impl<Item> Queue<Item> {
+    fn new(crowd: Option<Crowd>) -> Self {
+        let (lots, under_way, present, news) = Default::default();
+        Self { lots, under_way, present, crowd: crowd.unwrap_or(Crowd::of(0)), news }
+    }
+
+    fn push(&mut self, item: Item, Traits { field, bytes, is_backlog }: Traits) {
+        let (now, open) = (Instant::now(), |lot: &Lot<_>| lot.field == field && !lot.is_full());
+        let at = self.lots.iter().position(open).unwrap_or_else(|| {
+            let items = Vec::new();
+            self.lots.push(Lot {
+                field,
+                is_backlog,
+                items,
+                bytes: 0,
+                first_came: now,
+                last_came: now,
+            });
+            self.lots.len() - 1
+        });
+        let lot = &mut self.lots[at];
+        lot.items.push(item);
+        (lot.bytes, lot.last_came) = (lot.bytes + bytes, now);
+        self.present += 1;
+        let present = Crowd::of(self.present);
         let have_all_come = present.items >= self.crowd.items || !self.crowd.is_recent();
         if have_all_come {
             self.crowd = present;
         }
-        if self.items.len() == 1 || have_all_come || self.is_full() {
+        if matches!(lot.items.len(), 1 | FEWEST_OF_A_FIELD) || have_all_come || lot.is_full() {
             self.news.notify_one();
         }
     }
 
-    /// When the first item will have waited long enough for others, if there is an item.
-    fn ready_at(&self) -> Option<Instant> {
-        let &(_, _, came) = self.items.front()?;
-        let others = if self.items.len() < self.crowd.items { self.crowd.items - 1 } else { 0 };
-        let (wait, &(_, _, last_came)) = (WAIT_PER_ITEM * others as u32, self.items.back()?);
-        let longest = (MOST_STRETCH * wait).min(LONGEST_WAIT);
-        let ready = (last_came + PAUSE_IN_A_CROWD).clamp(came + wait, came + longest);
-        let least_wait = match (self.items.len(), others) {
-            (1, 0) => Duration::ZERO,
-            (1, _) => self.least_wait.min(LONGEST_WAIT),
-            _ => self.least_wait,
+    /// When the next group is to leave, and the lot that it begins with. The oldest that is due goes first.
+    fn next(&self, now: Instant) -> Option<(Instant, usize)> {
+        let is_busy = self.under_way.len() >= MOST_UNDER_WAY;
+        let longest_gap = Duration::from_millis(GAPS_MS[GAPS_MS.len() - 1]);
+        let has_room = self.under_way.last().filter(|_| is_busy).map(|last| last.at + longest_gap);
+        // The lots that would share a group wait as one.
+        let few = || self.lots.iter().filter(|lot| !lot.is_worth_a_group());
+        let (items_of_few, last_of_few) =
+            (few().map(|lot| lot.items.len()).sum(), few().map(|lot| lot.last_came).max());
+        let due = |lot: &Lot<Item>| {
+            if lot.is_full() {
+                return now;
+            }
+            let (field, items, last_came) = match lot.is_worth_a_group() {
+                true => (lot.field, lot.items.len(), lot.last_came),
+                false => (None, items_of_few, last_of_few.unwrap_or(lot.last_came)),
+            };
+            let others = if items < self.crowd.items { self.crowd.items - 1 } else { 0 };
+            let times = if lot.is_backlog { PATIENCE_OF_A_BACKLOG } else { 1 };
+            let pause = times * (PAUSE_PER_ITEM * others as u32).min(LONGEST_PAUSE);
+            let gathered = (last_came + pause).min(lot.first_came + times * LONGEST_WAIT);
+            [has_room, self.end_of_gap(field)].into_iter().flatten().fold(gathered, Instant::max)
         };
-        Some(ready.max(came + least_wait))
+        self.lots.iter().map(|lot| due(lot).max(now)).zip(0..).min()
     }
 
-    /// As many of the first items as make a full group, or all.
-    fn take(&mut self) -> Vec<Item> {
-        let (mut group, before) = (Vec::new(), self.bytes);
-        while group.len() < MOST_ITEMS
-            && before - self.bytes < MOST_BYTES
-            && let Some((item, bytes, _)) = self.items.pop_front()
-        {
-            self.bytes -= bytes;
-            group.push(item);
+    /// Until when a group of `field` waits for those before it. One with no field waits for any.
+    fn end_of_gap(&self, field: Option<Field>) -> Option<Instant> {
+        let is_near = |other: &&Departure| field.zip(other.field).is_none_or(|(a, b)| a == b);
+        let near = || self.under_way.iter().filter(is_near);
+        let gap = Duration::from_millis(GAPS_MS[near().count().min(GAPS_MS.len() - 1)]);
+        near().next_back().map(|last| last.at + gap)
+    }
+
+    /// The group that begins with this lot.
+    fn take(&mut self, lot: usize) -> (Vec<Item>, Departure) {
+        let mut group = self.lots.remove(lot);
+        if !group.is_worth_a_group() {
+            while !group.is_full()
+                && let Some(at) = self.lots.iter().position(|lot| !lot.is_worth_a_group())
+            {
+                let Lot { items, bytes, .. } = self.lots.remove(at);
+                group.items.extend(items);
+                (group.field, group.bytes) = (None, group.bytes + bytes);
+            }
         }
-        self.under_way += group.len();
-        group
+        let departure =
+            Departure { field: group.field, items: group.items.len(), at: Instant::now() };
+        self.under_way.push(departure);
+        (group.items, departure)
     }
 
-    fn is_full(&self) -> bool {
-        self.items.len() >= MOST_ITEMS || self.bytes >= MOST_BYTES
+    fn end(&mut self, ended: Departure) {
+        let at = self.under_way.iter().position(|group| *group == ended);
+        self.present -= at.map_or(0, |at| self.under_way.remove(at).items);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use skyweave_sky::Cell;
     use tokio::time::sleep;
 
     use super::*;
 
     /// When each group left and how large it was, if each takes `busy_ms` and items come at `times_ms`.
     async fn departures(busy_ms: u64, times_ms: &[u64]) -> Vec<(u64, usize)> {
-        departures_after(Duration::ZERO, busy_ms, times_ms).await
+        let groups = groups(busy_ms, times_ms.iter().map(|&time_ms| (time_ms, 0))).await;
+        groups.into_iter().map(|(time_ms, group)| (time_ms, group.len())).collect()
     }
 
-    async fn departures_after(
-        least_wait: Duration,
-        busy_ms: u64,
-        times_ms: &[u64],
-    ) -> Vec<(u64, usize)> {
+    /// The same for items that each have the number of a field, with the fields of each group's items.
+    async fn groups(busy_ms: u64, items: impl Iterator<Item = (u64, u64)>) -> Vec<(u64, Vec<u64>)> {
         let (gathering, began) = (Gathering::default(), Instant::now());
         let left = Arc::new(Mutex::new(Vec::new()));
-        for &time_ms in times_ms {
+        for (time_ms, number) in items {
             tokio::time::sleep_until(began + Duration::from_millis(time_ms)).await;
-            let left = left.clone();
-            gathering.join((), ((), 1), least_wait, move |group| {
-                left.lock().push((began.elapsed().as_millis() as u64, group.len()));
+            let (left, field) = (left.clone(), Field::of(Cell::new(2, number).unwrap()));
+            let traits = Traits { field: Some(field), ..Traits::default() };
+            gathering.join((), number, traits, move |group| {
+                left.lock().push((began.elapsed().as_millis() as u64, group));
                 sleep(Duration::from_millis(busy_ms))
             });
         }
-        sleep(Duration::from_secs(10)).await;
+        sleep(Duration::from_secs(20)).await;
         assert!(gathering.0.lock().queues.is_empty());
         left.lock().clone()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_item_leaves_at_once_and_those_behind_it_leave_together() {
-        assert_eq!(departures(10, &[0, 2, 4, 6, 2050]).await, [(0, 1), (11, 3), (2050, 1)]);
+        assert_eq!(departures(10, &[0, 2, 4, 6, 2050]).await, [(0, 1), (10, 3), (2050, 1)]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -254,26 +332,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_crowd_is_awaited_until_it_has_come_again_and_only_briefly() {
         let times_ms = [&[0; 20][..], &[100; 5], &[105; 10], &[110; 5], &[200]].concat();
-        assert_eq!(departures(2, &times_ms).await, [(0, 20), (110, 20), (219, 1)]);
+        assert_eq!(departures(2, &times_ms).await, [(0, 20), (110, 20), (210, 1)]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_crowd_that_is_taken_in_slowly_still_leaves_as_one() {
-        let times_ms = Vec::from_iter([0; 10].into_iter().chain((0..10).map(|at| 100 + 2 * at)));
-        assert_eq!(departures(1, &times_ms).await, [(0, 10), (118, 10)]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lone_item_waits_for_no_crowd_that_is_only_foretold() {
-        let left = departures_after(Duration::from_millis(400), 10, &[0, 11, 500]).await;
-        assert_eq!(left, [(0, 1), (11, 1), (500, 1)]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_crowd_that_was_foretold_leaves_as_one_though_the_last_was_smaller() {
-        let times_ms = [0, 0, 100, 125, 140, 145, 260];
-        let left = departures_after(Duration::from_millis(50), 1, &times_ms).await;
-        assert_eq!(left, [(50, 2), (150, 4), (291, 1)]);
+        let times_ms = Vec::from_iter([0; 10].into_iter().chain((0..10).map(|at| 100 + 4 * at)));
+        assert_eq!(departures(1, &times_ms).await, [(0, 10), (136, 10)]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -291,5 +356,18 @@ mod tests {
     async fn a_full_group_waits_for_nothing() {
         let times_ms = [&[0][..], &[2; MOST_ITEMS]].concat();
         assert_eq!(departures(5000, &times_ms).await, [(0, 1), (2, MOST_ITEMS)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fields_that_come_together_leave_apart_and_only_a_few_at_once() {
+        let left = groups(100, (0..80).map(|item| (0, item % 8))).await;
+        let time_ms = |field| if field < MOST_UNDER_WAY as u64 { 10 } else { 110 };
+        assert_eq!(left, Vec::from_iter((0..8).map(|field| (time_ms(field), vec![field; 10]))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fields_that_have_only_an_item_or_two_share_a_group() {
+        let left = groups(100, (0..40).map(|item| (0, if item < 10 { 0 } else { item }))).await;
+        assert_eq!(Vec::from_iter(left.into_iter().map(|(_, group)| group.len())), [10, 30]);
     }
 }

@@ -15,7 +15,7 @@ use skyweave_ledger::{
     Catalogs, Commit, Footprint, Layout, NewObjects, Outcome, Publish, Segment, Shape, Staged,
     State, Target, Verdict, Version, split_name,
 };
-use skyweave_protocol::{Objects, Priority, Stopwatch};
+use skyweave_protocol::{Field, Objects, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{SegmentId, StagingId, fresh_id, nameless};
 use tokio::sync::oneshot;
@@ -31,7 +31,7 @@ use crate::receipt::group_matches::GroupMatches;
 use crate::receipt::head_start::HeadStart;
 use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
-use crate::view::gathering::Gathering;
+use crate::view::gathering::{Gathering, Traits};
 
 /// A larger batch is worth segments of its own, and its rows are then written only once.
 const MOST_BYTES: usize = 1 << 20;
@@ -155,13 +155,12 @@ impl Writer {
             (self.clone(), Arc::new(Terms { catalog: catalog.clone(), target, layout }));
         let run = move |members| writer.clone().run_group(terms.clone(), radius, members);
         if let Some((created, shape)) = kept {
-            let is_urgent = Priority::current() == Priority::High;
+            let is_urgent = batch.ingest.hints.priority() == Priority::High;
             let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
             let width = width_class(catalog, *bytes, sorted.fingerprint.rows);
             let kind = (created, shape, is_urgent, bits, seat.apart_for.clone(), width);
-            let batches = catalogs.get(catalog).map_or(0, |of| of.totals().batches);
-            let least_wait = self.traffic.note(created, batches, self.stager.relaying.usual());
-            self.groups.join(kind, (member, *bytes), least_wait, run);
+            let (field, bytes) = (Some(Field::of(footprint[0])), *bytes);
+            self.groups.join(kind, member, Traits { field, bytes, is_backlog: !is_urgent }, run);
         } else {
             Priority::current().runtime().spawn(run(vec![member]));
         }

@@ -42,7 +42,7 @@ impl Writer {
         self.view.check_era(ingest.as_of, ingest.era).await?;
         let segments = all_segments(&brief, &vouchers)?;
         let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;
-        let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
+        let mut arrival = self.arrive(&ingest).await?;
         let credit =
             self.grant_credit(&ingest, segments.iter().map(|of| (of.cell, of.bytes))).await?;
         let target = Target::Existing(brief.visit.created, brief.planned);

@@ -24,7 +24,7 @@ impl Writer {
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Acknowledgement> {
-        let mut arrival = self.arrive(self.pace(ingest).await?).await?;
+        let mut arrival = self.arrive(ingest).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
         let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
         self.receipts.acknowledge(ingest, stored, &[], arrival).await

@@ -34,28 +34,23 @@ mod restore;
 mod save;
 mod settling;
 mod shares;
-mod traffic;
 mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
 
-use skyweave_error::{Error, Result};
-use skyweave_protocol::Priority;
-use skyweave_runtime::workers::take_turn;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use skyweave_error::Result;
+use skyweave_protocol::{Hints, Ingest};
 
 use self::fits::Fits;
 use self::group::Groups;
 use self::pacing::Pacing;
 use self::shares::Shares;
-use self::traffic::Traffic;
 use self::turns::LocalTurns;
 use crate::read::Reader;
 use crate::receipt::{Arrival, Receipts, Wait};
 use crate::replication::Stager;
-use crate::sharing::{Desk, WAIT_FOR_A_TURN};
+use crate::sharing::{Admission, Admitted, Desk};
 use crate::sorting::Sorter;
 use crate::upkeep::flushing::Flushing;
 use crate::view::View;
@@ -68,13 +63,12 @@ pub(crate) struct Writer {
     reader: Arc<Reader>,
     receipts: Arc<Receipts>,
     flushing: Arc<Flushing>,
-    /// Places for each priority, so that loads and look-ups never take those of visits.
-    places: [Arc<Semaphore>; 2],
+    /// Places for each priority, so that loads and backlogs never take those of live visits.
+    admissions: [Admission; 2],
     fits: Fits,
     groups: Groups,
     pacing: Pacing,
     shares: Shares,
-    traffic: Traffic,
     turns: LocalTurns,
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,
@@ -87,8 +81,8 @@ impl Writer {
         receipts: Arc<Receipts>,
         flushing: Arc<Flushing>,
     ) -> Self {
-        let places = [(); 2].map(|()| Arc::new(Semaphore::new(view.settings.most_batches)));
-        let (groups, pacing, shares, traffic, turns, proposed_heading_bytes) = Default::default();
+        let admissions = [(); 2].map(|()| Admission::new(view.settings.most_batches));
+        let (groups, pacing, shares, turns, proposed_heading_bytes) = Default::default();
         Self {
             view,
             desk,
@@ -97,27 +91,31 @@ impl Writer {
             reader,
             receipts,
             flushing,
-            places,
+            admissions,
             fits: Fits::default(),
             groups,
             pacing,
             shares,
-            traffic,
             turns,
             proposed_heading_bytes,
         }
     }
 
-    pub(crate) async fn take_place(&self) -> Result<OwnedSemaphorePermit> {
-        let calls = &self.places[Priority::current() as usize];
-        take_turn(calls, 1, WAIT_FOR_A_TURN).await.ok_or_else(|| {
-            Error::overloaded("the gateway has too many batches; try again, or send fewer at once")
-        })
+    /// Waits until there is room for some work of `user`. Every kind of write begins with this.
+    pub(crate) async fn take_place(&self, user: Arc<str>, hints: Hints) -> Result<Admitted> {
+        self.admissions[hints.priority() as usize].admit(user, hints).await
     }
 
-    /// Admits a batch whose sender has `waited` for some time already.
-    async fn arrive(&self, waited: Duration) -> Result<Arrival> {
-        let wait = Wait::begin(waited);
-        Ok(Arrival::new(wait, self.take_place().await?))
+    /// Lets a batch in, once its catalog's flushing and merging allow that and there is room.
+    async fn arrive(&self, ingest: &Ingest) -> Result<Arrival> {
+        let wait = Wait::begin(ingest.waited);
+        self.pace(ingest).await?;
+        self.arrive_after(wait, ingest).await
+    }
+
+    /// The same, for a batch that adds nothing.
+    async fn arrive_after(&self, wait: Wait, ingest: &Ingest) -> Result<Arrival> {
+        let user = ingest.author.as_ref().map(|author| author.user.clone());
+        Ok(Arrival::new(wait, self.take_place(user.unwrap_or_default(), ingest.hints).await?))
     }
 }

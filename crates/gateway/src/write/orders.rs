@@ -7,7 +7,7 @@ use skyweave_batch::heading_bytes;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Find, Match, Members, NodeId, Nodes, Segment, Snapshot, State};
 use skyweave_protocol::{
-    Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Visit,
+    Access, Brief, Chart, Hints, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Visit,
 };
 use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
@@ -56,7 +56,12 @@ impl Writer {
     }
 
     /// A stale state will do: the commit checks the copies again, and what the rows were matched with.
-    pub(crate) async fn plan_route(self: &Arc<Self>, outline: Outline) -> Result<Route> {
+    pub(crate) async fn plan_route(
+        self: &Arc<Self>,
+        outline: Outline,
+        user: Arc<str>,
+    ) -> Result<Route> {
+        let _admitted = self.take_place(user, Hints::default()).await?;
         check(&outline)?;
         let Some(DirectRoute { seal, .. }) = self.view.settings.direct.clone() else {
             return Ok(Route::default());

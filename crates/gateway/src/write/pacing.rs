@@ -93,20 +93,20 @@ impl Writer {
         }
     }
 
-    /// Holds a batch back, or refuses it, if its catalog is behind with merging. Says how long its
-    /// sender has then waited. This comes before the batch takes a place that others may need.
-    pub(super) async fn pace(&self, ingest: &Ingest) -> Result<Duration> {
+    /// Holds a batch back, or refuses it, if its catalog is behind with merging. This comes before
+    /// the batch takes a place that others may need.
+    pub(super) async fn pace(&self, ingest: &Ingest) -> Result<()> {
         let state = self.view.roster.ledger.known();
         let (standing, _) = self.pacing.reserve(&state, &ingest.catalog, 0);
         let slowing = standing.map_or(0.0, Standing::slowing);
         if slowing == 0.0 || self.is_key_used(state.clone(), ingest).await? {
-            return Ok(ingest.waited);
+            return Ok(());
         }
         self.check_debt(ingest, standing, Addition::default()).await?;
         let delay = LONGEST_DELAY.mul_f64(slowing * slowing);
         metrics::counter!("skyweave_slowed_batches_total").increment(1);
         sleep(delay).await;
-        Ok(ingest.waited.saturating_add(delay))
+        Ok(())
     }
 
     /// Allows a batch to add segments for these cells and of these sizes, or refuses it.

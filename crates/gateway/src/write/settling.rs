@@ -8,8 +8,8 @@ use skyweave_ledger::{CallOutcome, Entry};
 use skyweave_protocol::{Acknowledgement, Ingest, Moment};
 
 use super::Writer;
-use crate::receipt::Stored;
 use crate::receipt::tasks::check_matches;
+use crate::receipt::{Stored, Wait};
 
 impl Writer {
     /// Voids every further attempt of a `call`, and says what the earlier ones did.
@@ -52,7 +52,8 @@ impl Writer {
     ) -> Result<Acknowledgement> {
         let stored = self.stored_despite(ingest, refusal)?;
         check_matches(&ingest.matches)?;
-        self.receipts.acknowledge(ingest, stored, &[], self.arrive(ingest.waited).await?).await
+        let arrival = self.arrive_after(Wait::begin(ingest.waited), ingest).await?;
+        self.receipts.acknowledge(ingest, stored, &[], arrival).await
     }
 
     /// What to make of the `refusal` of one attempt at `ingest`. If an earlier one has committed, the

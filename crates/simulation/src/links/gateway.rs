@@ -134,6 +134,7 @@ async fn acknowledge_early(
         timings,
         era,
         digest: None,
+        widening: 0.0,
     };
     Ok(Acknowledgement::alone(receipt))
 }
@@ -156,6 +157,7 @@ impl Ping for Link {
 impl Service for Link {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
         routes::on_relay(&self.world, &ingest);
+        self.world.trace.count("attempts at batches", 1);
         let rows = self.upload(rows).await?;
         if self.world.bug == Some(Bug::AcknowledgesEarly) && self.world.dice.one_in(10) {
             return self.call(|gateway| acknowledge_early(gateway, ingest, rows)).await;

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::disks::has_lost_power;
 use crate::setup::{Host, node_called};
 use crate::world::World;
-use crate::{Bug, checkers, routes};
+use crate::{Bug, backlog, checkers, routes};
 
 pub(crate) fn to_nodes(world: &Arc<World>, from: Host) -> Connect {
     let world = world.clone();
@@ -58,6 +58,9 @@ impl Link {
                 let sync_ms = world.disks.lock().bays[number].sync_ms;
                 if let Some(sync_ms) = sync_ms.filter(|_| ["stage", "deliver"].contains(&name)) {
                     sleep(Duration::from_millis(sync_ms)).await;
+                }
+                if let Some(wait) = backlog::wait_for_node(&world, number, name) {
+                    sleep(wait).await;
                 }
                 let served = serve(node, request).await;
                 checkers::composure::on_reply(&world, &served);

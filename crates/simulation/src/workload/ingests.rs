@@ -8,15 +8,16 @@ use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
 use skyweave_ledger::{Change, Condition, Find, Keep, Match, Part, Side};
-use skyweave_protocol::Ingest;
+use skyweave_protocol::{Hints, Ingest};
 use skyweave_reference::Source;
+use skyweave_sky::Cell;
 use tokio::time::sleep;
 
 use super::queries::PATIENCE;
 use super::{Client, within};
 use crate::checkers::{atomicity, exactness, freshness, objects};
 use crate::history::Parcel;
-use crate::stars::table;
+use crate::stars::{position, table};
 
 impl Client {
     pub(super) async fn send_visit(&self) {
@@ -190,7 +191,10 @@ impl Client {
     ) -> bool {
         let (world, Parcel { catalog, key, part, rows, extras, replaces }) =
             (&self.world, &*parcel);
+        let patch = rows.first().filter(|_| world.busy_until_ms.is_some());
+        let patch = patch.map(|row| Cell::containing(position(row).key(), 6));
         let ingest = Ingest {
+            hints: Hints { patch, ..Hints::default() },
             matches: matches[..].into(),
             part: *part,
             may_evolve: world.has_revisions,

@@ -7,11 +7,7 @@ use async_trait::async_trait;
 use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_protocol::Principal;
-use skyweave_protocol::stock::{Holding, Stock};
-use skyweave_protocol::{
-    Acknowledgement, Entrance, Heading, MOST_BATCHES, Priority, Remainder, Rows, User,
-};
+use skyweave_protocol::{Acknowledgement, Entrance, Heading, Principal, Priority, Remainder, Rows};
 use skyweave_security::{Right, Tokens, check_exposure, is_narrowed};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -30,13 +26,6 @@ use crate::flight_sql;
 use crate::inflow::Inflow;
 use crate::link::KEEP_ALIVE_EVERY;
 
-/// A batch that is refused is sent again, rows and all, and parts from its neighbours. One that waits
-/// costs nothing. So only a lasting overload brings refusals, and not a burst.
-const WAIT_FOR_A_PLACE: Duration = Duration::from_millis(500);
-
-/// No more may wait, so that senders hear of a flood before it has filled the gateway's core.
-const MOST_WAITING: usize = MOST_BATCHES / 2;
-
 /// Serves `gateway` for good. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
     listener: TcpListener,
@@ -50,10 +39,7 @@ pub async fn serve_gateway(
             Priority::High => Routes::default(),
             Priority::Low => flight_sql::routes(gateway.clone(), tokens.clone()),
         };
-        // Each priority has stocks of its own, so that no query can take what visits need.
-        let [batches, waiting] = [MOST_BATCHES, MOST_WAITING].map(Stock::new);
-        let port =
-            Port { gateway: gateway.clone(), tokens: tokens.clone(), priority, batches, waiting };
+        let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority };
         let exchanges = any_service(exchange::service(port));
         let routes = flight_sql.into_axum_router().route(exchange::PATH, exchanges);
         Calls::new(routes, Inflow::of_a_gateway())
@@ -72,10 +58,6 @@ struct Port {
     gateway: Arc<dyn Entrance>,
     tokens: Tokens,
     priority: Priority,
-    /// Who has the gateway's places for batches.
-    batches: Arc<Stock<User>>,
-    /// And who waits for one.
-    waiting: Arc<Stock<User>>,
 }
 
 #[async_trait]
@@ -102,13 +84,10 @@ impl Handler for Port {
             _ => tracing::info_span!("call", %user),
         };
         let served = async {
-            let place = self.place_for(&user, &request).await?;
             if has_series(&request) {
                 outflow.promise()?;
             }
-            let outbox = self.serve((&token, holder), request, Arc::new(Mutex::new(inbox)));
-            // A batch keeps its place until the last of its pairs has been read.
-            Ok(outbox.await?.inspect(move |_| _ = &place).boxed())
+            self.serve((&token, holder), request, Arc::new(Mutex::new(inbox))).await
         };
         let served: Result<_> = served.instrument(span).await;
         served.inspect_err(|error| tracing::info!(%user, %error, "refused"))
@@ -123,27 +102,7 @@ fn has_series(request: &Request) -> bool {
     )
 }
 
-/// Takes a `place` for a batch, if there is a `seat` to wait in and one comes free soon.
-async fn wait_for(place: &mut Holding<User>, mut seat: Holding<User>) -> bool {
-    seat.try_take(1) && timeout(WAIT_FOR_A_PLACE, place.take(1)).await.is_ok()
-}
-
 impl Port {
-    async fn place_for(&self, user: &User, request: &Request) -> Result<Holding<User>> {
-        let mut place = self.batches.open(user.clone());
-        let is_batch = match request {
-            Request::Run(run, _) => run.is_for_a_batch,
-            _ => matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_)),
-        };
-        if is_batch && !wait_for(&mut place, self.waiting.open(user.clone())).await {
-            metrics::counter!("skyweave_overloads_total").increment(1);
-            return Err(Error::overloaded(format!(
-                "{user} has too many batches at this gateway; try again, or send fewer at once"
-            )));
-        }
-        Ok(place)
-    }
-
     async fn serve(
         &self,
         (token, holder): (&str, Arc<Principal>),
@@ -233,25 +192,4 @@ async fn with_first_pairs(Acknowledgement { receipt, rest }: Acknowledgement) ->
     let mut rest = Box::pin(rest.peekable());
     let _ = timeout(LONGEST_WAIT, rest.as_mut().peek()).await;
     Acknowledgement { receipt, rest }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-    use tokio::time::{Instant, sleep};
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_batch_waits_at_most_half_a_second_for_a_place() {
-        for (freed_after_ms, expected) in [(490, (true, 490)), (510, (false, 500))] {
-            let [places, seats] = [1, 1].map(Stock::<User>::new);
-            let [mut taken, mut place] = ["ada", "vera"].map(|user| places.open(user.into()));
-            assert!(taken.try_take(1));
-            tokio::spawn(sleep(Duration::from_millis(freed_after_ms)).map(|()| drop(taken)));
-            let began = Instant::now();
-            let has_place = wait_for(&mut place, seats.open("vera".into())).await;
-            assert_eq!((has_place, began.elapsed().as_millis()), expected);
-        }
-    }
 }

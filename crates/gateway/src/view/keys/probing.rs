@@ -3,7 +3,6 @@
 //! Every gateway asks the same three nodes, so searches must get fewer when those get slower.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, OwnerId, State, Version, not_looked_up};
@@ -11,7 +10,7 @@ use skyweave_protocol::Priority;
 use tokio::sync::oneshot;
 
 use super::Keys;
-use crate::view::gathering::Gathering;
+use crate::view::gathering::{Gathering, Traits};
 
 /// Who waits for the next search, by the catalog's first version and whether they are urgent.
 pub(super) type Probes = Gathering<(OwnerId, bool), Probe>;
@@ -33,7 +32,7 @@ impl Keys {
         let ((answer, answered), keys, owner) = (oneshot::channel(), self.clone(), catalog.id());
         let (kind, bytes) = ((owner, Priority::current() == Priority::High), size_of_val(&*hashes));
         let probe = Probe { state: state.clone(), hashes, answer };
-        self.probes.join(kind, (probe, bytes), Duration::ZERO, move |probes| {
+        self.probes.join(kind, probe, Traits { bytes, ..Traits::default() }, move |probes| {
             keys.clone().search(owner, probes)
         });
         let mut versions = answered.await.map_err(|_| not_looked_up(&catalog.name))??;

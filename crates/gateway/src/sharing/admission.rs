@@ -1,0 +1,265 @@
+//! Letting batches in only as fast as the slowest stage finishes them.
+//!
+//! A batch holds places from before its rows are read until its last pair has left. So however far
+//! behind the cluster is, the same amount of work is under way, and no stage has a long queue. The
+//! rest waits here, where it costs nothing, or better still in its sender, whom each receipt tells
+//! [how many to send](Admitted::widening). See journal/0810-one-admission.md.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
+use skyweave_protocol::{Field, Hints, Line, TIME_TO_STORE, widening};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::WAIT_FOR_A_TURN;
+
+/// A batch takes one place, and one more for each time this. So many bytes cost about as much to
+/// move and store as the calls and the receipt of a batch do.
+const BYTES_PER_PLACE: u64 = 128 << 10;
+
+/// No batch takes more than this part of all the places. Large ones also wait for memory to sort in.
+const LARGEST_PART: usize = 32;
+
+/// A user's batches may wait for so many times all the places. Any more are refused at once.
+const LONGEST_LINE: usize = 3;
+
+/// A batch that waits for longer is refused, whatever its sender asks.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// A sender who is refused is told to pause for no longer than this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// A backlog needs a longer line, in which its fields are sorted out. If its senders sent it a few
+/// batches at a time, they would drift apart, and its groups would be small.
+const TIME_TO_STORE_A_BACKLOG: Duration = Duration::from_secs(4);
+
+/// The places for the batches of one priority, and those who wait for them.
+pub(crate) struct Admission(Arc<Mutex<Books>>);
+
+struct Books {
+    size: usize,
+    free: usize,
+    /// Those who hold places or wait for some.
+    users: BTreeMap<Arc<str>, Account>,
+    arrivals: u64,
+}
+
+struct Account {
+    held: usize,
+    /// The places that the batches in the line are waiting for.
+    wanted: usize,
+    line: Line<Waiter>,
+}
+
+struct Waiter {
+    number: u64,
+    places: usize,
+    since: Instant,
+    call: oneshot::Sender<()>,
+}
+
+/// A batch's places, until this is dropped.
+pub(crate) struct Admitted {
+    books: Arc<Mutex<Books>>,
+    user: Arc<str>,
+    places: usize,
+    since: Instant,
+    is_backlog: bool,
+    /// Its number in the line, until it has heard that its turn has come.
+    waiting: Option<u64>,
+}
+
+impl Admission {
+    pub(crate) fn new(size: usize) -> Self {
+        let books = Books { size, free: size, users: BTreeMap::new(), arrivals: 0 };
+        Self(Arc::new(books.into()))
+    }
+
+    /// Waits for the places of one of `user`'s batches.
+    pub(crate) async fn admit(&self, user: Arc<str>, hints: Hints) -> Result<Admitted> {
+        let (call, called) = oneshot::channel();
+        let mut admitted = {
+            let books = &mut *self.0.lock();
+            let places = 1 + (hints.bytes / BYTES_PER_PLACE) as usize;
+            let places = places.min(books.size / LARGEST_PART).max(1);
+            let open = || Account { held: 0, wanted: 0, line: Line::new(books.size / 2) };
+            let account = books.users.entry(user.clone()).or_insert_with(open);
+            if account.wanted >= books.size.saturating_mul(LONGEST_LINE) {
+                return Err(books.refusal(&user));
+            }
+            books.arrivals += 1;
+            let (number, since) = (books.arrivals, Instant::now());
+            account.wanted += places;
+            account.line.push(hints.patch.map(Field::of), Waiter { number, places, since, call });
+            books.let_in();
+            let (books, is_backlog) = (self.0.clone(), hints.is_backlog);
+            Admitted { books, user, places, since, is_backlog, waiting: Some(number) }
+        };
+        let patience = hints.may_wait.unwrap_or(WAIT_FOR_A_TURN).min(LONGEST_WAIT);
+        if timeout(patience, called).await.is_err() {
+            let refusal = self.0.lock().refusal(&admitted.user);
+            return Err(refusal);
+        }
+        admitted.waiting = None;
+        Ok(admitted)
+    }
+}
+
+impl Books {
+    /// A user may have as many places as stay free, so a flood leaves half of them to the others.
+    /// The user who has the fewest goes first.
+    fn let_in(&mut self) {
+        loop {
+            let rank = |account: &Account| {
+                let first = account.line.first()?;
+                (account.held + first.places <= self.free).then_some((account.held, first.number))
+            };
+            let fitting =
+                self.users.values_mut().filter_map(|account| Some((rank(account)?, account)));
+            let Some((_, account)) = fitting.min_by_key(|(rank, _)| *rank) else { return };
+            let Some(Waiter { places, call, .. }) = account.line.pop() else { return };
+            account.wanted -= places;
+            account.held += places;
+            self.free -= places;
+            // One who no longer listens is being dropped, and so gives the places back.
+            let _ = call.send(());
+        }
+    }
+
+    /// The sender is told to come back when about half of the line has gone.
+    fn refusal(&self, user: &str) -> Error {
+        metrics::counter!("skyweave_overloads_total").increment(1);
+        let first = self.users.get(user).and_then(|account| account.line.first());
+        let pause = first.map_or(Duration::ZERO, |first| first.since.elapsed() / 2);
+        Error::overloaded_for(
+            pause.min(LONGEST_PAUSE),
+            "the gateway has too many batches; try again, or send fewer at once",
+        )
+    }
+}
+
+impl Admitted {
+    /// How many more batches this one's sender should have under way, now that it is stored. What the
+    /// user has too few or too many here is divided among all their batches. So one sender with a whole
+    /// camera is told to send it all at once, and each of 189 senders only a little more.
+    pub(crate) fn widening(&self) -> f32 {
+        let books = self.books.lock();
+        let Some(Account { held, wanted, .. }) = books.users.get(&self.user) else { return 0.0 };
+        let present = (held + wanted) as f32;
+        // However slow they are, a few stay, for fewer would each cost more.
+        let (time, fewest, most) = match self.is_backlog {
+            true => (TIME_TO_STORE_A_BACKLOG, 0.75, 2.0),
+            false => (TIME_TO_STORE, 0.25, 1.0),
+        };
+        let (in_time, size) =
+            (present * time.div_duration_f32(self.since.elapsed()), books.size as f32);
+        widening(present, in_time.clamp(fewest * size, most * size))
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        let books = &mut *self.books.lock();
+        let Some(account) = books.users.get_mut(&self.user) else { return };
+        match self.waiting.and_then(|number| account.line.remove(|other| other.number == number)) {
+            Some(_) => account.wanted -= self.places,
+            None => {
+                account.held -= self.places;
+                books.free += self.places;
+            }
+        }
+        if account.held + account.wanted == 0 {
+            books.users.remove(&self.user);
+        }
+        books.let_in();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::{BoxFuture, join_all};
+    use skyweave_sky::Cell;
+    use tokio::task::coop::unconstrained;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    type Asked<'a> = BoxFuture<'a, Result<Admitted>>;
+
+    /// Those of `count` batches that are let in at once, and those that wait.
+    fn ask<'a>(
+        admission: &'a Admission,
+        user: &str,
+        (count, bytes): (usize, u64),
+    ) -> (Vec<Admitted>, Vec<Asked<'a>>) {
+        let (mut admitted, mut waiting) = (Vec::new(), Vec::new());
+        for _ in 0..count {
+            let asked = admission.admit(user.into(), Hints { bytes, ..Hints::default() });
+            let mut asked = unconstrained(asked).boxed();
+            match asked.as_mut().now_or_never() {
+                Some(place) => admitted.push(place.unwrap()),
+                None => waiting.push(asked),
+            }
+        }
+        (admitted, waiting)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_leaves_half_of_the_places_and_large_batches_take_more() {
+        let admission = Admission::new(256);
+        let flood = ask(&admission, "ada", (300, 0));
+        assert_eq!(flood.0.len(), 128);
+        let large = ask(&admission, "ben", (20, u64::MAX));
+        assert_eq!(large.0.len(), 8);
+        assert_eq!(ask(&admission, "vera", (1, 0)).0.len(), 1);
+        drop((flood, large));
+        let books = admission.0.lock();
+        assert_eq!((books.free, books.users.len()), (256, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn senders_are_told_to_fill_the_gateway_unless_their_batches_are_slow() {
+        for (batches, took_ms, in_all) in [
+            (4, 10, 126.0),
+            (128, 10, 64.0),
+            (512, 10, -128.0),
+            (128, 1400, -32.0),
+            (64, 9000, 0.0),
+        ] {
+            let admission = Admission::new(256);
+            let (admitted, _waiting) = ask(&admission, "ada", (batches, 0));
+            sleep(Duration::from_millis(took_ms)).await;
+            assert_eq!((admitted[0].widening() * batches as f32).round(), in_all);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_is_let_in_field_by_field() {
+        let (admission, order) = (Admission::new(8), Mutex::new(Vec::new()));
+        let (ahead, _) = ask(&admission, "ada", (4, 0));
+        let send = async |face: u64| {
+            let hints = Hints { patch: Cell::new(0, face).ok(), ..Hints::default() };
+            let _admitted = admission.admit("ada".into(), hints).await.unwrap();
+            order.lock().push(face);
+            sleep(Duration::from_millis(10)).await;
+        };
+        tokio::join!(join_all([0, 1, 2].repeat(4).into_iter().map(send)), async { drop(ahead) });
+        assert_eq!(order.into_inner(), [[0; 4], [1; 4], [2; 4]].concat());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_that_cannot_wait_is_told_when_to_come_back() {
+        let admission = Admission::new(8);
+        let (_admitted, mut waiting) = ask(&admission, "ada", (4 + 8 * LONGEST_LINE, 0));
+        sleep(Duration::from_millis(600)).await;
+        let pause = |ended: Result<Admitted>| ended.err().unwrap().retry_after();
+        let one_more = admission.admit("ada".into(), Hints::default()).now_or_never();
+        assert_eq!(pause(one_more.unwrap()), Duration::from_millis(300));
+        assert_eq!(pause(waiting.remove(0).await), WAIT_FOR_A_TURN / 2);
+    }
+}

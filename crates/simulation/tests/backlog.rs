@@ -1,0 +1,26 @@
+//! A batch is no more work when the cluster is behind.
+
+#![cfg(test)]
+
+use skyweave_simulation::run_backlog;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[test]
+fn a_batch_is_no_more_work_in_a_backlog_and_live_ones_pass_it() {
+    let play = |(visits, is_backlog)| {
+        let (outcome, work) = run_backlog(0, visits, is_backlog);
+        assert_eq!(outcome.violation, None);
+        work
+    };
+    let all @ [calm, short, long] = std::thread::scope(|scope| {
+        let runs = [(16, false), (16, true), (96, true)].map(|run| scope.spawn(move || play(run)));
+        runs.map(|run| run.join().unwrap())
+    });
+    println!("{all:#?}");
+    assert!(short.calls <= 1.1 * calm.calls && long.calls <= 1.1 * short.calls, "{all:#?}");
+    assert!(short.attempts <= 1.1 && long.attempts <= 1.1, "{all:#?}");
+    assert!(long.longest_wait_ms < u64::MAX, "{all:#?}");
+    assert!(long.longest_live_wait_ms < long.longest_wait_ms / 2, "{all:#?}");
+}
