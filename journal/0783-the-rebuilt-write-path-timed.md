@@ -57,6 +57,21 @@ In the three worst nights, of both builds, the network's bytes nearly doubled, w
 I meant to play each night with its data in memory too. The builds took 17 minutes and a night took 100 s with its load and check, so there was no time. The disk's nights were known to vary this much, and I should have put memory first.
 To settle the question, repeat the night's command with `TMPDIR=/dev/shm`.
 
+## Three more pairs, and what counts say
+
+The night was later played on seeds 7861 to 7863, again alternately, on the disk and in memory. These are the p99s, in ms.
+
+| | release | new |
+|---|---|---|
+| on the disk | 10,428, 6,304, 127 | 16,415, 7,842, 798 |
+| in memory | 108, 100, 107 | 206, 108, 100 |
+
+So the new build had the worse p99 on the disk in all six pairs, although this time the disk's drift ran against it. Each run, with its load, wrote about 35 GB with 21,000 to 25,000 flushes, on both builds.
+
+Counts show no cause in the new build. On a pretended disk that is the same in every run, it made 3,747 deliveries to the release's 4,039, wrote 1,682 MB to its 1,799, and had the better p99.
+That was one pair, and the new build by then had [one budget for repeats](0850-one-budget-for-repeats.md), so it does not clear the build that was timed here.
+But near a disk's limit, a tenth more or less of its speed moves the p99 by seconds, and the release's own runs differ eighty times. [The bytes of a night](0852-the-bytes-of-a-night.md) has those runs.
+
 ## The figures that these replace
 
 The performance page had these for release 0.5, on the same kind of machine. The nights of seeds 311 to 313 had p99s of 5,528, 332 and 13,470 ms.

@@ -37,3 +37,13 @@ Reads keep their own rule. They are repeated only after seconds, and not while t
 
 These are the tests of `hedge.rs`, on a simulated clock: 300 calls, 10 ms apart, to three peers that each take 30 s. The old rule would hold each repeat for 10 s and then make it, and the next one after 10 s more, so by reading its code there were 900 calls. There are now under 330.
 With a stall of 4 s there are under 315, as before. One stalled peer is still always overtaken, and of 100 calls in a row fewer than 12 now go to it first, where all did.
+
+We also stalled a pretended disk for 6 s under ten real nodes, three seconds into a night of 420 visits in 15 s at a tenth of the usual size. [0852](0852-the-bytes-of-a-night.md) describes that disk. Each row is one run.
+
+| | stand-ins | syncs | MB on the network | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|--:|
+| release 0.5 | 414 | 8,895 | 313 | 1,343 | 7,014 |
+| the budget, and [groups on the chain](0851-groups-take-the-visits-chain.md) | 127 | 6,982 | 200 | 519 | 6,971 |
+| and the changes of 0852 | 101 | 6,866 | 201 | 377 | 7,025 |
+
+The slowest visits lose the stall and a second more in each case, but the backlog after it is much shorter. Pings are still many in a stall, about 7,000 in all three, for each caller asks each node that it waits for up to ten times a second.

@@ -57,6 +57,27 @@ def pairs(receipt):
     return [table.sort_by(order) for table in receipt.matches.values()]
 
 
+def test_a_visit_takes_fewer_bytes_on_each_disk_than_it_does_in_memory(cluster):
+    def written():
+        counts = cluster.counts("skyweave_bytes_written_total")
+        return sum(count for labels, count in counts.items() if "ingest" in labels)
+
+    # One field, with next to no rows in margins.
+    ra, dec = np.random.default_rng(85).uniform((200, 31), (200.5, 31.5), (12_000, 2)).T
+    visit = pa.table({"id": np.arange(len(ra)), "ra": ra, "dec": dec})
+    with cluster.connect() as sky:
+        prepare(sky, "trimmed", visit)
+
+        # A copy that a busy machine makes twice is no part of this.
+        def is_stored_thrice_in_few_bytes():
+            before = written()
+            is_stored = is_direct(sky.ingest("trimmed", visit))
+            # Each row has a key and a place besides, so it would take 40 bytes as it is.
+            return is_stored and 0 < written() - before < 3 * 30 * len(visit)
+
+        eventually(is_stored_thrice_in_few_bytes)
+
+
 def with_text_ids(table):
     return with_column(table, "id", [f"é{number}" for number in table["id"].to_pylist()])
 

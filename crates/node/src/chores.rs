@@ -52,7 +52,7 @@ impl StorageNode {
                 let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
                 self.saving.turn(&self.visits, bytes).await;
             }
-            self.write(errand.epoch, segments).await.map(|()| outcomes)
+            self.write("copy", errand.epoch, segments).await.map(|()| outcomes)
         };
         self.in_turn(&self.copies[Priority::current() as usize], REST_PER_COPY, copy).await
     }
@@ -63,6 +63,9 @@ impl StorageNode {
     ) -> Result<Vec<Option<Vec<Made>>>> {
         self.check_disk(errand.disk)?;
         let (epoch, is_pressing) = (errand.epoch, errand.is_pressing);
+        if !is_pressing {
+            self.sit_out_a_peak().await;
+        }
         let recut = async {
             let merging = self.prepare_merges(errand).await?;
             let follow = move || Ok(merging.follow_all());
@@ -77,9 +80,10 @@ impl StorageNode {
         // Every node of a round comes to this at the same moment, and some may share a disk.
         let write = async |(bytes, portion)| {
             if !is_pressing {
+                self.sit_out_a_peak().await;
                 self.recutting.turn(&self.visits, bytes).await;
             }
-            self.write(epoch, portion).await
+            self.write(if is_pressing { "pressing merge" } else { "merge" }, epoch, portion).await
         };
         let portions = in_portions(segments, |(_, rows)| rows.bytes());
         let writes = stream::iter(portions).map(Ok);
@@ -93,14 +97,14 @@ impl StorageNode {
         self.swept.fetch_max(fence.0, Relaxed);
         // The next sweep will do whatever this one would have.
         let Ok(mut sweeping) = self.sweeping.clone().try_lock_owned() else { return Ok(()) };
-        let (store, workers, visits) =
-            (self.store.clone(), self.workers.clone(), self.visits.clone());
+        let (store, workers) = (self.store.clone(), self.workers.clone());
+        let (visits, peaks) = (self.visits.clone(), self.peaks.clone());
         let sweep = move || {
             let is_thorough = purged.0 > 0 && sweeping.may_be_thorough(&visits, fence);
             let (mut next_rest, mut is_whole) = (sweeping.begin(&visits, store.usage()), true);
             let goes_on = |progress| {
                 let rest = next_rest(progress).filter(|_| !(is_thorough && visits.are_coming()));
-                is_whole = rest.map(|time| workers.pause(time)).is_some();
+                is_whole = rest.map(|time| workers.pause(time.max(peaks.pause()))).is_some();
                 is_whole
             };
             let (kept, purged) =
@@ -114,6 +118,13 @@ impl StorageNode {
             Ok(())
         };
         self.workers.as_chore(sweep).await
+    }
+
+    async fn sit_out_a_peak(&self) {
+        let pause = self.peaks.pause();
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
     }
 
     /// Does an errand in one of the `turns`, and rests after it if there were visits meanwhile. The copies
@@ -135,7 +146,12 @@ impl StorageNode {
     }
 
     /// Each staging takes a file and a sync of its own. Syncs that overlap share the disk's work.
-    async fn write(&self, epoch: Epoch, segments: Vec<(SegmentId, NewSegment)>) -> Result<()> {
+    async fn write(
+        &self,
+        work: &'static str,
+        epoch: Epoch,
+        segments: Vec<(SegmentId, NewSegment)>,
+    ) -> Result<()> {
         let mut by_staging: BTreeMap<_, Vec<_>> = BTreeMap::new();
         segments.into_iter().for_each(|of| by_staging.entry(of.0.staging).or_default().push(of));
         let mut shares =
@@ -143,7 +159,7 @@ impl StorageNode {
         for (number, segments) in by_staging.into_values().enumerate() {
             shares[number % WRITES_AT_ONCE].extend(segments);
         }
-        let write = |share| self.write_segments(epoch, share);
+        let write = |share| self.write_segments(work, epoch, share);
         try_join_all(shares.into_iter().map(write)).await.map(drop)
     }
 }

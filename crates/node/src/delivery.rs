@@ -18,7 +18,7 @@ use skyweave_query::{Task, Unit};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_runtime::shelf::{Fetched, Shelf};
 use skyweave_sky::Tiling;
-use skyweave_store::{SegmentId, StagingId, batch_bytes};
+use skyweave_store::{Packing, SegmentId, StagingId, batch_bytes};
 
 use super::StorageNode;
 
@@ -76,7 +76,7 @@ impl StorageNode {
                 epoch: brief.epoch,
                 staging,
                 segments: segments.collect(),
-                packings: Vec::new(),
+                packings: vec![Packing::Trimmed; rows.len()],
                 relay: None,
                 packed_rows: None,
             })

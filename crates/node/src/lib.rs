@@ -11,6 +11,7 @@ mod greeting;
 mod incarnation;
 mod merging;
 mod occupancy;
+mod peaks;
 mod queue;
 mod relaying;
 mod scrubbing;
@@ -59,6 +60,7 @@ use self::greeting::Greetings;
 use self::incarnation::Incarnation;
 use self::merging::Unmergeable;
 use self::occupancy::Occupancy;
+use self::peaks::Peaks;
 use self::queue::Queue;
 use self::relaying::PassingOn;
 use self::stocktaking::Stocktaking;
@@ -107,6 +109,7 @@ pub struct StorageNode {
     traffic: Traffic,
     /// Chores give way while these come.
     visits: Arc<Visits>,
+    peaks: Arc<Peaks>,
     /// Each has its own, so that the steward's rounds never wait behind a user's save.
     saving: Yielding,
     recutting: Yielding,
@@ -154,6 +157,7 @@ impl StorageNode {
             traffic: Traffic::default(),
             occupancy: Occupancy::default(),
             visits: Arc::default(),
+            peaks: Arc::default(),
             saving: Yielding::default(),
             recutting: Yielding::default(),
             greetings: Greetings::default(),
@@ -190,15 +194,17 @@ impl StorageNode {
         })
     }
 
-    /// Writes segments durably. Every copy that this node makes is written here.
+    /// Writes segments durably. Every copy that this node makes is written here, and counted by its kind of `work`.
     async fn write_segments(
         &self,
+        work: &'static str,
         epoch: Epoch,
         segments: Vec<(SegmentId, NewSegment)>,
     ) -> Result<()> {
         let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
         let names: Vec<_> = segments.iter().map(|(id, _)| *id).collect();
-        self.on_disk(bytes, move |store| store.stage_each(epoch, &segments)).await?;
+        let written = self.on_disk(bytes, move |store| store.stage_each(epoch, &segments)).await?;
+        metrics::counter!("skyweave_bytes_written_total", "work" => work).increment(written);
         self.incarnation.note_confirmed(epoch, names.into_iter());
         Ok(())
     }
@@ -209,12 +215,13 @@ impl StorageNode {
     ) -> Result<()> {
         self.check_disk(disk)?;
         self.visits.note();
+        let _write = (Priority::current() == Priority::High).then(|| self.peaks.begin_write());
         let rows: usize = segments.iter().map(|(_, rows)| rows.num_rows()).sum();
         let mut packings = packings.into_iter();
         let named = segments.into_iter().map(|(number, rows)| {
             (staging.segment(number), NewSegment::Rows(rows, packings.next().unwrap_or_default()))
         });
-        self.write_segments(epoch, named.collect()).await?;
+        self.write_segments("ingest", epoch, named.collect()).await?;
         metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
         Ok(())
     }
@@ -289,7 +296,7 @@ impl StorageNode {
         piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
         self.saving.turn(&self.visits, bytes).await;
         let rows = NewSegment::Rows(rows, Packing::Compressed(None));
-        self.write_segments(to.epoch, vec![(to.segment, rows)]).await?;
+        self.write_segments("save", to.epoch, vec![(to.segment, rows)]).await?;
         Ok(piece)
     }
 }

@@ -22,6 +22,9 @@ const ALIGNMENT: usize = 8;
 /// The heading of compressed numbers would be about as large as this many of them.
 const LEAST_COMPRESSED_ROWS: usize = 16;
 
+/// Trimming fewer would save less than a page of the disk for a narrow table.
+const LEAST_TRIMMED_ROWS: usize = 256;
+
 /// Counts and hashes what is written.
 struct Tally<'a> {
     out: &'a mut dyn Write,
@@ -53,10 +56,7 @@ pub(crate) fn write_column(
     let number = Number::of(column.data_type()).filter(|_| !matches!(kind, Kind::Streams));
     let mut index = Index::default();
     let form = match number {
-        Some(number)
-            if matches!(treatment, Treatment::Quick | Treatment::Id)
-                || is_better_plain(column, &kind)? =>
-        {
+        Some(number) if stays_plain(column, &kind, treatment)? => {
             let has_nulls = write_plain(column, number, &mut index, &mut out)?;
             Form::Plain { kind, rows, has_nulls }
         }
@@ -78,7 +78,7 @@ pub(crate) fn write_column(
         let has_table = match treatment {
             Treatment::Id if *column.data_type() == DataType::Utf8 => true,
             Treatment::Id | Treatment::Searchable => outline.iter().any(Outline::is_scattered),
-            Treatment::Quick | Treatment::Compressed => false,
+            Treatment::Quick | Treatment::Trimmed | Treatment::Compressed => false,
         };
         if has_table {
             index.lookup = Some(Lookup::write(column, out.bytes, &mut out)?);
@@ -128,8 +128,17 @@ fn encode_block(
 ) -> io::Result<usize> {
     let rows = rows_of_block(block, column.len());
     out.clear();
-    let mut encoder = Encoder { out, uses_zstd: treatment != Treatment::Quick };
+    let uses_zstd = !matches!(treatment, Treatment::Quick | Treatment::Trimmed);
+    let mut encoder = Encoder { out, uses_zstd };
     block::encode(&column.slice(rows.start, rows.len()), kind, &mut encoder).map(|()| rows.len())
+}
+
+fn stays_plain(numbers: &ArrayRef, kind: &Kind, treatment: Treatment) -> io::Result<bool> {
+    match treatment {
+        Treatment::Quick | Treatment::Id => Ok(true),
+        Treatment::Trimmed => Ok(numbers.len() < LEAST_TRIMMED_ROWS),
+        Treatment::Compressed | Treatment::Searchable => is_better_plain(numbers, kind),
+    }
 }
 
 /// Plain numbers are read in place, which takes no time and no memory. They give that up only if a

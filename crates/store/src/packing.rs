@@ -19,6 +19,9 @@ pub enum Packing {
     Quick,
     /// For rows that will be kept as they are. The columns of a saved result have no roles.
     Compressed(Option<Roles>),
+    /// For a large visit. Its numbers lose the bits that they do not use, which takes about as long as
+    /// writing those would. See journal/0852-the-bytes-of-a-night.md.
+    Trimmed,
 }
 
 /// Where a segment has the columns that matches and look-ups use.
@@ -39,6 +42,8 @@ pub struct Roles {
 pub(crate) enum Treatment {
     /// Numbers stay as they are, and can be read in place.
     Quick,
+    /// Coded, but without zstd.
+    Trimmed,
     Compressed,
     /// Compressed, and with a table of its values if they are integers in no order.
     Searchable,
@@ -59,6 +64,7 @@ impl Packing {
     fn of_column(self, column: usize) -> Treatment {
         match self {
             Self::Quick => Treatment::Quick,
+            Self::Trimmed => Treatment::Trimmed,
             // Every join reads all of these.
             Self::Compressed(Some(it)) if [it.key, it.ra, it.dec].contains(&column) => {
                 Treatment::Quick

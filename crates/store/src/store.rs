@@ -158,11 +158,11 @@ impl Store {
         segments: &[(SegmentId, RecordBatch)],
     ) -> Result<()> {
         let new = segments.iter().map(|(id, rows)| (*id, NewSegment::Rows(rows.clone(), packing)));
-        self.stage_each(epoch, &Vec::from_iter(new))
+        self.stage_each(epoch, &Vec::from_iter(new)).map(drop)
     }
 
-    /// The same for segments that each say how they are to be stored.
-    pub fn stage_each(&self, epoch: Epoch, segments: &[(SegmentId, NewSegment)]) -> Result<()> {
+    /// The same for segments that each say how they are to be stored. Gives the size of their files.
+    pub fn stage_each(&self, epoch: Epoch, segments: &[(SegmentId, NewSegment)]) -> Result<u64> {
         let disk = &*self.packs.disk;
         let failed = |path: &Path, cause| match unwritable(path, &cause) {
             // The path is not the caller's to mend.
@@ -185,7 +185,7 @@ impl Store {
         }
         // The folder may have been emptied or swapped since the first look.
         self.confirm_label()?;
-        drafts.publish().map(drop).map_err(|cause| failed(disk.path(), cause))
+        drafts.publish().map_err(|cause| failed(disk.path(), cause))
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {

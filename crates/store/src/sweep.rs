@@ -255,6 +255,8 @@ impl Sweep<'_> {
             })
         })?;
         let written_bytes = drafts.publish()?;
+        metrics::counter!("skyweave_bytes_written_total", "work" => "sweep")
+            .increment(written_bytes);
         Ok(self.packs.remove(name)?.saturating_sub(written_bytes))
     }
 }

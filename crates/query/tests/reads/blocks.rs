@@ -288,6 +288,21 @@ fn a_small_match_reads_a_strip_of_keys_for_each_row_however_dense_the_field() {
 }
 
 #[test]
+fn a_trimmed_visit_has_the_same_pairs_as_a_plain_one_on_either_side() {
+    let (store, task) = (store(), task_of(matching(2.0, Find::All, Keep::Matched, &["name"])));
+    for counts in [[20, 20_000], [20_000, 300], [5000, 5000]] {
+        let pairs = |packing| {
+            let [left, right] = [0, 1].map(|side| {
+                stored(&store, packing, &field((10.0, 10.0), 1.0, 0..counts[side], side), 1)
+            });
+            answer(&store, true, &task, &unit(&left, Some(&right), false)).rows
+        };
+        let plain = pairs(Packing::Quick);
+        assert!(!plain.is_empty() && pairs(Packing::Trimmed) == plain, "{counts:?}");
+    }
+}
+
+#[test]
 fn many_small_slices_have_the_pairs_together_that_they_have_one_by_one() {
     let store = store();
     let visit = |seed: usize| {

@@ -14,7 +14,7 @@ use crate::*;
 /// No column has a role.
 const ROLES: Roles = Roles { id: usize::MAX, ra: usize::MAX, dec: usize::MAX, key: usize::MAX };
 const COMPRESSED: Packing = Packing::Compressed(Some(ROLES));
-const PACKINGS: [Packing; 2] = [Packing::Quick, COMPRESSED];
+const PACKINGS: [Packing; 3] = [Packing::Quick, Packing::Trimmed, COMPRESSED];
 
 fn noise(row: usize) -> u64 {
     let mixed = (row as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -118,6 +118,26 @@ fn every_value_of_every_type_comes_back_whole_by_blocks_and_by_rows() {
             }
         }
     }
+}
+
+#[test]
+fn trimming_keeps_only_the_bits_that_a_visit_uses() {
+    let rows = || 0..10 * BLOCK_ROWS;
+    let degrees = |row| 200.0 + (noise(row) >> 11) as f64 / (1_u64 << 53) as f64;
+    let columns: [ArrayRef; 3] = [
+        Arc::new(Int64Array::from_iter_values(
+            rows().map(|row| 1 << 50 | noise(row) as i64 >> 48 & 0xffff),
+        )),
+        Arc::new(Float64Array::from_iter_values(rows().map(degrees))),
+        Arc::new(UInt64Array::from_iter_values(
+            rows().map(|row| (row as u64) << 30 | noise(row) >> 34),
+        )),
+    ];
+    let bytes_for_a_row = |packing| {
+        let (_real, pack) = staged(packing, &columns);
+        fs::metadata(pack).unwrap().len() as usize / rows().len()
+    };
+    assert_eq!([Packing::Quick, Packing::Trimmed].map(bytes_for_a_row), [24, 11]);
 }
 
 #[test]
