@@ -1,7 +1,7 @@
 //! Changes that bring no rows: retracting, dropping, expiring and sharing, and a cluster's nodes.
 
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Grant, Space, Version};
+use skyweave_ledger::{Change, Grant, Space, TokenId, Version};
 
 use crate::{Call, Doubt, Sky};
 
@@ -47,6 +47,11 @@ impl Sky {
     /// Sets how much the private space of `user` may hold, or that of [`EVERYONE`](crate::EVERYONE) else.
     pub fn set_quota(&self, user: &str, bytes: u64, call: Call) -> Result<Version> {
         self.change(&Change::Quota(user.into(), bytes), call)
+    }
+
+    /// Has every gateway refuse the token with this `id`, for good.
+    pub fn revoke(&self, id: TokenId, call: Call) -> Result<Version> {
+        self.change(&Change::Revoke(id), call)
     }
 
     /// How full the private space of `user` is, or else the caller's own.

@@ -80,7 +80,7 @@ impl Racks {
         let path = folder.path().join("secrets");
         create_secrets(&path, &[]).unwrap();
         let secrets = GatewaySecrets::load(&path).unwrap();
-        let (seal, scratch) = (Seal::new(secrets.seal_key()), Scratch::in_memory);
+        let (seal, scratch) = (secrets.seal(), Scratch::in_memory);
         let (mut servers, mut disks, mut links) = (JoinSet::new(), Vec::new(), Vec::new());
         for (name, rack) in ('a'..).map(String::from).zip(racks) {
             let (own, disk) = (NodeSecrets::load(&path).unwrap(), Memory::default());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skyweave_protocol::Seal;
+use skyweave_protocol::{Live, Seal};
 use skyweave_sky::TilingPolicy;
 
 use crate::Limits;
@@ -34,7 +34,7 @@ pub struct DirectRoute {
     /// The seal that the nodes have too.
     pub seal: Seal,
     /// The authority of the nodes' certificates.
-    pub authority_pem: Vec<u8>,
+    pub authority_pem: Live<Vec<u8>>,
 }
 
 /// How the steward keeps a cluster. None of this changes an answer.

@@ -69,6 +69,7 @@ fn main() {
         (1..catalogs.min(5)).map(|of| Match::all_pairs(of.to_string(), radius)),
     );
     let sender = Principal {
+        token: None,
         user: "camera".into(),
         rights: vec![Right::Admin],
         catalogs: Vec::new(),

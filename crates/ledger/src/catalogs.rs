@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize};
 use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_sky::Radius;
@@ -10,7 +10,7 @@ use skyweave_store::ClusterId;
 
 use crate::{
     Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
-    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Version,
+    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, TokenId, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -32,6 +32,9 @@ pub struct Catalogs {
     /// Set only in a copy that answers one user's query.
     #[serde(skip)]
     pub(crate) viewer: Option<Arc<Principal>>,
+    /// The tokens that no gateway takes.
+    #[serde(default)]
+    pub(crate) revoked_tokens: OrdSet<TokenId>,
 }
 
 /// A bulk load of which only some parts are in.
@@ -290,11 +293,12 @@ impl Catalogs {
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
         let Self { version, by_creation, last_dropped, quotas, .. } = self.clone();
         let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();
-        Contents { origin: Origin { cluster, version }, horizon, catalogs, last_dropped, quotas }
+        let (origin, revoked_tokens) = (Origin { cluster, version }, self.revoked_tokens.clone());
+        Contents { origin, horizon, catalogs, last_dropped, quotas, revoked_tokens }
     }
 
     pub(crate) fn restored(
-        Contents { origin, catalogs, last_dropped, quotas, .. }: Contents,
+        Contents { origin, catalogs, last_dropped, quotas, revoked_tokens, .. }: Contents,
         leaps: Leaps,
     ) -> Self {
         let by_creation = by_creation(catalogs);
@@ -303,6 +307,7 @@ impl Catalogs {
             by_creation,
             last_dropped,
             quotas,
+            revoked_tokens,
             leaps,
             ..Self::default()
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
 use crate::objects::check_not_companion;
-use crate::{Author, Grant, Lookup, Position, State, Version};
+use crate::{Author, Grant, Lookup, Position, State, TokenId, Version};
 
 /// A change that brings no rows. Making one twice is the same as making it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum Change {
     Rename(String, String),
     /// Sets the bytes that this user's private space may hold, or that of [`EVERYONE`](crate::EVERYONE) else.
     Quota(String, u64),
+    /// Has every gateway refuse the token with this id, for good.
+    Revoke(TokenId),
 }
 
 /// A change that a user or an operator asks for, with all that its verdict depends on.
@@ -130,6 +132,7 @@ impl State {
             }
             Change::Rename(name, new) => return self.catalogs.rename(&name, new, as_of),
             Change::Quota(user, bytes) => return self.catalogs.set_quota(user, bytes, as_of),
+            Change::Revoke(token) => return Ok(self.catalogs.revoke(token)),
         };
         self.retire(freed);
         Ok(version)

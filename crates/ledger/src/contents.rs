@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_store::ClusterId;
 
-use crate::{Catalog, Endings, Segment, State, Version};
+use crate::{Catalog, Endings, Segment, State, TokenId, Version};
 
 /// Which version of which store or cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,9 @@ pub struct Contents {
     pub last_dropped: Endings<String>,
     /// The quotas of private spaces in bytes, by user.
     pub quotas: OrdMap<String, u64>,
+    /// The tokens that have been revoked.
+    #[serde(default)]
+    pub revoked_tokens: OrdSet<TokenId>,
 }
 
 impl Contents {
@@ -197,8 +200,16 @@ mod tests {
             holders: (0..copies).map(|node| state.members.holder(NodeId(node))).collect(),
         });
         let origin = Origin { cluster: CLUSTER, version: Version(version) };
-        let (catalogs, (last_dropped, quotas)) = (vec![catalog], Default::default());
-        let contents = Contents { origin, horizon: Version(1), catalogs, last_dropped, quotas };
+        let (catalogs, (last_dropped, quotas, revoked_tokens)) =
+            (vec![catalog], Default::default());
+        let contents = Contents {
+            origin,
+            horizon: Version(1),
+            catalogs,
+            last_dropped,
+            quotas,
+            revoked_tokens,
+        };
         let (leaps, epoch, since) = Default::default();
         Entry::Restore { contents, leaps, epoch, since }
     }

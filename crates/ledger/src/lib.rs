@@ -105,7 +105,7 @@ pub use packed::{Numbers, PackedMap};
 pub use placement::Placement;
 pub use pods::Pods;
 pub use position::Position;
-pub use principal::{Author, Principal, Right, governing_name, split_name};
+pub use principal::{Author, Principal, Right, TokenId, governing_name, split_name};
 pub use proofs::Doubt;
 pub use publish::{Commit, Fingerprint, Fit, Part, Publish, Staged, Target};
 pub use quota::Space;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::principal::{governing_name, space_of};
-use crate::{Author, Catalog, Catalogs, Change, Principal, Right, State, Version};
+use crate::{Author, Catalog, Catalogs, Change, Principal, Right, State, TokenId, Version};
 
 /// Stands for all users in a grant. No token can have this name, for it has a space.
 pub const EVERYONE: &str = "all users";
@@ -116,6 +116,22 @@ impl Catalogs {
         }
     }
 
+    /// Succeeds unless the token of `who` has been revoked.
+    pub fn check_token(&self, who: &Principal) -> Result<()> {
+        match who.token.filter(|token| self.revoked_tokens.contains(token)) {
+            None => Ok(()),
+            Some(token) => Err(Error::Denied(format!(
+                "the token {token} of {} is revoked; ask the cluster's operator for another",
+                who.user
+            ))),
+        }
+    }
+
+    /// Revokes `token` in a new version, so that the next back-up has that too.
+    pub(crate) fn revoke(&mut self, token: TokenId) -> Version {
+        if self.revoked_tokens.insert(token).is_none() { self.next_version() } else { self.version }
+    }
+
     /// Succeeds if the `author` of a change still has the grant or the ownership that it takes.
     pub(crate) fn check_may_ask(&self, author: &Author, change: &Change) -> Result<()> {
         match change {
@@ -124,7 +140,11 @@ impl Catalogs {
             | Change::Transfer(catalog, _)
             | Change::Rename(catalog, _)
             | Change::Share { catalog, .. } => self.check_manager(author, catalog),
-            Change::Expire(_) | Change::Drain(_) | Change::Serve(_) | Change::Quota(..) => Ok(()),
+            Change::Expire(_)
+            | Change::Drain(_)
+            | Change::Serve(_)
+            | Change::Quota(..)
+            | Change::Revoke(_) => Ok(()),
         }
     }
 

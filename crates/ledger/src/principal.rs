@@ -75,6 +75,28 @@ impl FromStr for Right {
     }
 }
 
+/// What a token is revoked by. It is written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenId(pub u64);
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = Error;
+
+    /// The refusal does not repeat the text, which may be a token that has lost a letter.
+    fn from_str(digits: &str) -> Result<Self> {
+        let id = u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
+        id.map(Self).ok_or_else(|| {
+            invalid!("that names no token; give the 16 digits of its id, or the whole token")
+        })
+    }
+}
+
 /// The holder of a good token.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Principal {
@@ -86,6 +108,8 @@ pub struct Principal {
     pub catalogs: Vec<String>,
     /// Whether its user owns the catalogs that it creates. One from before there were owners does not.
     pub takes_ownership: bool,
+    /// Which token it is, unless the caller needed none.
+    pub token: Option<TokenId>,
 }
 
 /// Who sent a batch, as its commit records it, so that the ledger can judge whether they may.
@@ -109,6 +133,7 @@ impl Principal {
             rights: rights.into(),
             catalogs: Vec::new(),
             takes_ownership: true,
+            token: None,
         }
     }
 

@@ -14,6 +14,7 @@ mod flushing;
 mod health;
 mod hedge;
 mod history;
+mod live;
 mod moment;
 mod node;
 mod objects;
@@ -43,6 +44,7 @@ pub use flushing::{Flush, Images, Transfer};
 pub use health::{Health, Metrics, NodeHealth};
 pub use hedge::Hedge;
 pub use history::{Cursor, Page, Poll, Start};
+pub use live::Live;
 pub use moment::{Era, Moment};
 pub use node::{
     Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, SkyRows, Stage, Wanted, Work,
@@ -59,6 +61,6 @@ pub use service::{
     CatalogSummary, Entrance, Heading, Ingest, MOST_BATCHES, MOST_KEYS_AT_ONCE,
     MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want,
 };
-pub use skyweave_ledger::{Principal, Right, check_user_name};
+pub use skyweave_ledger::{Principal, Right, TokenId, check_user_name};
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

@@ -10,6 +10,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use skyweave_error::{Error, Result};
 use skyweave_store::StagingId;
 
+use crate::Live;
+
 /// A kind of message that travels sealed.
 pub trait Sealable: Serialize + DeserializeOwned {
     /// Keeps one kind from passing for another. Zero is kept for senders' passes.
@@ -18,7 +20,7 @@ pub trait Sealable: Serialize + DeserializeOwned {
 
 /// The key that a cluster's gateways and nodes share, and that no sender has.
 #[derive(Clone, Debug)]
-pub struct Seal(hmac::Key);
+pub struct Seal(Live<hmac::Key>);
 
 /// A message and its HMAC.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,26 +45,31 @@ fn read_whole<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<[u8]>, D::Error> {
 impl Seal {
     /// The seal that has this secret key.
     pub fn new(key: &[u8]) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, key))
+        Self::following(&key.to_vec().into())
+    }
+
+    /// The seal that has whichever key this is now. What an earlier one sealed no longer opens.
+    pub fn following(key: &Live<Vec<u8>>) -> Self {
+        Self(key.map(|key| hmac::Key::new(hmac::HMAC_SHA256, key)))
     }
 
     /// Seals `message`.
     pub fn close<Message: Sealable>(&self, message: &Message) -> Result<Sealed<Message>> {
         let bytes =
             skyweave_encoding::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
-        let tag = hmac::sign(&self.0, &bytes).as_ref().try_into().map_err(Error::internal)?;
+        let tag = hmac::sign(&self.0.get(), &bytes).as_ref().try_into().map_err(Error::internal)?;
         Ok(Sealed { bytes: bytes.into(), tag, message: PhantomData })
     }
 
     /// A number that belongs to `staging`, and that only those who have this seal can work out.
     pub fn secret(&self, staging: StagingId) -> u64 {
-        let tag = hmac::sign(&self.0, format!("the secret of {staging}").as_bytes());
+        let tag = hmac::sign(&self.0.get(), format!("the secret of {staging}").as_bytes());
         tag.as_ref().iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
     }
 
     /// The message, if this seal closed it. Nothing is parsed before that is known.
     pub fn open<Message: Sealable>(&self, sealed: &Sealed<Message>) -> Result<Message> {
-        hmac::verify(&self.0, &sealed.bytes, &sealed.tag).map_err(|_| forged())?;
+        hmac::verify(&self.0.get(), &sealed.bytes, &sealed.tag).map_err(|_| forged())?;
         sealed.read()
     }
 }

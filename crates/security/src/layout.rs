@@ -21,11 +21,43 @@ pub(crate) const GATEWAY_TO_CLIENTS: Holder = Holder("gateway/to-clients");
 pub(crate) const GATEWAY_TO_NODES: Holder = Holder("gateway/to-nodes");
 pub(crate) const GATEWAY_TO_LEDGER: Holder = Holder("gateway/to-ledger");
 
+/// With an authority for each kind of connection, no choice of hosts can make a certificate good
+/// for another kind.
+pub(crate) const AUTHORITIES: [Authority; 3] = [
+    CLIENTS,
+    Authority { name: "nodes", holders: &[NODE, GATEWAY_TO_NODES] },
+    Authority { name: "ledger", holders: &[LEDGER, GATEWAY_TO_LEDGER] },
+];
+pub(crate) const CLIENTS: Authority = Authority { name: "clients", holders: &[GATEWAY_TO_CLIENTS] };
+
+/// One who signs certificates, and those who hold them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Authority {
+    pub(crate) name: &'static str,
+    pub(crate) holders: &'static [Holder],
+}
+
+impl Authority {
+    /// Its certificate and its key.
+    pub(crate) fn files(self, dir: &Path) -> [PathBuf; 2] {
+        ["pem", "key"].map(|kind| dir.join(format!("authority/{}.{kind}", self.name)))
+    }
+
+    /// Those of the one that takes its place when it is retired.
+    pub(crate) fn next_files(self, dir: &Path) -> [PathBuf; 2] {
+        ["pem", "key"].map(|kind| dir.join(format!("authority/next-{}.{kind}", self.name)))
+    }
+}
+
 /// The stem of three files: a certificate, its key, and the authority that signed it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Holder(&'static str);
 
 impl Holder {
+    pub(crate) fn files(self, dir: &Path) -> [PathBuf; 3] {
+        [self.authority(dir), self.certificate(dir), self.key(dir)]
+    }
+
     pub(crate) fn authority(self, dir: &Path) -> PathBuf {
         dir.join(format!("{}-authority.pem", self.0))
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
+use skyweave_protocol::Live;
 
 const ALIAS_DIGITS: usize = 24;
 const SIGNATURE_DIGITS: usize = 40;
@@ -66,13 +67,13 @@ pub struct PassRules {
 /// Checks the passes that are shown to one node.
 #[derive(Clone, Debug)]
 pub struct Passes {
-    key: PassKey,
+    key: Live<PassKey>,
     rules: Arc<Mutex<HashMap<String, (PassRules, Instant)>>>,
 }
 
 impl Passes {
-    pub(crate) fn new(seal_key: &[u8]) -> Self {
-        Self { key: PassKey::new(seal_key), rules: Arc::default() }
+    pub(crate) fn new(seal_key: &Live<Vec<u8>>) -> Self {
+        Self { key: seal_key.map(|key| PassKey::new(key)), rules: Arc::default() }
     }
 
     /// Takes note of what a gateway has said, in place of what it said before.
@@ -85,7 +86,7 @@ impl Passes {
     /// The alias of the holder of `shown`, if some gateway gives out passes and none has revoked it.
     pub fn check<'a>(&self, shown: Option<&'a str>) -> Result<&'a str> {
         let denied = |reason: &str| Error::Denied(reason.into());
-        let alias = shown.and_then(|shown| self.key.verify(shown));
+        let alias = shown.and_then(|shown| self.key.get().verify(shown));
         let alias = alias.ok_or_else(|| denied("a node takes calls from gateways only"))?;
         let all = self.rules.lock();
         let mut rules = all.values().map(|(rules, _)| rules);
@@ -116,7 +117,7 @@ mod tests {
 
     #[test]
     fn only_a_whole_pass_of_the_same_key_is_one() {
-        let (passes, good) = (Passes::new(b"ours"), pass(b"ours", "ada"));
+        let (passes, good) = (Passes::new(&b"ours".to_vec().into()), pass(b"ours", "ada"));
         passes.heed(rules("one", true, &[]));
         assert!(passes.check(Some(&good)).is_ok());
         let renamed = format!("{}{}", PassKey::new(b"ours").alias("vera"), &good[ALIAS_DIGITS..]);
@@ -127,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_pass_is_good_while_some_gateway_gives_them_out_and_none_has_revoked_its_user() {
-        let passes = Passes::new(b"ours");
+        let passes = Passes::new(&b"ours".to_vec().into());
         let admits = |user| passes.check(Some(&pass(b"ours", user))).is_ok();
         assert!(!admits("ada"));
         passes.heed(rules("one", true, &[]));

@@ -1,7 +1,9 @@
 //! Signed tokens, which any gateway can check without asking anyone.
 //!
-//! A token is `sw2.CLAIMS.SIGNATURE`. The claims are `RIGHT,RIGHT USER EXPIRY CATALOG CATALOG`, where
-//! the expiry is in seconds since 1970 or is `never`. The signature is the HMAC-SHA256 of all that
+//! A token is `sw2.CLAIMS.SIGNATURE`. The claims are `RIGHT,RIGHT USER EXPIRY/SALT CATALOG CATALOG`, where
+//! the expiry is in seconds since 1970 or is `never`. The salt gives each token an [id](token_id) of
+//! its own, and those of earlier releases have none.
+//! The signature is the HMAC-SHA256 of all that
 //! precedes it. Both are in URL-safe base64, whose decoder takes one spelling only, so a token cannot
 //! be altered and stay good. Earlier releases issued `sw1` tokens, whose claims end with the user.
 //!
@@ -11,18 +13,22 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD as BASE64};
 use ring::{digest, hmac};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_protocol::{Principal, Right, check_user_name};
+use skyweave_protocol::{Live, Principal, Right, TokenId, check_user_name};
 
+use crate::create::random_bytes;
+use crate::layout::KEY_BYTES;
 use crate::passes::{PassKey, PassRules};
 
 const VERSION: &str = "sw2";
 const EARLIER_VERSION: &str = "sw1";
+const SALT_BYTES: usize = 6;
 const NEVER: &str = "never";
 const REMEDY: &str = "ask the cluster's operator for one from `skyweave token`";
 
@@ -79,21 +85,47 @@ fn name_of(purpose: &[u8]) -> String {
     BASE64.encode(digest::digest(&digest::SHA256, purpose))
 }
 
+/// The name by which `token` is revoked, with all that were narrowed from it. It is no secret.
+pub fn token_id(token: &str) -> Option<TokenId> {
+    let (version, claims) = token.split('.').zip(token.split('.').skip(1)).next()?;
+    let hash = digest::digest(&digest::SHA256, claims.as_bytes());
+    let id = TokenId(u64::from_be_bytes(*hash.as_ref().first_chunk()?));
+    [VERSION, EARLIER_VERSION].contains(&version).then_some(id)
+}
+
 /// Issues and checks one cluster's tokens.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Tokens {
-    key: hmac::Key,
-    passes: PassKey,
+    /// The first signs, and any will do for a check.
+    keys: Live<Vec<hmac::Key>>,
+    passes: Live<PassKey>,
     revoked: PathBuf,
+    check_holder: Arc<CheckHolder>,
+}
+
+type CheckHolder = dyn Fn(&Principal) -> Result<()> + Send + Sync;
+
+impl std::fmt::Debug for Tokens {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Tokens").finish_non_exhaustive()
+    }
 }
 
 impl Tokens {
-    pub(crate) fn new(key: &[u8], seal_key: &[u8], revoked: PathBuf) -> Self {
+    pub(crate) fn new(keys: &Live<Vec<u8>>, seal_key: &Live<Vec<u8>>, revoked: PathBuf) -> Self {
+        let key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
         Self {
-            key: hmac::Key::new(hmac::HMAC_SHA256, key),
-            passes: PassKey::new(seal_key),
+            keys: keys.map(move |all| all.chunks(KEY_BYTES).map(key).collect()),
+            passes: seal_key.map(|key| PassKey::new(key)),
             revoked,
+            check_holder: Arc::new(|_| Ok(())),
         }
+    }
+
+    /// The same, but a token is good only if it passes `check` too, which knows what the ledger has revoked.
+    #[must_use]
+    pub fn heeding(self, check: impl Fn(&Principal) -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { check_holder: Arc::new(check), ..self }
     }
 
     /// A token that gives `user` these rights to every catalog, until that name is revoked.
@@ -128,10 +160,12 @@ impl Tokens {
         }
         let rights = Vec::from_iter(rights.iter().map(Right::to_string)).join(",");
         let expiry = life.map(|life| since_1970().saturating_add(life).as_secs().to_string());
-        let mut claims = vec![&rights[..], user, expiry.as_deref().unwrap_or(NEVER)];
+        let salt = BASE64.encode(random_bytes(SALT_BYTES)?);
+        let expiry = format!("{}/{salt}", expiry.as_deref().unwrap_or(NEVER));
+        let mut claims = vec![&rights[..], user, &expiry];
         claims.extend(catalogs.iter().map(String::as_str));
         let signed = format!("{VERSION}.{}", BASE64.encode(claims.join(" ")));
-        let signature = BASE64.encode(hmac::sign(&self.key, signed.as_bytes()));
+        let signature = BASE64.encode(hmac::sign(&self.keys.get()[0], signed.as_bytes()));
         Ok(format!("{signed}.{signature}"))
     }
 
@@ -143,15 +177,15 @@ impl Tokens {
 
     /// What `user` shows to nodes.
     pub fn pass_for(&self, user: &str) -> String {
-        self.passes.pass(&self.passes.alias(user))
+        let key = self.passes.get();
+        key.pass(&key.alias(user))
     }
 
     /// What the `gateway` of this name tells nodes. If it cannot read its list, it vouches for nobody.
     pub fn pass_rules(&self, gateway: &str, is_direct: bool) -> PassRules {
-        let list = self.list_of_revoked();
+        let (list, key) = (self.list_of_revoked(), self.passes.get());
         let is_direct = is_direct && list.is_ok();
-        let revoked =
-            names_in(&list.unwrap_or_default()).map(|user| self.passes.alias(user)).collect();
+        let revoked = names_in(&list.unwrap_or_default()).map(|user| key.alias(user)).collect();
         PassRules { gateway: gateway.into(), is_direct, revoked }
     }
 
@@ -166,9 +200,10 @@ impl Tokens {
         let token = token.filter(|token| !token.is_empty()).ok_or_else(|| {
             Error::Denied(format!("the token is missing; set SKYWEAVE_TOKEN, or {REMEDY}"))
         })?;
-        let (caller, expiry) = self.verify(token).ok_or_else(|| {
-            Error::Denied(format!("the token is bad: damaged, or another cluster's; {REMEDY}"))
-        })?;
+        let (caller, expiry) =
+            self.keys.get().iter().find_map(|key| Self::verify(key, token)).ok_or_else(|| {
+                Error::Denied(format!("the token is bad: damaged, or another cluster's; {REMEDY}"))
+            })?;
         if self.is_revoked(&caller.user)? {
             let user = caller.user;
             return Err(Error::Denied(format!("the token of {user} is revoked; {REMEDY}")));
@@ -177,19 +212,19 @@ impl Tokens {
             let user = caller.user;
             return Err(Error::Denied(format!("the token of {user} has expired; {REMEDY}")));
         }
-        Ok(caller)
+        (self.check_holder)(&caller).map(|()| caller)
     }
 
     /// Parses no claim until the signature has passed, which `ring` compares in constant time.
-    fn verify(&self, token: &str) -> Option<(Principal, Duration)> {
+    fn verify(key: &hmac::Key, token: &str) -> Option<(Principal, Duration)> {
         let signed = if let Some([signed, proof, purpose]) = parts_of_narrowed(token) {
-            let signature = hmac::sign(&self.key, signed.as_bytes());
+            let signature = hmac::sign(key, signed.as_bytes());
             let key = hmac::Key::new(hmac::HMAC_SHA256, signature.as_ref());
             hmac::verify(&key, purpose.as_bytes(), &BASE64.decode(proof).ok()?).ok()?;
             signed
         } else {
             let (signed, signature) = token.rsplit_once('.')?;
-            hmac::verify(&self.key, signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
+            hmac::verify(key, signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
             signed
         };
         let (version, claims) = signed.split_once('.')?;
@@ -197,13 +232,16 @@ impl Tokens {
         let mut claims = claims.split(' ');
         let rights = claims.next()?.split(',').map(str::parse).collect::<Result<_>>().ok()?;
         let user = claims.next()?.into();
-        let expiry = match claims.next() {
+        let expiry = match claims.next().and_then(|salted| salted.split('/').next()) {
             None | Some(NEVER) => Duration::MAX,
             Some(seconds) => Duration::from_secs(seconds.parse().ok()?),
         };
         let (catalogs, takes_ownership) = (claims.map(String::from).collect(), version == VERSION);
         let is_known = takes_ownership || version == EARLIER_VERSION;
-        is_known.then_some((Principal { user, rights, catalogs, takes_ownership }, expiry))
+        is_known.then_some((
+            Principal { user, rights, catalogs, takes_ownership, token: token_id(token) },
+            expiry,
+        ))
     }
 
     fn is_revoked(&self, user: &str) -> Result<bool> {

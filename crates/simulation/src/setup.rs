@@ -127,8 +127,10 @@ impl Setup {
             most_batches: if is_cramped { 3 } else { 256 },
             limits: if is_cramped { cramped } else { roomy },
             accepts_weaker_promise: true,
-            direct: (!dice.one_in(5))
-                .then(|| DirectRoute { seal: Seal::new(b"simulated"), authority_pem: Vec::new() }),
+            direct: (!dice.one_in(5)).then(|| DirectRoute {
+                seal: Seal::new(b"simulated"),
+                authority_pem: Vec::new().into(),
+            }),
         };
         let latecomers = dice.within(if is_large { 3..8 } else { 0..3 });
         let (nodes, gateways) = (founders + latecomers, dice.within(2..4));
@@ -153,7 +155,10 @@ impl Setup {
             most_batches: 256,
             limits: Limits::default(),
             accepts_weaker_promise: false,
-            direct: Some(DirectRoute { seal: Seal::new(b"simulated"), authority_pem: Vec::new() }),
+            direct: Some(DirectRoute {
+                seal: Seal::new(b"simulated"),
+                authority_pem: Vec::new().into(),
+            }),
         };
         Self { scenario, racks, nodes, gateways: racks, settings, working_ms: 0, is_punctual: true }
     }

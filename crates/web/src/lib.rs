@@ -34,9 +34,8 @@ use refusal::Refusal;
 use skyweave_error::{Error, Result};
 use skyweave_gateway::Gateway;
 use skyweave_protocol::{Priority, User, stock};
-use skyweave_security::{Tokens, check_exposure};
+use skyweave_security::{ServerTls, Tokens, check_exposure};
 use tokio::net::TcpListener;
-use tokio_rustls::rustls::ServerConfig;
 use tokio_util::task::AbortOnDropHandle;
 
 /// Who may read the pages.
@@ -61,7 +60,7 @@ pub async fn serve_web(
     listener: TcpListener,
     gateway: Arc<Gateway>,
     readers: Readers,
-    tls: Option<ServerConfig>,
+    tls: Option<ServerTls>,
 ) -> Result<()> {
     let is_encrypted = tls.is_some();
     check_exposure(listener.local_addr().map_err(Error::internal)?, is_encrypted)?;

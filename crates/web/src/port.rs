@@ -1,7 +1,6 @@
 //! Accepting connections, with TLS or without, and shedding those that are too many or too quiet.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::HttpBody;
@@ -15,14 +14,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use skyweave_error::{Error, Result};
-use skyweave_security::{Gate, Place};
+use skyweave_security::{Gate, Place, ServerTls};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
 
 /// For the holders of tokens. Other connections are strangers to the gate, even if reading is open.
 const MOST_CONNECTIONS: usize = 1024;
@@ -40,10 +37,9 @@ const BUFFER_BYTES: usize = 128 << 10;
 pub(crate) async fn serve(
     listener: std::net::TcpListener,
     pages: Router,
-    tls: Option<ServerConfig>,
+    tls: Option<ServerTls>,
 ) -> Result<()> {
     let listener = TcpListener::from_std(listener).map_err(Error::internal)?;
-    let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
     let (gate, mut connections) = (Gate::new(MOST_CONNECTIONS), JoinSet::new());
     loop {
         let (socket, place) = gate.accept(&listener).await;
@@ -69,7 +65,7 @@ pub(crate) async fn announce_parting(request: Request, pages: Next) -> Response 
     response
 }
 
-async fn attend(mut socket: TcpStream, pages: Router, tls: Option<TlsAcceptor>) -> io::Result<()> {
+async fn attend(mut socket: TcpStream, pages: Router, tls: Option<ServerTls>) -> io::Result<()> {
     // In HTTP/1.0, which proxies still speak, only a reset tells a broken body from a whole one. This
     // makes the kernel send one however the socket comes to be closed, even if the process is killed.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;

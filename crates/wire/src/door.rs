@@ -21,13 +21,11 @@ use h2::RecvStream;
 use h2::server::SendResponse;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Principal, Priority, User};
-use skyweave_security::{Gate, Place, Role, token_in};
+use skyweave_security::{Gate, Place, Role, ServerTls, token_in};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
 use tonic::Status;
 use tower::ServiceExt;
 
@@ -87,7 +85,7 @@ type Identify = dyn Fn(Option<&str>) -> Result<Identity> + Send + Sync;
 
 /// How one port serves its callers.
 pub(crate) struct Door {
-    pub(crate) tls: Option<ServerConfig>,
+    pub(crate) tls: Option<ServerTls>,
     pub(crate) keep_alive_every: Duration,
     pub(crate) identify: Box<Identify>,
     /// Who answers the cluster's own processes, if they may call this port.
@@ -121,10 +119,7 @@ pub(crate) async fn connect(address: String, priority: Priority) -> io::Result<T
 
 /// Serves the port for good.
 pub(crate) async fn serve(listener: TcpListener, mut door: Door) -> Result<()> {
-    let tls = door.tls.take().map(|mut tls| {
-        tls.alpn_protocols = vec![b"h2".into()];
-        TlsAcceptor::from(Arc::new(tls))
-    });
+    let tls = door.tls.take().map(|tls| tls.for_http2());
     let (gate, door) = (Gate::new(MOST_CONNECTIONS), Arc::new(door));
     loop {
         let (socket, place) = gate.accept(&listener).await;
@@ -142,7 +137,7 @@ struct Connection {
 
 impl Connection {
     /// A socket wakes the runtime that it is registered with, so the one that serves it does that anew.
-    async fn show_in(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) -> Option<()> {
+    async fn show_in(self, mut socket: TcpStream, tls: Option<ServerTls>) -> Option<()> {
         let marked = timeout_at(self.deadline, read_mark(&mut socket));
         let priority = self.place.unless_evicted(marked).await?.ok()?.ok()?;
         let socket = socket.into_std().ok()?;
@@ -158,7 +153,7 @@ impl Connection {
     async fn shake_hands(
         &self,
         socket: Counted,
-        tls: Option<TlsAcceptor>,
+        tls: Option<ServerTls>,
         priority: Priority,
     ) -> io::Result<()> {
         let Some(tls) = tls else { return self.converse(socket, None, priority).await };

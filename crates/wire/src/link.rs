@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use hyper_util::rt::TokioIo;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_protocol::Priority;
+use skyweave_protocol::{Live, Priority};
 use skyweave_security::NODE_NAME;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -122,7 +122,7 @@ impl Link<Arc<Line>> {
     /// For a server's calls to a node, which are in plain frames.
     pub(crate) fn between_servers(
         address: &str,
-        tls: &TlsConnector,
+        tls: &Live<TlsConnector>,
         handshakes: &Handshakes,
     ) -> Result<Self> {
         let endpoint = Endpoint::from_shared(format!("https://{address}"));
@@ -138,7 +138,7 @@ impl Link<Arc<Line>> {
                 let connect = door::connect(address.clone(), priority);
                 let shake_hands = move |socket| async move {
                     let socket = Counted::among(socket, sockets).following(address)?;
-                    Ok(Box::new(tls.connect(name, socket).await?) as Box<dyn Duplex>)
+                    Ok(Box::new(tls.get().connect(name, socket).await?) as Box<dyn Duplex>)
                 };
                 async move { dialler.dial(connect, shake_hands).await }.boxed()
             });

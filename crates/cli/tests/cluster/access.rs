@@ -8,7 +8,7 @@ use skyweave_client::{Call, Error, Sky};
 use skyweave_launcher::ledger_member::connect;
 use skyweave_ledger::Log;
 use skyweave_protocol::{Relay, Relayed, Seal, SegmentList, Stage, Sweep};
-use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets};
+use skyweave_security::{GatewaySecrets, NodeSecrets, Pems};
 use skyweave_store::{Epoch, StagingId};
 use skyweave_wire::connect_to_nodes;
 use tokio::runtime::Runtime;
@@ -156,7 +156,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         let [certificate_pem, key_pem] = ["pem", "key"]
             .map(|kind| std::fs::read(site.path(&format!("c/secrets/node/node.{kind}"))).unwrap());
         for (tls, is_served) in
-            [(own.clone(), true), (Credentials { certificate_pem, key_pem, ..own }, false)]
+            [(own.clone(), true), (Pems { certificate_pem, key_pem, ..own.pems() }.into(), false)]
         {
             let log = connect(&[text(&member, "address").into()], &tls).unwrap();
             assert_eq!(log.pin().await.is_ok(), is_served);

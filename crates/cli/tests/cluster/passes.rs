@@ -116,7 +116,7 @@ pub(crate) fn check_passes(site: &Site, address: &str) {
     let load = |folder| GatewaySecrets::load(&site.path(folder)).unwrap();
     let [ours, theirs] = ["c/secrets", "stranger"].map(|of| load(of).tokens().pass_for("sender"));
     let (authority, token) =
-        (load("c/secrets").nodes_authority_pem(), text(&site.cluster, "token"));
+        (load("c/secrets").nodes_authority_pem().get(), text(&site.cluster, "token"));
     Runtime::new().unwrap().block_on(async {
         for wrong in [None, Some(""), Some(&ours[..62]), Some(&theirs), Some(token)] {
             assert_eq!(served(address, &authority, wrong).await, [""; 0], "{wrong:?}");

@@ -218,7 +218,14 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let rows = Rows { heading, batches: Box::pin(futures::stream::empty()) };
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
     let (catalogs, last_dropped, quotas) = Default::default();
-    let contents = Contents { origin, horizon: as_of, catalogs, last_dropped, quotas };
+    let contents = Contents {
+        origin,
+        horizon: as_of,
+        catalogs,
+        last_dropped,
+        quotas,
+        revoked_tokens: Default::default(),
+    };
     let shipment = Shipment {
         contents,
         leaps: Default::default(),

@@ -350,7 +350,7 @@ fn a_copy_that_was_lost_while_it_was_staged_is_made_again_before_the_commit() {
 fn a_copy_that_is_made_again_outlasts_every_sweep_that_its_commit_does() {
     with_racks(async |racks| {
         // The visit was routed by another gateway, which had heard of a beat that this one has not.
-        let (seal, epoch) = (Seal::new(racks.secrets.seal_key()), Epoch(5));
+        let (seal, epoch) = (racks.secrets.seal(), Epoch(5));
         let mut all = deliveries(racks, "a").await;
         for Delivery { brief, .. } in &mut all {
             *brief = seal.close(&Brief { epoch, ..brief.read().unwrap() }).unwrap();
@@ -405,7 +405,7 @@ fn vouchers_of_another_cluster_are_refused_though_it_had_the_same_seal() {
     let old =
         with_racks(async |racks| racks.deliver_all(&deliveries(racks, "a").await).await.unwrap());
     with_racks(async |racks| {
-        let seal = Seal::new(racks.secrets.seal_key());
+        let seal = racks.secrets.seal();
         let reseal = |voucher: &Sealed<Voucher>| seal.close(&voucher.read().unwrap()).unwrap();
         let brief = seal.close(&old.brief.read().unwrap()).unwrap();
         let handover =

@@ -54,6 +54,13 @@ impl Entrance for Gateway {
     }
 }
 
+impl Gateway {
+    /// Succeeds unless the token of `who` is revoked, as far as this gateway has followed the ledger.
+    pub fn check_token(&self, who: &Principal) -> Result<()> {
+        self.view.roster.ledger.known().catalogs.check_token(who)
+    }
+}
+
 impl Guarded {
     /// `gateway` as `who` may use it.
     pub fn new(gateway: Arc<Gateway>, who: Principal) -> Arc<Self> {
@@ -97,11 +104,26 @@ impl Guarded {
         self.gateway.density(catalog).await.map_err(|error| self.discreet(error))
     }
 
+    /// The port has checked the token, but a gateway that has only just started knew of no revoked ones.
+    async fn check_token_again(&self) -> Result<()> {
+        if self.who.token.is_some() && !self.gateway.view.is_enrolled() {
+            Box::pin(self.gateway.view.roster.latest()).await?;
+        }
+        self.gateway.check_token(&self.who)
+    }
+
+    /// The gateway itself, for a call that takes this right, and may show or change what is stored.
+    async fn once_checked(&self, right: Right) -> Result<Arc<Gateway>> {
+        let gateway = self.with(right)?;
+        self.check_token_again().await.map(|()| gateway)
+    }
+
     /// Succeeds if the caller may make this use of `name`.
     ///
     /// What the gateway knows already can let a batch in, for the ledger judges its commit again.
     /// Only the latest state can refuse one, or show another user's table.
     async fn check(&self, name: &str, wanted: Use) -> Result<()> {
+        self.check_token_again().await?;
         let who = &*self.who;
         match wanted {
             _ if who.has(Right::Admin) => return Ok(()),
@@ -164,6 +186,7 @@ impl Guarded {
     async fn check_change(&self, change: &Change, as_of: Version) -> Result<()> {
         // Either of these lets a user manage their own space, but a monitor's token must not.
         self.with_either(Right::Ingest, Right::Read)?;
+        self.check_token_again().await?;
         let uses = match change {
             _ if self.who.has(Right::Admin) => return Ok(()),
             Change::Retract { catalog, .. } => vec![(catalog, Use::Write)],
@@ -173,7 +196,11 @@ impl Guarded {
                 vec![(catalog, Use::Manage)]
             }
             Change::Rename(name, new) => vec![(name, Use::Manage), (new, Use::Save)],
-            Change::Expire(_) | Change::Drain(_) | Change::Serve(_) | Change::Quota(..) => {
+            Change::Expire(_)
+            | Change::Drain(_)
+            | Change::Serve(_)
+            | Change::Quota(..)
+            | Change::Revoke(_) => {
                 return self.who.require(Right::Admin);
             }
         };
@@ -208,7 +235,7 @@ impl Guarded {
 
     /// `run` in the caller's name. It is planned on a state that hides what they may not see.
     async fn own(&self, run: Run) -> Result<Run> {
-        self.who.require(Right::Read)?;
+        self.once_checked(Right::Read).await?;
         if let Some(save) = &run.save {
             self.check(&save.name, Use::Save).await?;
         }
@@ -426,7 +453,7 @@ impl Service for Guarded {
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
-        let mut all = self.with(Right::Read)?.catalogs().await?;
+        let mut all = self.once_checked(Right::Read).await?.catalogs().await?;
         let (state, user) = (self.gateway.view.latest().await?, &self.who.user);
         all.retain(|catalog| state.shows(&self.who, &catalog.name, state.version()));
         for CatalogSummary { ownership, .. } in &mut all {
@@ -488,27 +515,27 @@ impl Service for Guarded {
         self: Arc<Self>,
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
-        self.with(Right::Admin)?.back_up(wanted).await
+        self.once_checked(Right::Admin).await?.back_up(wanted).await
     }
 
     async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
-        self.with(Right::Admin)?.has_had(mark).await
+        self.once_checked(Right::Admin).await?.has_had(mark).await
     }
 
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
-        self.with(Right::Admin)?.restore(shipment).await
+        self.once_checked(Right::Admin).await?.restore(shipment).await
     }
 
     async fn position(self: Arc<Self>) -> Result<Position> {
-        self.with(Right::Admin)?.position().await
+        self.once_checked(Right::Admin).await?.position().await
     }
 
     async fn drain(self: Arc<Self>, node: String, since: Position) -> Result<Version> {
-        self.with(Right::Admin)?.drain(node, since).await
+        self.once_checked(Right::Admin).await?.drain(node, since).await
     }
 
     async fn join(self: Arc<Self>, address: String, since: Option<Position>) -> Result<String> {
-        self.with(Right::Admin)?.join(address, since).await
+        self.once_checked(Right::Admin).await?.join(address, since).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

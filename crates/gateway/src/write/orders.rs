@@ -42,7 +42,7 @@ impl Writer {
         layout.check_has_positions(catalog)?;
         let address = |node| state.members.get(node).address.clone();
         let nodes = state.members.serving().map(address).collect();
-        let access = Access { authority_pem: authority_pem.clone(), pass: String::new() };
+        let access = Access { authority_pem: authority_pem.get().to_vec(), pass: String::new() };
         let cluster = state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?;
         Ok(Some(Chart {
             created,

@@ -17,7 +17,7 @@ async fn stars_with_a_new_column() -> Rows {
 
 #[tokio::test(start_paused = true)]
 async fn a_route_has_the_columns_of_the_chart_though_its_gateway_had_not_heard_of_them() {
-    let direct = DirectRoute { seal: Seal::new(b"key"), authority_pem: Vec::new() };
+    let direct = DirectRoute { seal: Seal::new(b"key"), authority_pem: Vec::new().into() };
     let site = Site::of(3, |settings| settings.direct = Some(direct));
     site.ingest("first", stars()).await.unwrap();
     let behind = site.another_gateway();

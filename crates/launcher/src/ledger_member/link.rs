@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use skyweave_consensus::{Failure, Link, Reply, Request};
 use skyweave_error::Result;
+use skyweave_protocol::Live;
 use skyweave_security::{Credentials, LEDGER_NAME, tune, until_moved};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, lookup_host};
@@ -36,7 +37,7 @@ const MOST_UNANSWERED_PINGS: u32 = 3;
 
 pub(super) struct TlsLink {
     address: String,
-    connector: TlsConnector,
+    connector: Live<TlsConnector>,
     /// Its tasks run here, whichever thread calls.
     runtime: Handle,
     current: Mutex<Option<Arc<Connection>>>,
@@ -59,7 +60,7 @@ pub(super) fn links<'a>(
     addresses: impl Iterator<Item = &'a String>,
     credentials: &Credentials,
 ) -> Result<Vec<Arc<dyn Link>>> {
-    let connector = TlsConnector::from(Arc::new(credentials.mutual_client()?));
+    let connector = credentials.mutual_client()?;
     let link = |address: &String| TlsLink {
         address: address.clone(),
         connector: connector.clone(),
@@ -85,8 +86,7 @@ impl TlsLink {
                 unanswered_pings: AtomicU32::default(),
                 last_progress: Mutex::default(),
             });
-            self.runtime
-                .spawn(connection.clone().run(self.address.clone(), self.connector.clone()));
+            self.runtime.spawn(connection.clone().run(self.address.clone(), self.connector.get()));
             connection
         };
         current.get_or_insert_with(begin).clone()
@@ -155,7 +155,7 @@ impl Drop for Call<'_> {
 }
 
 impl Connection {
-    async fn run(self: Arc<Self>, address: String, connector: TlsConnector) {
+    async fn run(self: Arc<Self>, address: String, connector: Arc<TlsConnector>) {
         let serve = async {
             let (stream, peer) = open(&address, &connector).await?;
             let _ = self.opening.set(Ok(()));

@@ -24,7 +24,6 @@ use skyweave_security::{Credentials, LedgerSecrets};
 use skyweave_upgrade::EtcdFiles;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::sleep;
-use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -136,7 +135,7 @@ impl LedgerMember {
         let folder = Folder::new(&self.dir).map_err(|cause| Error::writing(&self.dir, &cause))?;
         let member = skyweave_consensus::Member::new(settings, links, Arc::new(folder));
 
-        let acceptor = TlsAcceptor::from(Arc::new(credentials.mutual_server()?));
+        let acceptor = credentials.mutual_server()?;
         let handshakes = new_runtime()?;
         for (listener, port) in ports {
             let listener = {

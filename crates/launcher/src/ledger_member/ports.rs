@@ -11,13 +11,11 @@ use std::time::Duration;
 
 use postcard::ser_flavors::Size;
 use skyweave_consensus::{Failure, Member, Reply, Request};
-use skyweave_security::{Gate, is_ledger_member};
+use skyweave_security::{Accepted, Gate, ServerTls, is_ledger_member};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 
 use super::budget::{Budget, Limits, PortBudget, Share};
 use super::frames::{
@@ -59,7 +57,7 @@ impl Port {
 pub(super) async fn keep_accepting(
     listener: TcpListener,
     port: Port,
-    acceptor: TlsAcceptor,
+    acceptor: ServerTls,
     member: Arc<Member>,
     runtime: Handle,
 ) {
@@ -82,10 +80,10 @@ pub(super) async fn keep_accepting(
 }
 
 async fn verify(
-    acceptor: &TlsAcceptor,
+    acceptor: &ServerTls,
     socket: TcpStream,
     port: Port,
-) -> io::Result<(TlsStream<TcpStream>, [u8; 8])> {
+) -> io::Result<(Accepted<TcpStream>, [u8; 8])> {
     let (mut stream, mut greeting) = (acceptor.accept(socket).await?, [0; 8]);
     let is_member = stream.get_ref().1.peer_certificates().is_some_and(is_ledger_member);
     if port == Port::Members && !is_member {
@@ -96,7 +94,7 @@ async fn verify(
 }
 
 async fn serve(
-    mut stream: TlsStream<TcpStream>,
+    mut stream: Accepted<TcpStream>,
     greeting: [u8; 8],
     port: Port,
     budget: Arc<Budget>,
@@ -167,7 +165,7 @@ fn fit(reply: Reply, budget: &Budget) -> (Reply, Option<Share>) {
 }
 
 /// Answers `GET /metrics` as Prometheus expects.
-async fn give_metrics(mut stream: TlsStream<TcpStream>, member: &Member) -> io::Result<()> {
+async fn give_metrics(mut stream: Accepted<TcpStream>, member: &Member) -> io::Result<()> {
     let status = member.status().unwrap_or_default();
     let reply = format!(
         "HTTP/1.0 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\n\r\n\

@@ -19,12 +19,12 @@ use crate::members::{Members, until};
 const READ_EVERYTHING: &[u8] = &[2, 0, 2, 0, 127];
 
 /// A ledger of one member, so that no election depends on how fast that one is.
-async fn lone_member() -> (Members, TlsConnector) {
+async fn lone_member() -> (Members, Arc<TlsConnector>) {
     let mut members = Members::unstarted().await;
     members.settings[0].members.truncate(1);
     members.start(&[0], true);
     members.until_voting(&[0]).await;
-    let connector = TlsConnector::from(Arc::new(members.tls.mutual_client().unwrap()));
+    let connector = members.tls.mutual_client().unwrap().get();
     (members, connector)
 }
 

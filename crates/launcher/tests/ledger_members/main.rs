@@ -435,7 +435,10 @@ async fn no_port_serves_a_caller_without_a_certificate() {
     ] {
         let mut roots = RootCertStore::empty();
         roots
-            .add(CertificateDer::from_pem_slice(members.tls.authority_pem.as_slice()).unwrap())
+            .add(
+                CertificateDer::from_pem_slice(members.tls.pems().authority_pem.as_slice())
+                    .unwrap(),
+            )
             .unwrap();
         #[allow(deprecated, reason = "it is the provider that the members have")]
         let anonymous =

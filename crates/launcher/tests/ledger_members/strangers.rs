@@ -9,10 +9,10 @@ use skyweave_security::{LEDGER_NAME, LedgerSecrets, create_secrets};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, crypto};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::members::{ALL, Members, until};
 
@@ -123,7 +123,7 @@ async fn a_gateway_can_say_nothing_that_only_members_may() {
     let peers = Vec::from_iter(members.settings.iter().map(|of| of.peer_listen.to_string()));
     assert!(connect(&peers, &members.tls).unwrap().pin().await.is_err());
 
-    let connector = TlsConnector::from(Arc::new(members.tls.mutual_client().unwrap()));
+    let connector = members.tls.mutual_client().unwrap().get();
     let frame = |body: &[u8]| [&(body.len() as u32).to_le_bytes(), &[1; 8][..], body].concat();
     // A request for the status is answered. A message of Raft's, nonsense and a huge frame are not.
     let (status, of_raft) = (frame(&[0]), frame(&[4, 1, 1, 1, 0]));

@@ -1,19 +1,22 @@
 //! Who can connect to whom, over real TLS on loopback.
 
 use std::fs;
-use std::sync::{Arc, mpsc};
+use std::path::Path;
+use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use skyweave_error::Result;
 use skyweave_security::{
-    Credentials, GatewaySecrets, LEDGER_NAME, NodeSecrets, Role, check_exposure, client_tls,
-    create_secrets, sender_tls,
+    Accepted, Credentials, GatewaySecrets, LEDGER_NAME, NodeSecrets, Pems, Right, Role, ServerTls,
+    check_exposure, client_tls, create_secrets, retire_secrets, rotate_secrets, sender_tls,
 };
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::crypto::CryptoProvider;
-use tokio_rustls::rustls::{HandshakeKind, NamedGroup, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::rustls::{HandshakeKind, NamedGroup};
 use tonic::Request;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::server::TcpIncoming;
@@ -59,9 +62,8 @@ impl Cluster {
 }
 
 /// For calling a node with these credentials.
-fn showing(
-    Credentials { authority_pem, certificate_pem, key_pem }: Credentials,
-) -> ClientTlsConfig {
+fn showing(credentials: Credentials) -> ClientTlsConfig {
+    let Pems { authority_pem, certificate_pem, key_pem } = credentials.pems();
     ClientTlsConfig::new()
         .ca_certificate(Certificate::from_pem(authority_pem))
         .identity(Identity::from_pem(certificate_pem, key_pem))
@@ -77,12 +79,12 @@ use Outcome::{Refused, Served};
 
 /// One of our own listeners, or somebody else's.
 enum Answerer {
-    Ours(ServerConfig),
+    Ours(ServerTls),
     Other(ServerTlsConfig),
 }
 
-impl From<Result<ServerConfig>> for Answerer {
-    fn from(tls: Result<ServerConfig>) -> Self {
+impl From<Result<ServerTls>> for Answerer {
+    fn from(tls: Result<ServerTls>) -> Self {
         Self::Ours(tls.unwrap())
     }
 }
@@ -103,10 +105,11 @@ async fn call(server: impl Into<Answerer>, client: impl Into<Option<ClientTlsCon
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = incoming.local_addr().unwrap();
     match server.into() {
-        Answerer::Ours(mut tls) => {
-            tls.alpn_protocols = vec![b"h2".into()];
-            let tls = TlsAcceptor::from(Arc::new(tls));
-            let incoming = incoming.and_then(move |socket| tls.accept(socket));
+        Answerer::Ours(tls) => {
+            let incoming = incoming.and_then(move |socket| {
+                let tls = tls.for_http2();
+                async move { tls.accept(socket).await.map(Accepted::into_stream) }
+            });
             tokio::spawn(Server::builder().add_service(service).serve_with_incoming(incoming))
         }
         Answerer::Other(tls) => {
@@ -131,15 +134,16 @@ async fn call(server: impl Into<Answerer>, client: impl Into<Option<ClientTlsCon
 async fn servers_and_senders_agree_on_the_cheapest_curve_in_their_first_messages() {
     let Cluster { node, gateway, .. } = Cluster::new();
     let (near, far) = tokio::io::duplex(1 << 16);
-    let accepted = TlsAcceptor::from(Arc::new(node.server_tls().unwrap())).accept(far);
-    let caller = TlsConnector::from(Arc::new(gateway.to_nodes().mutual_client().unwrap()));
+    let listener = node.server_tls().unwrap();
+    let accepted = listener.accept(far);
+    let caller = gateway.to_nodes().mutual_client().unwrap().get();
     let (called, _) =
         tokio::try_join!(caller.connect(NODE_NAME.try_into().unwrap(), near), accepted).unwrap();
     let (_, connection) = called.get_ref();
     assert_eq!(connection.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
     assert_eq!(connection.handshake_kind(), Some(HandshakeKind::Full));
 
-    sender_tls(&node.to_nodes().authority_pem);
+    sender_tls(&node.to_nodes().pems().authority_pem);
     assert_eq!(CryptoProvider::get_default().unwrap().kx_groups[0].name(), NamedGroup::X25519);
 }
 
@@ -186,7 +190,7 @@ async fn takes_for_a_node(caller: &Credentials, listener: Identity) -> bool {
     let mut server =
         Server::builder().tls_config(ServerTlsConfig::new().identity(listener)).unwrap();
     tokio::spawn(server.add_service(health_reporter().1).serve_with_incoming(incoming));
-    let connector = TlsConnector::from(Arc::new(caller.mutual_client().unwrap()));
+    let connector = caller.mutual_client().unwrap().get();
     let socket = TcpStream::connect(address).await.unwrap();
     connector.connect(NODE_NAME.try_into().unwrap(), socket).await.is_ok()
 }
@@ -209,7 +213,10 @@ async fn only_a_node_can_answer_as_a_node() {
         }
         let server = || ServerTlsConfig::new().identity(stranger.clone());
         assert_eq!(call(server(), showing(ours.gateway.to_nodes())).await, Refused);
-        assert_eq!(call(server(), sender_tls(&ours.gateway.nodes_authority_pem())).await, Refused);
+        assert_eq!(
+            call(server(), sender_tls(&ours.gateway.nodes_authority_pem().get())).await,
+            Refused
+        );
     }
 }
 
@@ -245,10 +252,92 @@ async fn the_ledgers_authority_admits_gateways_and_members_but_no_node() {
         .client_ca_root(Certificate::from_pem(ours.file("ledger/ledger-authority.pem")));
     let client = ours.trusting("gateway/to-ledger-authority.pem", LEDGER_NAME);
     let with = |identity| call(server.clone(), client.clone().identity(identity));
-    let gateway = ours.gateway.ledger();
+    let gateway = ours.gateway.ledger().pems();
     assert_ne!(with(Identity::from_pem(gateway.certificate_pem, gateway.key_pem)).await, Refused);
     assert_ne!(with(ours.identity("ledger/ledger")).await, Refused);
     assert_eq!(with(ours.identity("node/node")).await, Refused);
+}
+
+impl Cluster {
+    /// A copy of this folder after one `step` of a rotation.
+    fn after(&self, step: impl FnOnce(&Path) -> Result<()>) -> Self {
+        let dir = TempDir::new().unwrap();
+        let mut copy = Command::new("cp");
+        assert!(
+            copy.arg("-R")
+                .arg(self.dir.path().join("."))
+                .arg(dir.path())
+                .status()
+                .unwrap()
+                .success()
+        );
+        step(dir.path()).unwrap();
+        let node = NodeSecrets::load(dir.path()).unwrap();
+        let gateway = GatewaySecrets::load(dir.path()).unwrap();
+        Self { dir, node, gateway }
+    }
+}
+
+#[tokio::test]
+async fn each_step_of_a_rotation_works_with_the_next_and_with_no_later_one() {
+    let mut steps = vec![Cluster::new()];
+    for _ in 0..2 {
+        steps.push(steps[steps.len() - 1].after(|dir| rotate_secrets(dir, &[])));
+        steps.push(steps[steps.len() - 1].after(retire_secrets));
+    }
+    // The generations of keys that each step has.
+    let generations = [0..=0, 0..=1, 1..=1, 1..=2, 2..=2];
+    for (server, of_server) in steps.iter().zip(&generations) {
+        for (caller, of_caller) in steps.iter().zip(&generations) {
+            let share_one = of_server.clone().any(|generation| of_caller.contains(&generation));
+            let expected = |role| if share_one { Served(role) } else { Refused };
+            let of_a_node = call(server.node.server_tls(), showing(caller.gateway.to_nodes()));
+            assert_eq!(
+                of_a_node.await,
+                expected(Some(Role::Gateway)),
+                "{of_server:?} {of_caller:?}"
+            );
+            for host in [HOST, "192.0.2.7", "::1"] {
+                let client = caller.client().domain_name(host);
+                assert_eq!(call(server.gateway.server_tls(), client).await, expected(None));
+            }
+            let token = caller.gateway.tokens().issue("vera", &[Right::Read]).unwrap();
+            let holder = server.gateway.tokens().identify(Some(&token));
+            assert_eq!(holder.is_ok(), of_server.contains(of_caller.end()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_open_connection_ends_once_its_callers_certificate_is_retired() {
+    let ours = Cluster::new();
+    let leaked = ours.gateway.to_nodes().mutual_client().unwrap().get();
+    let (listener, (near, far)) = (ours.node.server_tls().unwrap(), tokio::io::duplex(1 << 16));
+    let both =
+        tokio::try_join!(leaked.connect(NODE_NAME.try_into().unwrap(), near), listener.accept(far));
+    let (mut calling, mut serving) = both.unwrap();
+    let mut is_heard = async || {
+        // Longer than a server goes without reading its secrets again.
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        calling.write_u8(7).await.unwrap();
+        serving.read_u8().await.is_ok()
+    };
+    rotate_secrets(ours.dir.path(), &[]).unwrap();
+    assert!(is_heard().await);
+    retire_secrets(ours.dir.path()).unwrap();
+    assert!(!is_heard().await);
+}
+
+#[tokio::test]
+async fn a_half_copied_certificate_leaves_the_last_good_one_in_use() {
+    let ours = Cluster::new();
+    let (listener, next) = (ours.node.server_tls(), ours.after(|dir| rotate_secrets(dir, &[])));
+    for half in [next.file("node/node.pem"), b"-----BEGIN CERT".to_vec()] {
+        fs::write(ours.dir.path().join("node/node.pem"), half).unwrap();
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        let outcome = call(listener.clone(), showing(ours.gateway.to_nodes())).await;
+        assert_eq!(outcome, Served(Some(Role::Gateway)));
+    }
 }
 
 #[test]

@@ -8,11 +8,10 @@ use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Acknowledgement, Entrance, Heading, Principal, Priority, Remainder, Rows};
-use skyweave_security::{Right, Tokens, check_exposure, is_narrowed};
+use skyweave_security::{Right, ServerTls, Tokens, check_exposure, is_narrowed};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use tokio_rustls::rustls::ServerConfig;
 use tonic::service::Routes;
 use tracing::{Instrument, Span};
 
@@ -31,7 +30,7 @@ pub async fn serve_gateway(
     listener: TcpListener,
     gateway: Arc<dyn Entrance>,
     tokens: Tokens,
-    tls: Option<ServerConfig>,
+    tls: Option<ServerTls>,
 ) -> Result<()> {
     check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
     let calls = |priority| {

@@ -22,7 +22,6 @@ use skyweave_security::{Credentials, GatewaySecrets, PassRules, sender_tls};
 use skyweave_store::{DiskCondition, DiskId, Epoch, Image, SegmentId, StagingId, fresh_id};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 use tonic::transport::Channel;
 
 use super::Request;
@@ -60,7 +59,7 @@ pub fn connect_as_sender(access: &Access) -> Connect {
 }
 
 fn connect_as_server(credentials: &Credentials, rules: Option<Rules>) -> Connect {
-    let tls = credentials.mutual_client().map(|tls| TlsConnector::from(Arc::new(tls)));
+    let tls = credentials.mutual_client();
     let handshakes = Handshakes::default();
     let link = move |address: &str| Link::between_servers(address, &tls.clone()?, &handshakes);
     connect(move |address| Ok(link(address)?.map(Connection::OfServer)), rules)

@@ -8,7 +8,6 @@ use skyweave_client::TilingPolicy;
 use skyweave_error::Result;
 use skyweave_gateway::{DirectRoute, Settings, Upkeep};
 use skyweave_launcher::ledger_member::connect;
-use skyweave_protocol::Seal;
 use skyweave_runtime::Workers;
 use skyweave_security::{GatewaySecrets, check_exposure};
 use skyweave_store::{Scratch, watch_own_disk};
@@ -16,7 +15,7 @@ use skyweave_upgrade::UpgradingLog;
 use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{connect_as_gateway, listen, serve_gateway};
 
-use super::ServerOptions;
+use super::{ServerOptions, tokens_of};
 use crate::arguments::{GatewayOptions, LimitOptions};
 
 const EXAMPLES: &str = "\
@@ -69,7 +68,7 @@ impl Gateway {
         let gateway =
             skyweave_gateway::Gateway::new(ledger, nodes, scratch, Workers::default(), settings);
         let GatewayOptions { tls, anonymous_read, .. } = self.options;
-        let tokens = secrets.tokens();
+        let tokens = tokens_of(&secrets, &gateway);
         let readers = Readers { tokens: tokens.clone(), may_be_anonymous: anonymous_read };
 
         let (calls, pages) = (listen(self.listen).await?, listen(self.http).await?);
@@ -110,7 +109,7 @@ impl Gateway {
             limits: self.limits.limits(),
             accepts_weaker_promise: self.options.accept_weaker_promise,
             direct: (!self.options.relay_visits).then(|| DirectRoute {
-                seal: Seal::new(secrets.seal_key()),
+                seal: secrets.seal(),
                 authority_pem: secrets.nodes_authority_pem(),
             }),
         }

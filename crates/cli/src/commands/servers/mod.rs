@@ -6,9 +6,11 @@ mod log;
 mod node;
 mod serve;
 
+use skyweave_security::{GatewaySecrets, Tokens};
 use std::ffi::c_long;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -172,4 +174,10 @@ mod tests {
         let resident = addresses.iter().filter(is_resident).count();
         assert!(resident < addresses.len() / 2, "{resident}");
     }
+}
+
+/// The tokens of these `secrets`, but for those that the ledger of `gateway` has revoked.
+fn tokens_of(secrets: &GatewaySecrets, gateway: &Arc<skyweave_gateway::Gateway>) -> Tokens {
+    let gateway = gateway.clone();
+    secrets.tokens().heeding(move |holder| gateway.check_token(holder))
 }

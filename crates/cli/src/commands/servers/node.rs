@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use skyweave_error::Result;
 use skyweave_node::StorageNode;
-use skyweave_protocol::Seal;
 use skyweave_runtime::Workers;
 use skyweave_security::NodeSecrets;
 use skyweave_store::{Scratch, Store, budget, watch_own_disk};
@@ -44,7 +43,7 @@ impl Node {
             let (store, spill) =
                 (Arc::new(Store::open_for_node(&folder)?), Scratch::new(&folder, 0));
             watch_own_disk(&folder)?;
-            let seal = Some(Seal::new(secrets.seal_key()));
+            let seal = Some(secrets.seal());
             budget::set(budget::USUAL_BYTES);
             let node =
                 StorageNode::new(name, rack, store, spill, Workers::for_a_node(), peers, seal);

@@ -92,7 +92,7 @@ impl Serve {
         let (gateway, _lock) =
             open_embedded_with(&self.store, TilingPolicy::default(), self.limits.limits()).await?;
         let (calls, pages) = (listen(self.listen).await?, listen(self.http).await?);
-        let (tokens, tls) = (secrets.tokens(), self.tls);
+        let (tokens, tls) = (super::tokens_of(&secrets, &gateway), self.tls);
         let token = self.secrets.is_none().then(|| tokens.issue(OWNER, &[Right::Admin]));
         let [url, http] = [&calls, &pages].map(|port| port.local_addr().map_err(Error::internal));
         self.announce(url?, http?, token.transpose()?)?;
