@@ -11,7 +11,10 @@ use skyweave_error::Result;
 use skyweave_protocol::{Access, Chart, Connect, Patience, Peer, Service};
 use skyweave_runtime::Peers;
 use skyweave_sky::Cell;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
+
+/// A sender that cannot reach the nodes asks for a chart no more often than this.
+const NEW_FOR: Duration = Duration::from_secs(2);
 
 /// Gives a way to reach the nodes, with what a gateway has said of them.
 pub type Reach = Arc<dyn Fn(&Access) -> Connect + Send + Sync>;
@@ -22,7 +25,7 @@ pub(super) type Known = (Arc<Chart>, Arc<Peers>);
 /// The chart of each catalog that visits have been sent to.
 pub(super) struct Charts {
     reach: Reach,
-    known: Mutex<HashMap<String, Known>>,
+    known: Mutex<HashMap<String, (Known, Instant)>>,
     nodes: Mutex<Option<(Access, Arc<Peers>)>>,
     links: Mutex<Links>,
     /// Held while the links are being opened in the background.
@@ -91,13 +94,13 @@ impl Charts {
     }
 
     pub(super) fn get(&self, catalog: &str) -> Option<Known> {
-        self.known.lock().get(catalog).cloned()
+        self.known.lock().get(catalog).map(|(known, _)| known.clone())
     }
 
     pub(super) fn keep(&self, catalog: &str, chart: Chart) -> Known {
         let nodes = self.nodes_with(&chart.access);
         let known = (Arc::new(chart), nodes);
-        self.known.lock().insert(catalog.to_owned(), known.clone());
+        self.known.lock().insert(catalog.to_owned(), (known.clone(), Instant::now()));
         known
     }
 
@@ -107,13 +110,18 @@ impl Charts {
             cells.iter().for_each(|&cell| Arc::make_mut(chart).tiling.refine_to(cell));
         };
         refine(chart);
-        if let Some((kept, _)) = self.known.lock().get_mut(catalog) {
+        if let Some(((kept, _), _)) = self.known.lock().get_mut(catalog) {
             refine(kept);
         }
     }
 
     pub(super) fn forget(&self, catalog: &str) {
         self.known.lock().remove(catalog);
+    }
+
+    /// For a visit that had to be relayed. The chart's pass may be of secrets that have been replaced.
+    pub(super) fn forget_unless_new(&self, catalog: &str) {
+        self.known.lock().retain(|name, (_, since)| name != catalog || since.elapsed() < NEW_FOR);
     }
 
     /// All catalogs share the links.

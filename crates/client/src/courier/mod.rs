@@ -118,7 +118,11 @@ impl Courier {
             match self.stage_by(known, gateways, ingest, rows(), row_count).await {
                 // The catalog or the whole cluster may have been made anew, with other columns.
                 Err(error) if !error.may_pass() => self.charts.forget(catalog),
-                staged => return staged.ok()?,
+                Ok(Some(staged)) => return Some(staged),
+                _ => {
+                    self.charts.forget_unless_new(catalog);
+                    return None;
+                }
             }
         }
         // A chart takes one round trip, which costs far less than relaying the rows.
