@@ -13,8 +13,7 @@ use skyweave_gateway::{DirectRoute, Gateway, Limits, Settings, Upkeep};
 use skyweave_ledger::{EmbeddedLog, Ledger, Match};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Chart, Connect, Delivered, Delivery, Handover, Moment, Node, Outline, Service, Stop,
-    Visit,
+    Chart, Connect, Delivered, Delivery, Handover, Moment, Node, Outline, Service, Stop, Visit,
 };
 use skyweave_runtime::Workers;
 use skyweave_security::{GatewaySecrets, NodeSecrets, Right, create_secrets};
