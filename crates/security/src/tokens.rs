@@ -128,13 +128,18 @@ impl Tokens {
         Self { check_holder: Arc::new(check), ..self }
     }
 
-    /// A token that gives `user` these rights to every catalog, until that name is revoked.
+    /// A token that gives `user` these rights to every catalog, until it or that name is revoked.
+    /// It is the same each time, so a server can show it again.
     pub fn issue(&self, user: &str, rights: &[Right]) -> Result<String> {
-        self.issue_to(&Principal::new(user, rights), None)
+        self.sign(&Principal::new(user, rights), None, "")
     }
 
-    /// A token for this `holder`, which is good for so long a `life` or else for ever.
+    /// A new token for this `holder`, which is good for so long a `life` or else for ever.
     pub fn issue_to(&self, holder: &Principal, life: Option<Duration>) -> Result<String> {
+        self.sign(holder, life, &format!("/{}", BASE64.encode(random_bytes(SALT_BYTES)?)))
+    }
+
+    fn sign(&self, holder: &Principal, life: Option<Duration>, salt: &str) -> Result<String> {
         let Principal { user, rights, catalogs, .. } = holder;
         check_user_name(user)?;
         let is_odd = |name: &&String| {
@@ -160,8 +165,7 @@ impl Tokens {
         }
         let rights = Vec::from_iter(rights.iter().map(Right::to_string)).join(",");
         let expiry = life.map(|life| since_1970().saturating_add(life).as_secs().to_string());
-        let salt = BASE64.encode(random_bytes(SALT_BYTES)?);
-        let expiry = format!("{}/{salt}", expiry.as_deref().unwrap_or(NEVER));
+        let expiry = format!("{}{salt}", expiry.as_deref().unwrap_or(NEVER));
         let mut claims = vec![&rights[..], user, &expiry];
         claims.extend(catalogs.iter().map(String::as_str));
         let signed = format!("{VERSION}.{}", BASE64.encode(claims.join(" ")));
