@@ -42,3 +42,15 @@ def fails(what, call):
     outcome = repr(error) if error else "done"
     print(f"{what}, after {time.monotonic() - began:.1f} s: {outcome}\n", end="", flush=True)
     return error is not None
+
+
+def until(is_so, seconds, what=None, every=0.05):
+    """Gives the first true value. After `seconds` it gives a false one, or fails for `what`."""
+    deadline = time.monotonic() + seconds
+    while not (value := is_so()):
+        if time.monotonic() > deadline:
+            if what:
+                raise TimeoutError(f"waited in vain for {what}")
+            break
+        time.sleep(every)
+    return value

@@ -9,8 +9,7 @@ import subprocess
 import sys
 import time
 
-from tests.known_issues._members import until
-from tests.known_issues._scene import play, rows
+from tests.known_issues._scene import play, rows, until
 from tests.local_cluster import Cluster
 
 READ = "import sys, skyweave; skyweave.connect(*sys.argv[1:]).match('a', 'a', 30).to_arrow()"

@@ -23,7 +23,6 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
-    "gateway_with_a_stale_name_undoes_a_replacement",
     "paused_reader_on_a_slow_line_keeps_its_place",
     "queries_time_out_under_a_flood",
     "replacing_many_batches_holds_up_all_visits",

@@ -117,6 +117,12 @@ impl Members {
         self.get(node).disk != disk && self.nodes[node.0 as usize].disks.contains(&disk)
     }
 
+    /// Whether `node` first had `disk` before it first had the one that it has now.
+    pub fn had_earlier(&self, node: NodeId, disk: DiskId) -> bool {
+        let Node { disks, generation, .. } = &self.nodes[node.0 as usize];
+        disks.iter().take(*generation as usize).any(|&earlier| earlier == disk)
+    }
+
     /// What `node` is there for.
     pub fn status(&self, node: NodeId) -> Status {
         self.nodes[node.0 as usize].status

@@ -25,6 +25,12 @@ impl Starts {
 }
 
 impl State {
+    /// How often the ledger has heard of this `incarnation` as news, as far back as it remembers.
+    /// Of several starts in one entry, only the last counts.
+    pub fn times_heard_of(&self, incarnation: u64) -> usize {
+        self.starts.0.values().filter(|&&known| known == incarnation).count()
+    }
+
     /// The mark of the entry at `position`, if it has been reached and a start before it is known.
     pub(crate) fn mark_at(&self, position: Position) -> Option<Mark> {
         let (_, &writer) = self.starts.0.get_prev(&position)?;

@@ -250,7 +250,9 @@ pub(crate) fn sighted<'a>(
             Err(unseen(&format!("node {} answers at its address", greeting.name)))
         }
         Ok(greeting) if greeting.disk == member.disk => Ok(greeting),
-        Ok(_) => Err(unseen("it has a disk that the ledger does not know yet")),
+        Ok(_) => Err(unseen(
+            "it has a disk that the ledger does not know yet, or this gateway still finds a replaced machine under its host name",
+        )),
         Err(error) => Err((error.clone(), sighting.since)),
     }
 }

@@ -3,6 +3,7 @@
 //! They have the same addresses and secrets, so the processes of one would pass for those of another.
 //! Only one of them may therefore run at a time.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::path::PathBuf;
@@ -64,12 +65,14 @@ impl LocalCluster {
     fn running_copy(&self) -> Option<PathBuf> {
         let authority = |folder: &Folder| fs::read(folder.secrets().join("authority.pem")).ok();
         let own = authority(&self.folder)?;
+        let addresses =
+            BTreeSet::from_iter(self.processes().iter().map(|it| it.address.as_bytes()));
         fs::read_dir("/proc").ok()?.flatten().find_map(|entry| {
             let pid = entry.file_name().to_str()?.parse().ok()?;
             let line = fs::read(entry.path().join("cmdline")).ok()?;
             let address =
                 line.split(|byte| *byte == 0).skip_while(|word| word != b"--listen").nth(1)?;
-            self.processes().iter().find(|process| process.address.as_bytes() == address)?;
+            addresses.get(address)?;
             let folder = Folder(entry.path().join("cwd"));
             let is_copy =
                 Life::of(pid).ok()?.runs_outside(&self.folder.0) && authority(&folder)? == own;

@@ -13,6 +13,7 @@ mod shape;
 mod spawn;
 mod trial;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -30,6 +31,10 @@ pub use self::shape::{Process, Role, Shape};
 /// A process that was killed a moment ago is not taken for a live one if it ends within this.
 const DYING: Duration = Duration::from_secs(3);
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A new gateway shakes hands with every node. On a few cores, more such pairs than this would
+/// outlast their time limits and begin again, so the gateways of a large cluster start in waves.
+const PAIRS_AT_ONCE: usize = 2500;
 
 /// Tests that fork or probe ports take turns, since a new child briefly holds its parent's sockets.
 #[cfg(test)]
@@ -130,10 +135,14 @@ impl LocalCluster {
 
     /// Starts one more node, in `rack` or else the rack with fewest, and gives its name.
     pub fn add(dir: &Path, rack: Option<String>) -> Result<String> {
-        let lock = Self::open(dir)?.folder.lock()?;
         let (mut cluster, mut ports) = (Self::open(dir)?, Ports::new());
+        let lock = cluster.folder.lock()?;
+        // Another command may have added a node meanwhile.
+        cluster.record = folder::read(&cluster.folder.record())?.unwrap_or(cluster.record);
         let racks: Vec<_> = cluster.with_role(Role::Node).map(|node| node.rack.clone()).collect();
-        let emptiest = racks.iter().min_by_key(|rack| racks.iter().filter(|of| of == rack).count());
+        let mut sizes = BTreeMap::<_, usize>::new();
+        racks.iter().for_each(|rack| *sizes.entry(rack).or_default() += 1);
+        let emptiest = racks.iter().min_by_key(|rack| sizes[rack]);
         let node = Process {
             name: format!("{}-{}", Role::Node.name(), racks.len()),
             role: Role::Node,
@@ -224,9 +233,21 @@ impl LocalCluster {
     }
 
     fn launch(&mut self, processes: &[Process]) -> Result<()> {
+        let is_gateway = |process: &Process| process.role == Role::Gateway;
+        let start = |some: &[Process]| {
+            some.iter().filter(|it| processes.contains(it)).try_for_each(|it| self.spawn(it))
+        };
+        let (gateways, mut started): (Vec<_>, Vec<_>) =
+            self.processes().iter().cloned().partition(is_gateway);
         // The ledger's members wait for one another, so all are started before any is waited for.
-        processes.iter().try_for_each(|process| self.spawn(process))?;
-        self.await_all()?;
+        start(&started)?;
+        self.await_servers(&started)?;
+        for wave in gateways.chunks((PAIRS_AT_ONCE / started.len().max(1)).max(1)) {
+            start(wave)?;
+            started.extend_from_slice(wave);
+            wave.iter().try_for_each(|gateway| self.await_gateway(gateway, &started))?;
+        }
+        self.check_alive(&started)?;
         self.record.is_founded = true;
         folder::write(&self.folder.record(), &self.record, true)
     }

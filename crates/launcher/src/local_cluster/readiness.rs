@@ -78,26 +78,26 @@ impl LocalCluster {
         }
     }
 
-    /// Waits until the whole ledger votes, and every gateway reaches every node.
-    pub(super) fn await_all(&self) -> Result<()> {
-        let all = self.processes();
+    /// Waits until `all` these nodes and members listen, and the whole ledger votes.
+    pub(super) fn await_servers(&self, all: &[Process]) -> Result<()> {
         for process in all {
             self.await_that(process, all, || is_listening(process))?;
         }
-        for member in self.with_role(Role::Ledger) {
-            self.await_that(member, all, || self.has_vote(member))?;
-        }
-        self.with_role(Role::Gateway).try_for_each(|gateway| {
-            self.await_that(gateway, all, || {
-                let health = self.health(&self.url_of(&gateway.address))?;
-                self.join_unclaimed(&health);
-                let silent = health.nodes.iter().find(|node| is_awaited(node));
-                silent.map_or(Ok(()), |node| {
-                    Err(Error::unavailable(format!("{} does not answer", node.member.name)))
-                })
+        self.with_role(Role::Ledger)
+            .try_for_each(|member| self.await_that(member, all, || self.has_vote(member)))
+    }
+
+    /// Waits until `gateway` reaches every node, but no longer than all that were `started` live.
+    pub(super) fn await_gateway(&self, gateway: &Process, started: &[Process]) -> Result<()> {
+        self.await_that(gateway, started, || is_listening(gateway))?;
+        self.await_that(gateway, started, || {
+            let health = self.health(&self.url_of(&gateway.address))?;
+            self.join_unclaimed(&health);
+            let silent = health.nodes.iter().find(|node| is_awaited(node));
+            silent.map_or(Ok(()), |node| {
+                Err(Error::unavailable(format!("{} does not answer", node.member.name)))
             })
-        })?;
-        self.check_alive(all)
+        })
     }
 
     /// Waits until `process` listens and, if the ledger is running, until it has been taken back
@@ -167,7 +167,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn check_alive(&self, processes: &[Process]) -> Result<()> {
+    pub(super) fn check_alive(&self, processes: &[Process]) -> Result<()> {
         let dead = processes.iter().find(|process| !self.is_alive(process));
         dead.map_or(Ok(()), |process| Err(self.folder.blame(process, "has died")))
     }

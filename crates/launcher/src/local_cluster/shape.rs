@@ -88,7 +88,7 @@ impl Role {
 }
 
 /// One process of a cluster, running or not.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
     /// Its name, such as `node-3`.
     pub name: String,

@@ -27,7 +27,7 @@ impl Gateway {
         address: &String,
         since: Option<Position>,
     ) -> Result<String> {
-        let state = self.view.roster.call_roll_afresh(Some(address)).await?;
+        let state = self.view.roster.welcome(address).await?;
         let sighting = self.view.roster.sightings().remove(address);
         let name = sighting.ok_or_else(|| Error::internal("a node was not greeted"))?.answer?.name;
         let serve = Entry::change(Change::Serve(name.clone()), state.version());
@@ -50,7 +50,7 @@ impl Gateway {
     /// Asks every node what it has, for the ledger knows only what each once confirmed.
     pub async fn assess(&self) -> Result<Health> {
         let (state, absent_ledger_members) = tokio::join!(
-            self.view.roster.call_roll_afresh(None),
+            self.view.roster.call_roll_afresh(),
             self.view.roster.ledger.absent_members()
         );
         let state = state?;

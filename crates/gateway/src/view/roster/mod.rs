@@ -2,6 +2,7 @@
 
 mod claims;
 mod doubts;
+mod roll;
 mod rounds;
 #[cfg(test)]
 mod tests;
@@ -12,11 +13,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures::future::{TryFutureExt, join_all};
+use futures::future::TryFutureExt;
 use parking_lot::Mutex;
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Entry, Ledger, Member, Members, News, NodeId, Outcome, Position, Run, State, Status, WriteError,
+    Entry, Ledger, Member, Members, NodeId, Outcome, Position, Run, State, Status, WriteError,
 };
 use skyweave_protocol::{Connect, Greeting, Hello, Priority};
 use skyweave_runtime::peers::{NodePeer, Peers};
@@ -272,77 +273,6 @@ impl Roster {
         }
     }
 
-    /// Greets every node, and records whichever are new, have moved, have restarted, or have another disk.
-    pub(crate) async fn call_roll(&self) -> Result<State> {
-        self.call_roll_with(None).await
-    }
-
-    /// The same for an operator, who may name one more address, and may just have pointed a host
-    /// name at another machine.
-    pub(crate) async fn call_roll_afresh(&self, newcomer: Option<&String>) -> Result<State> {
-        let known = self.ledger.known();
-        let addresses = self.addresses(&known).into_iter().chain(newcomer);
-        let peers = Vec::from_iter(addresses.filter_map(|address| self.peers.get(address).ok()));
-        join_all(peers.iter().map(|peer| peer.far.look_up_again())).await;
-        self.call_roll_with(newcomer).await
-    }
-
-    async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
-        let (cluster, before) = self.found().await?;
-        let mut answering = self.greet_all(cluster, &before, newcomer).await;
-        let state = self.latest().await?;
-        // A cluster goes on beside a stray. But whoever joins a node is told if its name is in use.
-        let joining =
-            answering.iter().find(|of| Some(&of.address) == newcomer).map(|of| of.name.clone());
-        answering.retain(|member| {
-            Some(&member.name) == joining.as_ref() || !self.is_stray(&state, member)
-        });
-        let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
-        let mut names = BTreeSet::new();
-        let all = answering.iter().map(|member| member.name.clone());
-        let twice: BTreeSet<_> = all.filter(|name| !names.insert(name.clone())).collect();
-        let is_new = |name: &&String| Some(*name) == joining.as_ref() || !known.contains_key(name);
-        if let Some(name) = twice.iter().find(is_new) {
-            return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
-        }
-        // Of two that claim the name of a node that is silent, neither is believed.
-        answering.retain(|member| !twice.contains(&member.name));
-        let news = answering.iter().filter(|member| known.get(&member.name) != Some(member));
-        let with_record = |of: &Member| (before.members.named(&of.name).cloned(), of.clone());
-        let news = Vec::from_iter(news.map(with_record));
-        let state = if news.is_empty() {
-            state
-        } else {
-            self.record(&Entry::Nodes(News { greeted: news, ..News::default() })).await?
-        };
-        if let Some(member) = answering.iter().find(|of| Some(&of.address) == newcomer)
-            && state.members.named(&member.name) != Some(member)
-        {
-            let name = &member.name;
-            return Err(Error::unavailable(format!("node '{name}' changed meanwhile; try again")));
-        }
-        Ok(self.note_starts(state, &answering).await)
-    }
-
-    /// Whether `member` answers to the name of a node that the ledger has elsewhere, and is not that
-    /// node after a move: it has another disk, the node still answers, or a person has placed the node. That
-    /// is how a machine looks that boots after it was replaced. Only a person's `join` lets such a one in.
-    fn is_stray(&self, state: &State, member: &Member) -> bool {
-        let members = &state.members;
-        let namesake = members.iter().find(|(_, known)| known.name == member.name);
-        let Some((node, known)) = namesake.filter(|(_, known)| known.address != member.address)
-        else {
-            return false;
-        };
-        let sightings = self.sightings.lock();
-        let greeting = sightings.get(&known.address).and_then(|last| last.answer.as_ref().ok());
-        let has_left = members.status(node) == Status::Left;
-        let still_answers = greeting.is_some_and(|greeting| greeting.name == known.name);
-        let is_placed = state.has_been_ordered(&known.name);
-        members.has_replaced(node, member.disk)
-            || (!has_left && (member.disk != known.disk || still_answers || is_placed))
-    }
-
     /// The cluster's name, which is chosen now if it has none.
     async fn found(&self) -> Result<(ClusterId, State)> {
         let mut state = self.ledger.known();
@@ -382,16 +312,27 @@ impl Roster {
         let (began, mut addresses) = (Instant::now(), self.addresses(state));
         let run = self.ledger.run();
         addresses.extend(newcomer);
-        let greetings = addresses
-            .iter()
-            .map(|&at| self.greet(at, cluster, state, Some(at) == newcomer))
-            .collect();
-        let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
+        let answering = self.greet_each(addresses, cluster, state, newcomer).await;
         self.count_witnesses(run);
         if !answering.is_empty() {
             self.note_answer(began);
         }
         answering
+    }
+
+    /// Those at `addresses` that answer.
+    async fn greet_each(
+        &self,
+        addresses: BTreeSet<&String>,
+        cluster: ClusterId,
+        state: &State,
+        newcomer: Option<&String>,
+    ) -> Vec<Member> {
+        let greetings = addresses
+            .iter()
+            .map(|&at| self.greet(at, cluster, state, Some(at) == newcomer))
+            .collect();
+        staggered(greetings).await.into_iter().flatten().collect()
     }
 
     fn note_answer(&self, asked: Instant) {

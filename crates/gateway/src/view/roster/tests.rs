@@ -99,7 +99,7 @@ impl Machines {
     }
 
     async fn join(&self, address: &str) -> Result<State> {
-        self.new_roster().call_roll_afresh(Some(&address.to_owned())).await
+        self.new_roster().welcome(&address.to_owned()).await
     }
 
     async fn address_of_the_first(&self) -> String {
@@ -227,6 +227,45 @@ async fn a_machine_that_boots_after_it_was_replaced_is_ignored() {
     machines.install("a", "a");
     assert_eq!(machines.address_of_the_first().await, "new", "with its disk wiped");
     assert!(matches!(machines.join("a").await, Err(Error::InvalidInput(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_join_greets_only_its_node_and_a_namesake() {
+    let machines = Machines::founded().await;
+    let roster = machines.new_roster();
+    roster.call_roll().await.unwrap();
+    for (name, address, greeted) in [("e", "e", &["e"][..]), ("a", "twin", &["a", "twin"])] {
+        machines.install(name, address);
+        sleep(ROUND).await;
+        let began = Instant::now();
+        assert_eq!(roster.welcome(&address.to_owned()).await.is_ok(), greeted.len() == 1);
+        let mut sightings = roster.sightings();
+        sightings.retain(|_, last| last.began >= began);
+        assert_eq!(Vec::from_iter(sightings.keys()), greeted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_running_machines_at_one_address_the_later_disk_soon_stays() {
+    let machines = Machines::founded().await;
+    let finds = async |node: &Arc<StorageNode>| {
+        machines.at.lock().insert("a".into(), node.clone());
+        machines.new_roster().call_roll().await.unwrap().members.holder(NodeId(0)).generation
+    };
+    machines.start("a", "a");
+    let (old, old_disk) = (machines.at.lock()["a"].clone(), machines.disks.lock()["a"].clone());
+    assert_eq!(finds(&old).await, 0);
+    machines.install("a", "a");
+    let (new, mut generations) = (machines.at.lock()["a"].clone(), Vec::new());
+    for found in [&new, &old].repeat(4) {
+        generations.push(finds(found).await);
+    }
+    assert_eq!(generations, [1, 0, 1, 0, 1, 1, 1, 1]);
+
+    machines.disks.lock().insert("a".into(), old_disk);
+    machines.start("a", "a");
+    let restarted = machines.at.lock()["a"].clone();
+    assert_eq!(finds(&restarted).await, 0, "the disk has been mounted again");
 }
 
 #[tokio::test(start_paused = true)]

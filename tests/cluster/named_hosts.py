@@ -2,26 +2,13 @@
 
 import socket
 import subprocess
-import time
 from collections import defaultdict
 
 import skyweave
-from tests.known_issues._scene import rows
 from tests.local_cluster import BINARY
+from tests.skies import all_sky
 
 MEMBERS, NODES = "abcde", [f"n{number}" for number in range(5)]
-
-
-def until(is_so, seconds, what=None, every=0.05):
-    """Gives the first true value. After `seconds` it gives a false one, or fails for `what`."""
-    deadline = time.monotonic() + seconds
-    while not (value := is_so()):
-        if time.monotonic() > deadline:
-            if what:
-                raise TimeoutError(f"waited in vain for {what}")
-            break
-        time.sleep(every)
-    return value
 
 
 def free_port():
@@ -66,7 +53,7 @@ class Site:
             listen = f"--listen={self._at(name)}", f"--http={self._at(name + '-http')}"
             self._spawn(name, "gateway", name, *listen, f"--ledger={ledger}", f"--nodes={nodes}")
             with skyweave.connect(self.url(name), self.token, timeout=90) as sky:
-                sky.ingest(f"stars_{name}", rows(10_000))
+                sky.ingest(f"stars_{name}", all_sky(1, 10_000))
 
     def _at(self, name):
         return f"127.0.0.1:{self.ports[name]}"
