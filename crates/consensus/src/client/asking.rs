@@ -24,6 +24,8 @@ const SCOUT_EVERY: Duration = Duration::from_secs(2);
 /// It may be only one member's link that is slow. So this often, one request goes over others too.
 /// A race that is won over a quick link has burdened no slow line, and does not count.
 const RACE_EVERY: Duration = Duration::from_secs(10);
+/// The member that a route moves to may be down, so it leaves a busy one only this often.
+const MOVE_EVERY: Duration = Duration::from_secs(10);
 /// Two members may be slow.
 const COPIES_IN_A_RACE: usize = 3;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(5);
@@ -55,6 +57,7 @@ pub(super) struct Route {
     last_answer: Mutex<Option<(Instant, Duration)>>,
     last_scout: Mutex<Option<Instant>>,
     last_race: Mutex<Option<Instant>>,
+    last_move: Mutex<Option<Instant>>,
 }
 
 /// Whether the `last` turn was long enough ago. If so, this is the next.
@@ -73,6 +76,7 @@ impl Route {
             last_answer: Mutex::default(),
             last_scout: Mutex::default(),
             last_race: Mutex::default(),
+            last_move: Mutex::default(),
         }
     }
 
@@ -82,6 +86,19 @@ impl Route {
 
     pub(super) fn prefer(&self, member: usize) {
         *self.first.lock() = member;
+    }
+
+    pub(super) fn first(&self) -> usize {
+        *self.first.lock()
+    }
+
+    /// Leaves a `busy` member for another, which `choice` picks.
+    pub(super) fn avoid(&self, busy: usize, choice: u128) {
+        let count = self.links.len();
+        if self.first() == busy && count > 1 && takes_a_turn(&self.last_move, MOVE_EVERY) {
+            let step = 1 + (choice / count as u128 % (count - 1) as u128) as usize;
+            self.prefer((busy + step) % count);
+        }
     }
 
     /// Twice as long as answers have lately taken, unless there has been none for as long.

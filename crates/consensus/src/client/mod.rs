@@ -1,6 +1,6 @@
 //! What a gateway holds: appending at most once, pinning, reading and storing checkpoints.
 //!
-//! Proposals go to the leader, and bring back the entries that the client lacks. Pins and reads go
+//! Proposals go to the leader, and bring back the entries that the client lacks, unless the leader has too many clients. Pins and reads go
 //! to a member that each client picks at random, so that following the log is spread over all five.
 
 mod asking;
@@ -150,7 +150,7 @@ impl Client {
         let (Said::Read(mut news), _) = poll.await.map_err(|failure| failure.reason)? else {
             return Err(ANOTHER_BUILD.into());
         };
-        self.hear(wanted, &mut news);
+        self.hear(&self.polls, wanted, &mut news);
         Ok(news.seen.head)
     }
 
@@ -264,7 +264,7 @@ impl Client {
             let Said::Proposed { outcome, mut news, was_forwarded } = said else {
                 return Err(AppendError::InDoubt(ANOTHER_BUILD.into()));
             };
-            self.hear(wanted, &mut news);
+            self.hear(&self.writes, wanted, &mut news);
             if was_forwarded {
                 self.look_for_the_leader();
             }
@@ -318,7 +318,7 @@ impl Client {
         let (Said::Read(mut news), _) = answered.map_err(|failure| failure.reason)? else {
             return Err(ANOTHER_BUILD.into());
         };
-        self.hear(wanted, &mut news);
+        self.hear(&self.reads, wanted, &mut news);
         Ok(news)
     }
 
@@ -342,7 +342,12 @@ impl Client {
         self.seen.lock().map(|(seen, _)| seen)
     }
 
-    fn hear(&self, wanted: Wanted, news: &mut News) {
+    fn hear(&self, route: &Route, wanted: Wanted, news: &mut News) {
+        // The leader leaves out the entries when it has too many gateways to send them to.
+        if matches!(wanted, Wanted::After(_)) && news.page.is_none() {
+            let leader = route.first();
+            [&self.reads, &self.polls].iter().for_each(|route| route.avoid(leader, self.identity));
+        }
         self.checkpoint_position.fetch_max(news.checkpoint_position, SeqCst);
         *self.run.lock() = news.run;
         let mut seen = self.seen.lock();

@@ -6,6 +6,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Member;
+use super::allowance::appended_by;
 use super::waiting::PATIENCE;
 use crate::log::page;
 use crate::protocol::{Answer, Ask, Copy, Failure, Reply, Request, Said, refused};
@@ -19,7 +20,8 @@ const MOST_UNSAVED_PIECES: usize = 128;
 impl Member {
     /// Answers a request. Whoever carries it must have checked that its sender may ask this.
     pub async fn answer(&self, request: Request) -> Reply {
-        let said = match request.0 {
+        let rationed = appended_by(&request.0);
+        let mut said = match request.0 {
             Ask::Propose(proposal) => self.propose(proposal, false).await,
             Ask::Forwarded(proposal) => self.propose(proposal, true).await,
             Ask::Read { seen, wanted } => self.read(seen, wanted).await,
@@ -30,8 +32,9 @@ impl Member {
             Ask::Vouch { place, identity } => self.vouch(place, identity).await,
             Ask::Admit { place, old, new, occupant } => self.admit(place, old, new, occupant).await,
             other => self.answer_about_itself(other).await,
-        };
-        said.map(Answer)
+        }?;
+        rationed.into_iter().for_each(|rationed| self.ration(rationed, &mut said));
+        Ok(Answer(said))
     }
 
     /// Takes a request that has no reply, as [`Link::send`](crate::Link::send) sends it.

@@ -4,6 +4,7 @@
 //! under a new identity each time. Either way it answers requests (`answers.rs`, `serving.rs`), and
 //! one task makes its files follow its log (`saving.rs`).
 
+mod allowance;
 mod answers;
 mod cold_start;
 mod following;
@@ -106,6 +107,7 @@ pub struct Member {
 /// All that the tasks share. It is never locked across a wait.
 #[derive(Default)]
 struct Core {
+    allowance: allowance::Allowance,
     /// It is 0 until the disk has been examined.
     identity: Identity,
     seat: Seat,

@@ -108,6 +108,8 @@ impl Members {
 
 pub(crate) struct Gate {
     pub(crate) calls: AtomicUsize,
+    /// The size of all the answers of each member.
+    pub(crate) answered_bytes: Mutex<Vec<usize>>,
     /// How long requests take to reach each member, and its answers to come back.
     pub(crate) delays: Mutex<Vec<(Duration, Duration)>>,
     /// How many more times a request may go in or an answer come out.
@@ -121,6 +123,7 @@ impl Gate {
     fn new(count: usize) -> Arc<Self> {
         Arc::new(Self {
             calls: AtomicUsize::default(),
+            answered_bytes: Mutex::new(vec![0; count]),
             delays: Mutex::new(vec![Default::default(); count]),
             passes: Mutex::new(usize::MAX),
             is_holding: watch::Sender::new(false),
@@ -177,7 +180,7 @@ impl Link for Wire {
 
     async fn call(&self, request: &Request) -> Reply {
         let member = self.member().ok_or(Failure::Refused("connection refused".into()))?;
-        let (gate, request) = (self.gate.clone(), request.clone());
+        let (gate, request, place) = (self.gate.clone(), request.clone(), self.place);
         let (there, back) = gate.delays.lock()[self.place];
         gate.calls.fetch_add(1, Relaxed);
         // The request goes on, even if its caller gives up.
@@ -185,6 +188,7 @@ impl Link for Wire {
             gate.pass(there).await;
             gate.arrived.notify_waiters();
             let reply = member.answer(request).await;
+            gate.answered_bytes.lock()[place] += skyweave_encoding::to_bytes(&reply).unwrap().len();
             gate.pass(back).await;
             reply
         });

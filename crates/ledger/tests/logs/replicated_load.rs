@@ -47,6 +47,33 @@ async fn a_commit_takes_one_call_which_brings_back_the_entries_that_its_gateway_
     assert_eq!(gate.calls.load(Relaxed) - calls, 20);
 }
 
+/// What the leader sends to so many gateways for each entry of 11 kB, when they commit 1,000 a second in turn.
+async fn leaders_bytes_for_an_entry(gateways: usize) -> usize {
+    const ENTRIES: usize = 2000;
+    let members = Members::start(5).await;
+    let mut logs = Vec::from_iter((0..gateways).map(|number| {
+        let places = Vec::from_iter((0..5).map(|step| (number + step) % 5));
+        (members.log_at(&places), Position(0), 0)
+    }));
+    for number in 0..ENTRIES {
+        let ((log, _), reached, read) = &mut logs[number % gateways];
+        let position = log.append(vec![7; 11_000]).await.unwrap();
+        *read += log.read(*reached, position).await.unwrap().entries.len();
+        assert_eq!(*read, number + 1);
+        *reached = position;
+        sleep(Duration::from_millis(1)).await;
+    }
+    let sent = logs.iter().map(|((_, gate), ..)| gate.answered_bytes.lock()[members.leader()]);
+    sent.sum::<usize>() / ENTRIES
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_sends_fifty_gateways_little_more_than_five() {
+    let (few, many) = (leaders_bytes_for_an_entry(5).await, leaders_bytes_for_an_entry(50).await);
+    println!("{few} and {many} bytes for an entry");
+    assert!(2 * many < 3 * few, "{few} and {many} bytes for an entry");
+}
+
 #[tokio::test(start_paused = true)]
 async fn waiting_entries_share_a_sync() {
     let members = with_syncs_of(5, 10).await;
