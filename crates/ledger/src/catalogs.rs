@@ -327,7 +327,7 @@ impl Catalogs {
     }
 
     /// A segment or a key file of just the catalog or the load `owner`.
-    pub(crate) fn stored_by(&self, owner: OwnerId, key: SegmentKey) -> Option<&Segment> {
+    pub fn stored_by(&self, owner: OwnerId, key: SegmentKey) -> Option<&Segment> {
         match self.with_id(owner) {
             Some(catalog) => catalog.find_stored(key),
             None => self.loads.values().find(|load| load.id() == owner)?.segments.get(key),

@@ -34,7 +34,7 @@ pub enum FileKind {
 }
 
 /// A segment of two columns, which is sorted by the numbers in the first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyFile {
     /// Where it is. Its cell is only a point, which gives it nodes.
     pub segment: Segment,
@@ -54,7 +54,7 @@ pub struct Filed {
     pub(crate) totals: Totals,
     pub(crate) highest: Highest,
     #[serde(serialize_with = "write_files", deserialize_with = "read_files")]
-    files: Files,
+    pub(crate) files: Files,
 }
 
 type Files = OrdMap<SegmentKey, Arc<KeyFile>>;

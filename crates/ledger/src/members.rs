@@ -19,7 +19,7 @@ pub struct NodeId(pub u32);
 pub type Nodes = SmallVec<[NodeId; 4]>;
 
 /// A disk that confirmed a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename = "packed")]
 pub struct Holder {
     /// The node that had the disk.

@@ -83,8 +83,8 @@ impl Segment {
 /// Segments, found by where their rows are. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
 pub struct SegmentIndex {
-    cut: OrdMap<SegmentKey, Segment>,
-    tail: OrdMap<SegmentKey, Segment>,
+    pub(crate) cut: OrdMap<SegmentKey, Segment>,
+    pub(crate) tail: OrdMap<SegmentKey, Segment>,
     /// Each cell of each log segment's footprint.
     footprints: OrdSet<(Cell, Option<SegmentKey>)>,
 }
@@ -124,8 +124,12 @@ impl SegmentIndex {
     /// The segments that were cut for `cell` or for a cell that contains it. Between them they have
     /// each row of the cell and of its margin exactly once, but for those that are in the tail.
     pub fn containing(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
-        let cut_for = |cell| self.from(cell).take_while(move |segment| segment.cell == cell);
-        cell.ancestors().chain([cell]).flat_map(cut_for)
+        cell.ancestors().chain([cell]).flat_map(|cell| self.cut_for(cell))
+    }
+
+    /// The segments that were cut for just this `cell`.
+    pub fn cut_for(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
+        self.from(cell).take_while(move |segment| segment.cell == cell)
     }
 
     /// Whether any segment may have rows at home in `cell`.

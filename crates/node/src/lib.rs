@@ -9,6 +9,7 @@ mod fetch;
 mod flushing;
 mod greeting;
 mod incarnation;
+mod lists;
 mod merging;
 mod occupancy;
 mod peaks;
@@ -36,9 +37,9 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Position, Segment, disk_in_calls};
 use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Flush, Greeting, Hello, Images,
-    Made, Node, Ping, Priority, RowsDigest, Seal, SegmentList, SkyRows, Stage, Stock, Sweep,
-    Transfer, User, Wanted, Work,
+    Connect, Delivered, Delivery, Destination, Errand, Excerpt, Expected, Flush, Greeting, Hello,
+    Images, Made, Node, Ping, Priority, RowsDigest, Seal, SkyRows, Stage, Stock, Sweep, Transfer,
+    User, Wanted, Work,
 };
 use skyweave_query::{Binding, Piece, Task, Unit, units_in_a_turn};
 use skyweave_runtime::lane::Lane;
@@ -115,6 +116,7 @@ pub struct StorageNode {
     recutting: Yielding,
     greetings: Greetings,
     stocktaking: Stocktaking,
+    lists: lists::Lists,
     /// Turns at copying, for each priority.
     copies: [Semaphore; 2],
     /// Merges take turns of their own, so that no repair waits behind one.
@@ -162,6 +164,7 @@ impl StorageNode {
             recutting: Yielding::default(),
             greetings: Greetings::default(),
             stocktaking: Stocktaking::default(),
+            lists: lists::Lists::default(),
             copies: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),
             merges: Semaphore::new(1),
             flushes: Flushes::default(),
@@ -467,9 +470,11 @@ impl Node for StorageNode {
         self.on_disk(0, prove).await
     }
 
-    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
+    async fn take_stock(&self, expected: Expected) -> Result<Stock> {
         let (traffic, store) = (self.traffic.busiest(), self.store.clone());
         let (unmergeable, incarnation) = (self.unmergeable.segments(), self.incarnation.clone());
+        let list = self.lists.resolve(&self.workers, expected).await?;
+        let has_no_list = list.is_none();
         let look = move |expected: &[SegmentId]| {
             let (lacking, usage) = incarnation.take_stock(&store, expected);
             let incarnation = incarnation.number();
@@ -482,9 +487,11 @@ impl Node for StorageNode {
                 has_unsigned_packs,
                 usage,
                 traffic,
+                has_no_list: false,
             }
         };
-        self.stocktaking.join(&self.workers, expected, look).await
+        let stock = self.stocktaking.join(&self.workers, list.unwrap_or_default(), look).await?;
+        Ok(Stock { has_no_list, ..stock })
     }
 
     async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {

@@ -20,6 +20,10 @@ use super::StorageNode;
 /// A recipe that fails on sound rows will most likely fail again, so it is not tried for this long.
 const RETRY_A_RECIPE_AFTER: Duration = Duration::from_secs(600);
 
+/// After this long, an errand ends with what it has made, and the steward sends the rest again. Beside
+/// many visits it would otherwise outlast the steward's patience, and all of it would be lost.
+const LONGEST_ERRAND: Duration = Duration::from_secs(2);
+
 /// The old segments of the recipes that have failed, and when. The census tells the steward, which
 /// leaves them out, and `health`.
 #[derive(Clone, Default)]
@@ -45,7 +49,7 @@ pub(super) struct Merging {
     now: Instant,
 }
 
-/// What each recipe has made, unless it failed, and all the segments to write.
+/// What each of the first recipes has made, unless it failed, and all the segments to write.
 type Followed = (Vec<Option<Vec<Made>>>, Vec<(SegmentId, NewSegment)>);
 
 impl StorageNode {
@@ -77,6 +81,9 @@ impl Merging {
             outcomes.push(recuts.as_ref().map(|all| all.iter().map(describe).collect()));
             let recuts = recuts.into_iter().flatten();
             segments.extend(recuts.map(|new| (new.id, NewSegment::Encoded(new.encoded))));
+            if self.now.elapsed() >= LONGEST_ERRAND {
+                break;
+            }
         }
         (outcomes, segments)
     }

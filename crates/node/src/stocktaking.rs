@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 const REST_PER_LOOK: u32 = 5;
 const LONGEST_REST: Duration = Duration::from_secs(2);
 
-type Asker = (SegmentList, oneshot::Sender<Stock>);
+type Asker = (Arc<SegmentList>, oneshot::Sender<Stock>);
 
 #[derive(Default)]
 pub(super) struct Stocktaking {
@@ -33,7 +33,7 @@ impl Stocktaking {
     pub(super) async fn join(
         &self,
         workers: &Workers,
-        expected: SegmentList,
+        expected: Arc<SegmentList>,
         look: impl FnOnce(&[SegmentId]) -> Stock + Send + 'static,
     ) -> Result<Stock> {
         let (tell, mut told) = oneshot::channel();
@@ -100,6 +100,7 @@ mod tests {
             has_unsigned_packs,
             usage,
             traffic,
+            has_no_list: false,
         }
     }
 
@@ -112,13 +113,13 @@ mod tests {
             let _ = released.recv();
             all_lacking(all)
         };
-        assert!(stocktaking.join(&workers, SegmentList::default(), slow).now_or_never().is_none());
+        assert!(stocktaking.join(&workers, Arc::default(), slow).now_or_never().is_none());
 
         let ask = |number| {
             let looks = looks.clone();
             stocktaking.join(
                 &workers,
-                [staging.segment(number)].into_iter().collect(),
+                Arc::new([staging.segment(number)].into_iter().collect()),
                 move |all| {
                     looks.lock().push(all.len());
                     all_lacking(all)

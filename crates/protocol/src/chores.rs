@@ -27,6 +27,8 @@ pub struct Stock {
     pub usage: Usage,
     /// The cells that the node has lately read most rows for, and how many a second.
     pub traffic: Vec<(Cell, u64)>,
+    /// Whether it no longer has the list that it was to change. It has then looked for nothing.
+    pub has_no_list: bool,
 }
 
 /// What two copies of a segment share if they have the same rows, however those are stored.

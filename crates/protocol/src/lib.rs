@@ -10,6 +10,7 @@ mod backup;
 mod chain;
 mod chores;
 mod direct;
+mod expected;
 mod flushing;
 mod health;
 mod hedge;
@@ -40,6 +41,7 @@ pub use direct::{
     Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Visit,
     Voucher,
 };
+pub use expected::{Expected, ListDigest};
 pub use flushing::{Flush, Images, Transfer};
 pub use health::{Health, Metrics, NodeHealth};
 pub use hedge::Hedge;

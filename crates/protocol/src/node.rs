@@ -19,8 +19,8 @@ use skyweave_store::{
 };
 
 use crate::{
-    Delivered, Delivery, Errand, Flush, Images, Made, Ping, Relayed, RowsDigest, SegmentList,
-    Stock, Sweep, Transfer, User,
+    Delivered, Delivery, Errand, Expected, Flush, Images, Made, Ping, Relayed, RowsDigest, Stock,
+    Sweep, Transfer, User,
 };
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
@@ -134,7 +134,7 @@ pub trait Node: Ping {
     ) -> Result<Vec<Vec<RowsDigest>>>;
 
     /// How the node's disk is, given the segments that should be on it.
-    async fn take_stock(&self, expected: SegmentList) -> Result<Stock>;
+    async fn take_stock(&self, expected: Expected) -> Result<Stock>;
 
     /// Fetches whole segments from their holders, and says which of them it now has durably.
     async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>>;

@@ -75,6 +75,12 @@ impl Tiling {
         self.split.len()
     }
 
+    /// The cells that have given way to their children since this was the `earlier` tiling.
+    pub fn split_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = Cell> + 'a {
+        let all = (self.splits() > earlier.splits()).then(|| self.split.iter().copied());
+        all.into_iter().flatten().filter(|&cell| !earlier.is_split(cell))
+    }
+
     /// Whether `cell` has given way to its children.
     pub fn is_split(&self, cell: Cell) -> bool {
         self.split.contains(&cell)

@@ -121,7 +121,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
     Runtime::new().unwrap().block_on(async {
         let [as_gateway, as_node] = [gateway_secrets.to_nodes(), node_secrets.to_nodes()]
             .map(|tls| connect_to_nodes(tls)(text(&node, "address")).unwrap());
-        let disk = as_gateway.take_stock(SegmentList::default()).await.unwrap().disk;
+        let disk = as_gateway.take_stock(SegmentList::default().into()).await.unwrap().disk;
         let disk = skyweave_ledger::disk_in_calls("node-0", disk);
         let stage = Stage {
             disk,

@@ -174,7 +174,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         ("read rows", node.read_rows(Vec::new()).await.err()),
         ("holds", node.holds(Vec::new()).await.err()),
         ("confirm", node.confirm(disk, epoch, Vec::new()).await.err()),
-        ("take stock", node.take_stock(SegmentList::default()).await.err()),
+        ("take stock", node.take_stock(SegmentList::default().into()).await.err()),
         ("copy", node.copy(errand(disk)).await.err()),
         ("recut", node.recut(errand(disk)).await.err()),
         (

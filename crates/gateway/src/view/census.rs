@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Doubt, Member, Members, NodeId, Nodes, Segment, State, Status};
-use skyweave_protocol::{Greeting, SegmentList, Stock};
+use skyweave_protocol::{Expected, Greeting, SegmentList, Stock};
 use skyweave_runtime::Workers;
 use skyweave_runtime::stagger::staggered_by_size;
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, SegmentId, StagingId, Usage};
 use tokio::time::{Instant, timeout};
 
+use super::listing::{Told, list};
 use super::roster::{Roster, Sightings};
 use super::speed::Speed;
 
@@ -55,7 +56,6 @@ pub(crate) struct Finding {
 
 impl Census {
     /// Takes stock of each node that has restarted, or whose last stock is older than `lasts`.
-    /// Says how much processor time it took to list what they should have, if any was due.
     pub(crate) async fn update(
         &mut self,
         roster: &Roster,
@@ -63,7 +63,7 @@ impl Census {
         sightings: &Sightings,
         state: &State,
         lasts: Duration,
-    ) -> Result<Option<Duration>> {
+    ) -> Result<()> {
         let members = &state.members;
         self.0.resize_with(members.iter().len(), Finding::default);
         let mut due = Vec::new();
@@ -82,17 +82,16 @@ impl Census {
             }
         }
         if due.is_empty() {
-            return Ok(None);
+            return Ok(());
         }
-        let (known, nodes) = (state.clone(), due.iter().copied().collect());
-        let (mut expected, took) =
-            workers.costed_in_background(move || expected(&known, &nodes)).await?;
-        let stock = |&node: &NodeId| {
-            let expected = std::mem::take(&mut expected[node.0 as usize]);
-            (expected.bytes(), take_stock(roster, members, node, expected))
-        };
-        let stocks: Vec<_> = due.iter().map(stock).collect();
-        for (node, stock) in due.into_iter().zip(staggered_by_size(stocks).await) {
+        let mut stocks =
+            take_stocks(roster, workers, state, &due, roster.listings.of(&due)).await?;
+        let has_no_list = |node: &NodeId| stocks[node].as_ref().is_ok_and(|of| of.has_no_list);
+        let forgetful = Vec::from_iter(due.iter().copied().filter(has_no_list));
+        if !forgetful.is_empty() {
+            stocks.extend(take_stocks(roster, workers, state, &forgetful, BTreeMap::new()).await?);
+        }
+        for (node, stock) in stocks {
             let finding = self.of_mut(node);
             match stock {
                 Ok(Stock {
@@ -103,6 +102,7 @@ impl Census {
                     has_unsigned_packs,
                     usage,
                     traffic,
+                    has_no_list: _,
                 }) => {
                     let process = (incarnation, disk);
                     // Errands that failed because it died are not held against it when it is back.
@@ -121,7 +121,7 @@ impl Census {
                 Err(error) => finding.note_absence(error, Instant::now()),
             }
         }
-        Ok(Some(took))
+        Ok(())
     }
 
     /// What this found on the disks, with who answers and how full they are taken from later `sightings`.
@@ -140,6 +140,11 @@ impl Census {
     /// Whether it has a finding for each of `members`.
     pub(crate) fn covers(&self, members: &Members) -> bool {
         self.0.len() >= members.iter().len()
+    }
+
+    /// Whether any node has been found to lack some segments, or to be unable to merge them.
+    pub(crate) fn names_segments(&self) -> bool {
+        self.0.iter().any(|of| !(of.lacking.is_empty() && of.unmergeable.is_empty()))
     }
 
     /// Whether a node that has `segment` has lately failed to merge or divide it.
@@ -206,15 +211,27 @@ impl Finding {
     }
 }
 
-/// The segments that the ledger takes each of `nodes` to have. Other members' lists are empty.
-fn expected(State { catalogs, members, .. }: &State, nodes: &BTreeSet<NodeId>) -> Vec<SegmentList> {
-    let is_asked = Vec::from_iter(members.iter().map(|(node, _)| nodes.contains(&node)));
-    let copies = catalogs.segments().filter_map(|(_, segment)| {
-        let mut having = members.having(&segment.holders);
-        having.retain(|node| is_asked[node.0 as usize]);
-        (!having.is_empty()).then_some((segment.id, having))
-    });
-    list_by_node(members, copies)
+/// Takes stock of `nodes`, given the lists that they were `told` before.
+async fn take_stocks(
+    roster: &Roster,
+    workers: &Workers,
+    state: &State,
+    nodes: &[NodeId],
+    told: BTreeMap<NodeId, Told>,
+) -> Result<BTreeMap<NodeId, Result<Stock>>> {
+    let (known, asked) = (state.clone(), nodes.to_vec());
+    let lists = workers.in_background(move || Ok(list(&known, &asked, told))).await?;
+    let ask = |(&node, (expected, told)): (&NodeId, (Expected, Told))| {
+        (expected.bytes(), async move {
+            let stock = take_stock(roster, &state.members, node, expected).await;
+            if stock.as_ref().is_ok_and(|stock| !stock.has_no_list) {
+                roster.listings.note(told);
+            }
+            (node, stock)
+        })
+    };
+    let stocks: Vec<_> = nodes.iter().zip(lists).map(ask).collect();
+    Ok(staggered_by_size(stocks).await.into_iter().collect())
 }
 
 /// Each member's share of these `copies`, in order. That makes it short, and quick to look through.
@@ -261,10 +278,11 @@ pub(crate) async fn take_stock(
     roster: &Roster,
     members: &Members,
     node: NodeId,
-    expected: SegmentList,
+    expected: Expected,
 ) -> Result<Stock> {
     let peer = roster.peer(members, node)?;
-    let patience = STOCK_TIMEOUT + STOCK_TIMEOUT_PER_SEGMENT.mul_f64(expected.count() as f64);
+    let patience =
+        STOCK_TIMEOUT + STOCK_TIMEOUT_PER_SEGMENT.mul_f64(expected.digest.count() as f64);
     match timeout(patience, peer.far.take_stock(expected)).await {
         Ok(Ok(stock)) if stock.disk != members.get(node).disk => {
             Err(Error::Unavailable("it has a disk that the ledger does not know yet".into()))

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skyweave_ledger::{Owner, State};
 use skyweave_sky::Cell;
 
+use super::inventory::Totals;
 use crate::Upkeep;
 
 /// Segments no larger than this cost more to name and open than to rewrite.
@@ -158,8 +159,8 @@ impl FromIterator<Cell> for Addition {
 }
 
 impl Debt {
-    /// Goes through every segment.
-    pub(crate) fn count(state: &State, upkeep: &Upkeep) -> Self {
+    /// That of `state`, whose `totals` these are.
+    pub(crate) fn count(state: &State, totals: &Totals, upkeep: &Upkeep) -> Self {
         let nodes = state.members.serving().count().min(MOST_NODES_COUNTED);
         let [most_unmerged, most_scattered] =
             [upkeep.most_unmerged, upkeep.most_scattered].map(|most| most + most * nodes / 100);
@@ -168,16 +169,12 @@ impl Debt {
             let mut account = Account { segments: owner.segments.count(), ..Account::default() };
             let most_in_a_cell = (MOST_OVERHEAD_BYTES_IN_A_CELL / owner.layout.overhead_bytes())
                 .clamp(FEWEST_ALLOWED_IN_A_CELL, MOST_UNMERGED_IN_A_CELL);
-            let mut small = owner.segments.cut().filter(|of| of.bytes <= SMALL_BYTES).peekable();
-            while let Some(cell) = small.peek().map(|segment| segment.cell) {
-                let count = std::iter::from_fn(|| small.next_if(|of| of.cell == cell)).count();
-                if count < FEWEST_MERGED {
-                    debt.scattered += count;
-                } else {
-                    account.unmerged += count;
-                    account.fullest_cell =
-                        account.fullest_cell.max(count as f64 / most_in_a_cell as f64);
-                }
+            if let Some(small) = totals.small.get(&owner.id) {
+                let [scattered, unmerged] = small.scattered_and_unmerged();
+                debt.scattered += scattered;
+                account.unmerged = unmerged;
+                account.fullest_cell =
+                    small.most_unmerged_in_a_cell() as f64 / most_in_a_cell as f64;
             }
             let count = owner.segments.tail().len();
             let bytes: u64 = owner.segments.tail().map(|log| log.bytes).sum();

@@ -79,7 +79,8 @@ impl Writer {
             }
             let (state, upkeep) = (self.view.roster.ledger.known(), self.view.settings.upkeep);
             metrics::gauge!("skyweave_late_batches").set(self.view.late_batches(&state) as f64);
-            let count = move || Debt::count(&state, &upkeep);
+            let inventory = self.view.roster.inventory.clone();
+            let count = move || inventory.at(&state, |totals| Debt::count(&state, totals, &upkeep));
             let Ok((debt, cost)) = self.view.workers.costed_in_background(count).await else {
                 continue;
             };

@@ -1,6 +1,7 @@
 //! Upkeep goes on beside a machine or a link that is alive and useless.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
@@ -11,7 +12,7 @@ use skyweave_protocol::{Heading, Rows, Service};
 use tokio::time::sleep;
 
 use crate::site::{Site, stars};
-use crate::slow_link::LOST;
+use crate::slow_link::{LOST, ONLY_HALF};
 
 const SCATTERED_ROWS: u32 = 1500;
 
@@ -153,6 +154,38 @@ async fn merging_does_not_go_at_the_pace_of_the_slowest_node() {
     for delay_ms in [4000, 12_000] {
         assert_eq!(unmerged_beside_a_slow_node(5, delay_ms, 40).await, 0, "{delay_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cells_are_merged_while_a_node_that_does_not_hold_them_is_at_its_first_errand() {
+    let site = site_with_many_cells(12, 4).await;
+    let delay_ms = |node: &str, call: &str| if (node, call) == ("a", "recut") { 14_000 } else { 0 };
+    install(&site, site.gateway_with_delays(delay_ms)).await;
+    wait(10).await;
+    let state = site.state().await;
+    let (slow, _) = state.members.iter().find(|(_, member)| member.name == "a").unwrap();
+    let segments = Vec::from_iter(state.catalogs.segments().map(|(_, segment)| segment));
+    let cells = Vec::from_iter(segments.chunk_by(|a, b| a.cell == b.cell));
+    for of_cell in &cells {
+        let is_on_it = of_cell[0].holders.iter().any(|holder| holder.node == slow);
+        assert_eq!(of_cell.len(), if is_on_it { 4 } else { 1 });
+    }
+    assert!(cells.len() > 500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_merged_twice_when_a_node_hands_back_part_of_each_errand() {
+    let (site, recipes) = (site_with_many_cells(3, 4).await, Arc::new(AtomicUsize::new(0)));
+    let cells = site.gateway().health().await.unwrap().unmerged_segments as usize / 4;
+    let counted = recipes.clone();
+    let delay_ms = move |node: &str, call: &str| {
+        counted.fetch_add((call == "recipe").into(), Relaxed);
+        if (node, call) == ("a", "recipes") { ONLY_HALF } else { 0 }
+    };
+    install(&site, site.gateway_with_delays(delay_ms)).await;
+    wait(60).await;
+    assert_eq!(site.gateway().health().await.unwrap().unmerged_segments, 0);
+    assert_eq!(recipes.load(Relaxed), 3 * cells);
 }
 
 #[tokio::test(start_paused = true)]

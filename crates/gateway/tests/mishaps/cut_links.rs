@@ -15,9 +15,9 @@ use skyweave_error::Result;
 use skyweave_ledger::{Holder, Holders, NodeId, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made, Node,
-    Ping, Priority, RowsDigest, SegmentList, Service, SkyRows, Stage, Stock, Sweep, Transfer,
-    Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Expected, Flush, Greeting, Hello, Images, Made,
+    Node, Ping, Priority, RowsDigest, Service, SkyRows, Stage, Stock, Sweep, Transfer, Wanted,
+    Work,
 };
 use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_runtime::Workers;
@@ -271,7 +271,7 @@ impl Node for Unheard {
         pending().await
     }
 
-    async fn take_stock(&self, _: SegmentList) -> Result<Stock> {
+    async fn take_stock(&self, _: Expected) -> Result<Stock> {
         pending().await
     }
 

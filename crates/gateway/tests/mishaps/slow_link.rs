@@ -11,8 +11,8 @@ use skyweave_gateway::Gateway;
 use skyweave_ledger::{Holders, Position, Segment};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made, Node, Ping,
-    RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Transfer, Wanted, Work,
+    Delivered, Delivery, Errand, Excerpt, Expected, Flush, Greeting, Hello, Images, Made, Node,
+    Ping, RowsDigest, SkyRows, Stage, Stock, Sweep, Transfer, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, Image, SegmentId, StagingId};
@@ -22,6 +22,9 @@ use crate::site::Site;
 
 /// A delay in milliseconds that outlasts any test.
 pub(crate) const LOST: u64 = 1 << 30;
+
+/// In place of a delay for "recipes": the node has time for only the first half of each errand.
+pub(crate) const ONLY_HALF: u64 = LOST + 1;
 
 type DelayMs = Arc<dyn Fn(&str, &str) -> u64 + Send + Sync>;
 
@@ -120,7 +123,7 @@ impl Node for SlowLink {
         self.reach("prove").await.prove(disk, segments).await
     }
 
-    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
+    async fn take_stock(&self, expected: Expected) -> Result<Stock> {
         self.reach("take_stock").await.take_stock(expected).await
     }
 
@@ -128,10 +131,14 @@ impl Node for SlowLink {
         self.reach("copy").await.copy(errand).await
     }
 
-    async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
+    async fn recut(&self, mut errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
         if errand.is_pressing {
             self.reach("recut without rests").await;
         }
+        if (self.delay_ms)(&self.name, "recipes") == ONLY_HALF {
+            errand.items.truncate(errand.items.len().div_ceil(2));
+        }
+        errand.items.iter().for_each(|_| _ = (self.delay_ms)(&self.name, "recipe"));
         self.reach("recut").await.recut(errand).await
     }
 

@@ -10,8 +10,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Position, Record, Segment, Versions};
 use skyweave_node::StorageNode;
 use skyweave_protocol::{
-    Connect, Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made, Node,
-    Ping, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Transfer, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Excerpt, Expected, Flush, Greeting, Hello, Images, Made,
+    Node, Ping, RowsDigest, SkyRows, Stage, Stock, Sweep, Transfer, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{DiskCondition, DiskId, Epoch, Image, SegmentId, StagingId};
@@ -245,7 +245,7 @@ impl Node for Link {
         self.call("holds", (disk, segments), serve).await
     }
 
-    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
+    async fn take_stock(&self, expected: Expected) -> Result<Stock> {
         self.call("stock", expected, |node, all| async move { node.take_stock(all).await }).await
     }
 

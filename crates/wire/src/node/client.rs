@@ -13,8 +13,8 @@ use skyweave_batch::{Digest, Flushed, Recipe};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Position, Segment};
 use skyweave_protocol::{
-    Access, Connect, Delivered, Delivery, Errand, Excerpt, Flush, Greeting, Hello, Images, Made,
-    Node, Ping, Priority, RowsDigest, SegmentList, SkyRows, Stage, Stock, Sweep, Transfer, Wanted,
+    Access, Connect, Delivered, Delivery, Errand, Excerpt, Expected, Flush, Greeting, Hello,
+    Images, Made, Node, Ping, Priority, RowsDigest, SkyRows, Stage, Stock, Sweep, Transfer, Wanted,
     Work,
 };
 use skyweave_query::Piece;
@@ -273,7 +273,7 @@ impl Node for RemoteNode {
         self.note(Request::Prove(disk, segments), &[]).await
     }
 
-    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
+    async fn take_stock(&self, expected: Expected) -> Result<Stock> {
         self.note(Request::TakeStock(expected), &[]).await
     }
 

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{
-    Delivery, Errand, Excerpt, Flush, Hello, Images, Relayed, RowsDigest, SegmentList, SkyRows,
-    Sweep, Transfer, Wanted,
+    Delivery, Errand, Excerpt, Expected, Flush, Hello, Images, Relayed, RowsDigest, SkyRows, Sweep,
+    Transfer, Wanted,
 };
 use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, Image, Packing, SegmentId, StagingId};
@@ -39,7 +39,7 @@ pub(crate) enum Request {
     /// The reply says which are there, and has a batch for each of those.
     ReadAll(Vec<Wanted>),
     Holds(Vec<Wanted>),
-    TakeStock(SegmentList),
+    TakeStock(Expected),
     Copy(Errand<Segment>),
     Recut(Errand<Recipe>),
     Sweep(Sweep),

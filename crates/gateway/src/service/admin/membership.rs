@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Entry, Member, NodeId, Position, State};
+use skyweave_ledger::{Change, Entry, Holders, Member, NodeId, Position, Segment, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 use skyweave_runtime::Workers;
 use skyweave_runtime::stagger::staggered;
@@ -15,6 +15,7 @@ use crate::Upkeep;
 use crate::upkeep::steward::prove_old_packs;
 use crate::view::census::{Census, sighted};
 use crate::view::debt::Debt;
+use crate::view::inventory::{Holding, Totals};
 use crate::view::roster::{Roster, Sightings};
 
 /// What is left after this long is left to the steward.
@@ -108,10 +109,12 @@ pub(crate) async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) 
                 sighting.answer = Err(error.clone());
             }
         }
-        let examined = state.clone();
-        let health = workers
-            .in_background(move || Ok(health(&examined, &census, &Debt::count(&examined, &upkeep))))
-            .await?;
+        let (examined, inventory) = (state.clone(), roster.inventory.clone());
+        let count = move |state: &State, totals: &Totals| {
+            health(state, totals, &census, &Debt::count(state, totals, &upkeep))
+        };
+        let count = move || Ok(inventory.at(&examined, |totals| count(&examined, totals)));
+        let health = workers.in_background(count).await?;
         if doubts.is_empty() || !health.is_healthy() {
             return Ok(health);
         }
@@ -119,7 +122,7 @@ pub(crate) async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) 
     }
 }
 
-pub(super) fn health(state: &State, census: &Census, debt: &Debt) -> Health {
+pub(super) fn health(state: &State, totals: &Totals, census: &Census, debt: &Debt) -> Health {
     let members = &state.members;
     let node_health = |(node, member): (NodeId, &Member)| NodeHealth {
         member: member.clone(),
@@ -146,17 +149,24 @@ pub(super) fn health(state: &State, census: &Census, debt: &Debt) -> Health {
         late_batches: 0,
         slowed_catalogs: debt.slowed().map(String::from).collect(),
     };
-    for (_, segment) in state.catalogs.segments() {
-        let sources = census.sources(members, segment);
-        health.segments += 1;
-        health.endangered_segments += u64::from(!members.is_safe(&sources));
-        health.unreachable_segments += u64::from(sources.is_empty());
-        health.unmergeable_segments += u64::from(census.is_unmergeable(segment));
-        for node in members.having(&segment.holders) {
-            let is_lacking = census.of(node).lacking.contains(&segment.id);
-            health.nodes[node.0 as usize].rows +=
-                if is_lacking { 0 } else { segment.rows().into() };
+    let mut count = |holders: &Holders, Holding { segments, rows }, one: Option<&Segment>| {
+        let mut nodes = members.having(holders);
+        nodes.retain(|node| !one.is_some_and(|segment| census.lacks(*node, segment.id)));
+        nodes.iter().for_each(|node| health.nodes[node.0 as usize].rows += rows);
+        nodes.retain(|node| census.of(*node).absence.is_none());
+        health.segments += segments;
+        health.endangered_segments += if members.is_safe(&nodes) { 0 } else { segments };
+        health.unreachable_segments += if nodes.is_empty() { segments } else { 0 };
+        health.unmergeable_segments += u64::from(one.is_some_and(|of| census.is_unmergeable(of)));
+    };
+    // Segments on the same disks fare alike, unless a disk has trouble with some of its own.
+    if census.names_segments() {
+        for (_, segment) in state.catalogs.segments() {
+            let holding = Holding { segments: 1, rows: segment.rows().into() };
+            count(&segment.holders, holding, Some(segment));
         }
+    } else {
+        totals.by_holders.iter().for_each(|(holders, holding)| count(holders, *holding, None));
     }
     health
 }

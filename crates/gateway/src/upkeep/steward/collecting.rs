@@ -14,10 +14,13 @@ use skyweave_runtime::stagger::{staggered, staggered_by_size};
 use skyweave_store::{Epoch, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Steward;
 use super::errands::attend;
-use super::{REST_PER_LISTING, Steward};
 use crate::view::census::{list_by_node, sighted, take_stock};
 use crate::view::roster::Sightings;
+
+/// Listing every segment for a sweep gets only this part of the steward's processor time.
+const REST_PER_LISTING: u32 = 50;
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,7 +61,7 @@ impl Steward {
             if list.count() > 0 && sighted(member, members.status(node), &sightings).is_ok() {
                 looks.push((list.bytes(), async move {
                     let lacking =
-                        take_stock(roster, members, node, list.clone()).await.ok()?.lacking;
+                        take_stock(roster, members, node, list.clone().into()).await.ok()?.lacking;
                     Some((node, &BTreeSet::from_iter(list.iter()) - &BTreeSet::from_iter(lacking)))
                 }));
             }

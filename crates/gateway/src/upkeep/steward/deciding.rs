@@ -17,6 +17,10 @@ const SEGMENTS_PER_ENTRY: usize = 512;
 /// That machine then spends a tenth of its link on the steward.
 const PAUSE_PER_SEGMENT: Duration = Duration::from_micros(100);
 
+/// Each pod makes its own share of the segments, and so has that pace for itself. But every gateway
+/// applies every entry, and so many pods' worth take about a twentieth of its core.
+const MOST_PODS_COUNTED: usize = 4;
+
 impl Shift<'_> {
     pub(super) async fn decide(&self, decision: Decision) -> Result<State> {
         self.steward.roster.record(&Entry::decide(self.term, decision)).await
@@ -31,25 +35,26 @@ impl Shift<'_> {
         segments: impl Fn(&Item) -> usize,
         decision: impl Fn(Vec<Item>) -> Decision,
     ) -> Result<()> {
-        let mut items = items.into_iter().peekable();
+        let pods = state.members.pods().iter().len().clamp(1, MOST_PODS_COUNTED);
+        let (pause, mut items) = (PAUSE_PER_SEGMENT / pods as u32, items.into_iter().peekable());
         while items.peek().is_some() {
             let (mut some, mut named) = (Vec::new(), 0);
             while let Some(item) = items.next_if(|_| named < SEGMENTS_PER_ENTRY) {
                 named += segments(&item);
                 some.push(item);
             }
-            sleep_until(self.book_entry(named)).await;
+            sleep_until(self.book_entry(pause * named as u32)).await;
             let entry = Entry::decide(self.term, decision(some)).since(state.position);
             self.steward.roster.record(&entry).await?;
         }
         Ok(())
     }
 
-    /// When an entry that names so many `segments` may go.
-    fn book_entry(&self, segments: usize) -> Instant {
+    /// When an entry may go that is to be followed by this `pause`.
+    fn book_entry(&self, pause: Duration) -> Instant {
         let mut next_entry = self.next_entry.lock();
         let turn = Instant::now().max(*next_entry);
-        *next_entry = turn + PAUSE_PER_SEGMENT * segments as u32;
+        *next_entry = turn + pause;
         turn
     }
 }

@@ -4,12 +4,13 @@
 //! be taken over but garbage. What to do is decided in [`plan`]. The other modules write the new
 //! segments, and only then propose an entry, which is void if what it assumed no longer holds.
 //!
-//! Repair and merging have rounds of their own, side by side, so repair never waits for merging.
+//! Repair has rounds, and merging goes on beside them, so repair never waits for merging.
 
 mod collecting;
 mod deciding;
 mod errands;
 mod office;
+mod pipeline;
 mod plan;
 mod proving;
 mod purging;
@@ -28,7 +29,8 @@ use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::errands::errand;
-use self::plan::{Mood, Scene, Urgency};
+use self::pipeline::Pipeline;
+use self::plan::{Amiss, Mood, Scene, Urgency};
 pub(crate) use self::proving::prove_old_packs;
 use self::purging::Purging;
 use self::recutting::Recutting;
@@ -41,14 +43,8 @@ use crate::view::roster::Roster;
 /// Between rounds that found nothing to do.
 const IDLE_REST: Duration = Duration::from_secs(1);
 
-/// A round with fewer only keeps up with the night, and the next one need not hurry.
-const REWRITES_OF_A_BACKLOG: usize = 32;
-
 /// The steward shares a machine, so it rests this many times as long as it took to plan.
 const REST_PER_PLANNING: u32 = 10;
-
-/// Listing every segment, for a census or a sweep, gets only this part of its processor time.
-const REST_PER_LISTING: u32 = 50;
 
 /// Cells are seldom in the wrong place, so looking for any gets only this part of its time.
 const REST_PER_REARRANGING: u32 = 100;
@@ -66,17 +62,17 @@ pub(crate) struct Steward {
     pub(crate) tiling: TilingPolicy,
 }
 
-/// One term's work, and what its two kinds of round tell each other.
+/// One term's work, and what repair and merging tell each other.
 struct Shift<'a> {
     steward: &'a Steward,
     term: u64,
     /// The rounds of repair keep this up to date.
     census: tokio::sync::Mutex<Census>,
-    /// What the last census cost.
-    listing: Mutex<Duration>,
+    amiss: Mutex<Amiss>,
     next_entry: Mutex<Instant>,
     /// What the last round of repair came to.
     repairs: Mutex<Repairs>,
+    pipeline: Pipeline,
     /// The nodes on which merging was far behind, when that was last planned.
     behind: Mutex<Vec<NodeId>>,
     /// Whether so much of the work fails that this process may be to blame.
@@ -102,9 +98,9 @@ impl Planning {
 
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
-        let (census, listing, repairs, behind, is_thwarted) = Default::default();
+        let (census, amiss, repairs, pipeline, behind, is_thwarted) = Default::default();
         let next_entry = Mutex::new(Instant::now());
-        Self { steward, term, census, listing, next_entry, repairs, behind, is_thwarted }
+        Self { steward, term, census, amiss, next_entry, repairs, pipeline, behind, is_thwarted }
     }
 
     async fn work(&self) {
@@ -116,14 +112,6 @@ impl<'a> Shift<'a> {
         loop {
             let outcome = self.round_of_repair(&mut planning, &mut next_rearranging).await;
             planning.rest_after(outcome).await;
-        }
-    }
-
-    async fn keep_merging(&self) {
-        let mut recutting = Recutting::default();
-        loop {
-            let outcome = self.round_of_merging(&mut recutting).await;
-            recutting.planning.rest_after(outcome).await;
         }
     }
 
@@ -168,34 +156,14 @@ impl<'a> Shift<'a> {
         Ok(true)
     }
 
-    /// Merges and divides some segments, and says whether there is a backlog. It gives way to repair.
-    async fn round_of_merging(&self, recutting: &mut Recutting) -> Result<bool> {
-        let Repairs { is_urgent, has_last_copies, .. } = *self.repairs.lock();
-        if is_urgent && has_last_copies {
-            return Ok(false);
-        }
-        let state = self.steward.roster.latest().await?;
-        let _lease = self.steward.roster.lease(&state);
-        if !self.census.lock().await.covers(&state.members) {
-            return Ok(false);
-        }
-        let urgency = if is_urgent { Urgency::BesideRepair } else { Urgency::Usual };
-        let rewrites = self.recut(recutting, &state, urgency).await?;
-        Ok(rewrites >= if recutting.is_crowded { 1 } else { REWRITES_OF_A_BACKLOG })
-    }
-
     /// The latest state, with the census brought up to it.
     async fn look(&self) -> Result<State> {
         let Steward { roster, workers, upkeep, .. } = self.steward;
         // In this order, no node counts as answering unless the ledger has all that it has heard of.
         let sightings = roster.sightings();
         let state = roster.latest().await?;
-        let listing = *self.listing.lock();
-        let lasts =
-            (listing * REST_PER_LISTING).clamp(upkeep.collect_after / 4, upkeep.collect_after);
         let mut census = self.census.lock().await;
-        let took = census.update(roster, workers, &sightings, &state, lasts).await?;
-        *self.listing.lock() = took.unwrap_or(listing);
+        census.update(roster, workers, &sightings, &state, upkeep.collect_after / 4).await?;
         self.is_thwarted.store(errands::are_thwarted(&state.members, &census, &sightings), Relaxed);
         self.write_off(&mut census, &state).await?;
         prove_old_packs(roster, &state, &mut census).await;
@@ -280,7 +248,7 @@ impl Steward {
         let shift = Shift::new(self, term.number);
         loop {
             let state = shift.look().await?;
-            if shift.recut(recutting, &state, urgency).await? == 0 {
+            if shift.recut(recutting, state, urgency).await? == 0 {
                 return Ok(shift);
             }
         }

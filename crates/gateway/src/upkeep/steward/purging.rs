@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use skyweave_error::Result;
 use skyweave_ledger::{Catalog, OwnerId, Segment, State, Version};
 use skyweave_sky::Cell;
-use skyweave_store::{SegmentId, StagingId};
+use skyweave_store::StagingId;
 
 use super::Steward;
+use super::plan::ToPurge;
 
 /// So many of a catalog's retractions are taken up in a round, and none while so many are pending.
 const BATCHES_PER_ROUND: usize = 1024;
@@ -39,11 +40,7 @@ impl Purging {
     }
 
     /// As [`Self::due`], for a store that has no later round. It looks on until it finds some.
-    pub(super) async fn next_due(
-        &mut self,
-        steward: &Steward,
-        state: &State,
-    ) -> Result<BTreeSet<SegmentId>> {
+    pub(super) async fn next_due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
         loop {
             let (before, due) = (self.taken_up.len(), self.due(steward, state).await?);
             if !due.is_empty() || self.taken_up.len() == before {
@@ -59,11 +56,7 @@ impl Purging {
     }
 
     /// The segments to rewrite.
-    pub(super) async fn due(
-        &mut self,
-        steward: &Steward,
-        state: &State,
-    ) -> Result<BTreeSet<SegmentId>> {
+    pub(super) async fn due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
         for catalog in state.catalogs.kept() {
             // A key file that cannot be read must not stop merging.
             if let Err(error) = self.take_up(steward, state, catalog).await {
@@ -71,18 +64,18 @@ impl Purging {
             }
         }
         if self.pending.is_empty() {
-            return Ok(BTreeSet::new());
+            return Ok(ToPurge::new());
         }
         let (mut pending, state) = (self.pending.clone(), state.clone());
         let find = move || {
             let catalogs = BTreeMap::from_iter(state.catalogs.kept().map(|kept| (kept.id(), kept)));
-            let mut due = BTreeSet::new();
+            let mut due = ToPurge::new();
             pending.retain(|(owner, batch), footprint| {
                 let Some(catalog) = catalogs.get(owner) else { return false };
                 let found = remnants(catalog, *batch, footprint);
                 // A log segment is rewritten once it has been flushed.
                 let cut = found.iter().filter(|segment| segment.log.is_none());
-                due.extend(cut.map(|segment| segment.id));
+                due.extend(cut.map(|segment| (segment.id, (*owner, segment.cell))));
                 !found.is_empty()
             });
             Ok((pending, due))

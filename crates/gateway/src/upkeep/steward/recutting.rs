@@ -1,116 +1,206 @@
 //! Having each replica merge or divide its own segments, and putting the results in their place.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
-use skyweave_batch::Recipe;
-use skyweave_error::Result;
+use futures::channel::mpsc::unbounded;
+use futures::{FutureExt, StreamExt};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Decision, NodeId, Replacement, Segment, State, Version};
 use skyweave_protocol::{Errand, Made};
-use skyweave_runtime::stagger::staggered_by_size;
-use tokio::time::Instant;
+use skyweave_runtime::stagger::staggered;
+use tokio::time::{Instant, sleep};
 
 use super::errands::{attend, errand};
-use super::plan;
-use super::plan::{Rewrite, Rewrites, Urgency};
+use super::pipeline::Job;
+use super::plan::{Backlog, Rewrite, Rewrites, ToPurge, UnderWay, Urgency};
 use super::purging::{Purging, staging_for};
-use super::{Planning, Shift};
+use super::{Planning, Repairs, Shift, plan};
+use crate::view::debt::Debt;
 use crate::view::speed::Timing;
 
-/// A recipe carries its catalog's columns.
-const BYTES_PER_RECIPE: usize = 1280;
+/// A cell that has had no rows for about this long is not about to get more.
+const SETTLING: Duration = Duration::from_secs(1);
 
-/// Errands may then take this many times as long, or most of a round would go on looking and planning.
-const LONGER_WHILE_BEHIND: u32 = 3;
+/// Plans come no closer than this, for each one's segments take a file of their own on a node.
+const BETWEEN_PLANS: Duration = Duration::from_millis(200);
 
-/// What merging remembers from round to round.
+/// Rewrites that end within this time share an entry.
+const GATHERING: Duration = Duration::from_millis(20);
+
+/// What merging remembers from plan to plan.
 #[derive(Default)]
 pub(super) struct Recutting {
-    pub(super) planning: Planning,
     pub(super) purging: Purging,
-    /// The latest version a round ago.
+    planning: Planning,
+    backlog: Backlog,
+    /// The latest version a moment ago, and the one that is to follow it from some time on.
     settled: Version,
-    /// Whether the last round merged a crowded cell, and so the next should follow at once.
-    pub(super) is_crowded: bool,
+    settling: Option<(Version, Instant)>,
 }
 
 impl Shift<'_> {
-    /// Does one round's rewrites, and says how many took effect.
+    /// Plans, has each node work through its queue, and enters the results, all side by side.
+    pub(super) async fn keep_merging(&self) {
+        let (start, started) = unbounded();
+        let keep_planning = async {
+            let mut recutting = Recutting::default();
+            loop {
+                let planned = self.plan_beside_repair(&mut recutting).await;
+                let has_more = planned.map(|(idle, has_more)| {
+                    let _ = start.unbounded_send(self.set_to_work(idle).boxed());
+                    has_more
+                });
+                tokio::join!(recutting.planning.rest_after(has_more), sleep(BETWEEN_PLANS));
+            }
+        };
+        let keep_entering = async {
+            loop {
+                self.pipeline.until_any_has_finished().await;
+                sleep(GATHERING).await;
+                if let Err(error) = self.enter_finished().await {
+                    tracing::warn!(%error, "cannot enter rewritten segments");
+                }
+            }
+        };
+        let keep_working = started.buffer_unordered(usize::MAX).collect::<()>().boxed();
+        tokio::join!(keep_planning, keep_working, keep_entering);
+    }
+
+    /// Does one plan from end to end, for a store that has no background. Says how many rewrites took effect.
     pub(super) async fn recut(
         &self,
-        Recutting { planning, purging, settled, is_crowded }: &mut Recutting,
-        state: &State,
+        recutting: &mut Recutting,
+        state: State,
         urgency: Urgency,
     ) -> Result<usize> {
-        let staging = staging_for(state);
+        let (idle, _) = self.queue(recutting, (state, UnderWay::default()), urgency).await?;
+        self.set_to_work(idle).await;
+        self.enter_finished().await
+    }
+
+    /// Merging gives way to repair, and wholly so while any segment is down to its last copy.
+    async fn plan_beside_repair(&self, recutting: &mut Recutting) -> Result<(Vec<NodeId>, bool)> {
+        let Repairs { is_urgent, has_last_copies, .. } = *self.repairs.lock();
+        if is_urgent && has_last_copies {
+            return Ok(Default::default());
+        }
+        // In this order, whatever is no longer under way is in the state.
+        let Some(under_way) = self.pipeline.under_way() else { return Ok((Vec::new(), true)) };
+        let state = self.steward.roster.latest().await?;
+        if !self.census.lock().await.covers(&state.members) {
+            return Ok(Default::default());
+        }
+        let urgency = if is_urgent { Urgency::BesideRepair } else { Urgency::Usual };
+        self.queue(recutting, (state, under_way), urgency).await
+    }
+
+    /// Plans some rewrites, and queues them. Gives the nodes that are yet to be set to work, and
+    /// whether the next plan should follow soon.
+    async fn queue(
+        &self,
+        Recutting { planning, purging, backlog, settled, settling }: &mut Recutting,
+        (state, under_way): (State, UnderWay),
+        urgency: Urgency,
+    ) -> Result<(Vec<NodeId>, bool)> {
+        let (roster, staging) = (&self.steward.roster, staging_for(&state));
+        let lease = roster.lease(&state);
         let to_purge = match urgency {
-            Urgency::Usual => purging.due(self.steward, state).await?,
-            Urgency::Tidying => purging.next_due(self.steward, state).await?,
-            _ => BTreeSet::new(),
+            Urgency::Usual => purging.due(self.steward, &state).await?,
+            Urgency::Tidying => purging.next_due(self.steward, &state).await?,
+            _ => ToPurge::new(),
         };
-        let settled = std::mem::replace(settled, state.version());
-        let scope = urgency.scope(settled);
-        let Rewrites { all: rewrites, behind, crowded } = self
-            .plan(planning, state, move |scene| plan::recut(scene, scope, &to_purge, staging))
-            .await?;
-        self.behind.lock().clone_from(&behind);
-        *is_crowded = !crowded.is_empty();
-        if rewrites.is_empty() {
-            return Ok(0);
+        if let Some((version, _)) = settling.take_if(|(_, from)| *from <= Instant::now()) {
+            *settled = version;
         }
-        let mut shares: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
-        for (number, rewrite) in rewrites.iter().enumerate() {
-            rewrite.nodes.iter().for_each(|&node| shares.entry(node).or_default().push(number));
-        }
-        let divisions = rewrites.iter().filter(|rewrite| rewrite.recipe.new.len() > 1).count();
-        tracing::info!(
-            merges = rewrites.len() - divisions,
-            divisions,
-            behind = behind.len(),
-            "rewriting"
-        );
-        let longer = if scope.divides && !behind.is_empty() { LONGER_WHILE_BEHIND } else { 1 };
-        let run = |(&node, numbers): (&NodeId, &Vec<usize>)| {
-            let recipes = Vec::from_iter(numbers.iter().map(|&at| &rewrites[at].recipe));
-            let is_pressing = behind.contains(&node) || crowded.contains(&node);
-            (recipes.len() * BYTES_PER_RECIPE, async move {
-                let sent = Instant::now();
-                let outcomes = self.run(state, node, &recipes, is_pressing).await;
-                let old = recipes.iter().flat_map(|recipe| &recipe.old);
-                (outcomes, (node, Timing::new(recipes.len(), old, sent.elapsed() / longer)))
-            })
+        settling.get_or_insert_with(|| (state.version(), Instant::now() + SETTLING));
+        let (scope, inventory, mut cells) =
+            (urgency.scope(*settled), roster.inventory.clone(), std::mem::take(backlog));
+        let plan = move |scene: &plan::Scene| {
+            let debt =
+                inventory.at(&scene.state, |all| Debt::count(&scene.state, all, &scene.upkeep));
+            (plan::recut((scene, &debt), (&mut cells, under_way), scope, &to_purge, staging), cells)
         };
-        let calls: Vec<_> = shares.iter().map(run).collect();
-        let (all_outcomes, timings): (Vec<_>, BTreeMap<_, _>) =
-            staggered_by_size(calls).await.into_iter().unzip();
-        let mut made: Vec<Vec<Vec<Made>>> = vec![Vec::new(); rewrites.len()];
-        for ((&node, numbers), outcomes) in shares.iter().zip(all_outcomes) {
-            // Nodes that have the same cells are about as busy with visits, so it is held against those.
-            let mut partners =
-                BTreeSet::from_iter(numbers.iter().flat_map(|&at| &rewrites[at].nodes));
-            partners.remove(&node);
-            let others = Vec::from_iter(partners.into_iter().map(|partner| timings[partner]));
-            let mut census = self.census.lock().await;
-            census.of_mut(node).note_errand(outcomes.is_err());
-            census.of_mut(node).merging.note(timings[&node], &others);
-            let outcomes = outcomes.unwrap_or_else(|error| {
-                tracing::warn!(node = state.members.get(node).name, %error, "cannot rewrite");
-                Vec::new()
-            });
-            numbers
-                .iter()
-                .zip(outcomes)
-                .for_each(|(&number, outcome)| made[number].extend(outcome));
+        let (Rewrites { all, behind, has_more }, cells) = self.plan(planning, &state, plan).await?;
+        if !all.is_empty() {
+            let divisions = all.iter().filter(|rewrite| rewrite.recipe.new.len() > 1).count();
+            let merges = all.len() - divisions;
+            tracing::info!(merges, divisions, behind = behind.len(), "rewriting");
         }
-        let mut replacements = Vec::new();
-        for (rewrite, made) in rewrites.iter().zip(&made) {
-            match replacement(state, rewrite, made) {
-                Some(agreed) => replacements.push(agreed),
+        (*backlog, *self.behind.lock()) = (cells, behind);
+        Ok((self.pipeline.add(all, &Arc::new((state, lease))), has_more))
+    }
+
+    /// Ends once each of `nodes` has found its queue empty.
+    async fn set_to_work(&self, nodes: Vec<NodeId>) {
+        let all =
+            Vec::from_iter(nodes.into_iter().map(|node| self.work_through_queue(node).boxed()));
+        staggered(all).await;
+    }
+
+    async fn work_through_queue(&self, node: NodeId) {
+        let mut has_failed = false;
+        while let Some(mut jobs) = self.pipeline.next_for(node) {
+            // A busy node hands back what it has done in time, and is then sent the rest.
+            while !jobs.is_empty() {
+                let outcomes = if has_failed { None } else { self.run(node, &jobs).await };
+                has_failed = outcomes.is_none();
+                let outcomes = outcomes.unwrap_or_else(|| vec![None; jobs.len()]);
+                for (job, made) in jobs.drain(..outcomes.len()).zip(outcomes) {
+                    self.pipeline.note(job, made);
+                }
+            }
+        }
+    }
+
+    /// What `node` has made for the first of `jobs`, and for at least one, unless it has failed.
+    async fn run(&self, node: NodeId, jobs: &[Arc<Job>]) -> Option<Vec<Option<Vec<Made>>>> {
+        let (state, _) = &*jobs.last()?.planned;
+        let old = |count| jobs.iter().take(count).flat_map(|job| &job.rewrite.recipe.old);
+        let recipes = jobs.iter().map(|job| job.rewrite.recipe.clone()).collect();
+        let is_pressing = jobs.iter().any(|job| job.rewrite.is_pressing);
+        let errand = Errand { is_pressing, ..errand(state, node, recipes, old(jobs.len())) };
+        let (bytes, sent) = (old(jobs.len()).map(|segment| segment.bytes).sum(), Instant::now());
+        let call = async {
+            let peer = self.steward.roster.peer(&state.members, node)?;
+            let outcomes = attend(&peer, bytes, peer.far.recut(errand)).await?;
+            let is_some = (1..=jobs.len()).contains(&outcomes.len());
+            is_some.then_some(outcomes).ok_or_else(|| Error::internal("a node followed no recipe"))
+        };
+        let outcomes = call.await;
+        let done = outcomes.as_ref().map_or(jobs.len(), Vec::len);
+        let timing = Timing::new(done, old(done), sent.elapsed());
+        // Nodes that have the same cells are about as busy with visits, so it is held against those.
+        let mut partners = BTreeSet::from_iter(jobs.iter().flat_map(|job| &job.rewrite.nodes));
+        partners.remove(&node);
+        let mut census = self.census.lock().await;
+        let others = Vec::from_iter(partners.iter().filter_map(|of| census.of(**of).merging.last));
+        census.of_mut(node).note_errand(outcomes.is_err());
+        census.of_mut(node).merging.note(timing, &others);
+        let name = &state.members.get(node).name;
+        outcomes.inspect_err(|error| tracing::warn!(node = name, %error, "cannot rewrite")).ok()
+    }
+
+    /// Enters the rewrites that all their nodes have done alike, and says how many those were.
+    async fn enter_finished(&self) -> Result<usize> {
+        let (jobs, mut replacements) = (self.pipeline.take_finished(), Vec::new());
+        let mut oldest: Option<&State> = None;
+        for job in &jobs {
+            let (rewrite, (state, _)) = (&job.rewrite, &*job.planned);
+            let made = Vec::from_iter(job.made.lock().drain(..).flatten());
+            match replacement(state, rewrite, &made) {
+                Some(agreed) => {
+                    replacements.push(agreed);
+                    oldest = oldest.filter(|of| of.position < state.position).or(Some(state));
+                }
                 None if made.len() == rewrite.nodes.len() => {
                     self.census.lock().await.set_aside(&rewrite.recipe.old);
                 }
                 None => {}
             }
         }
+        let Some(state) = oldest else { return Ok(0) };
         let (count, epoch) = (replacements.len(), state.calendar.now);
         let replaced = replacements.iter().map(|of| of.old.len() as u64).sum();
         // A new segment takes about twice the bytes that naming an old one does.
@@ -119,25 +209,11 @@ impl Shift<'_> {
         metrics::counter!("skyweave_segments_replaced_total").increment(replaced);
         Ok(count)
     }
-
-    async fn run(
-        &self,
-        state: &State,
-        node: NodeId,
-        recipes: &[&Recipe],
-        is_pressing: bool,
-    ) -> Result<Vec<Option<Vec<Made>>>> {
-        let old = || recipes.iter().flat_map(|recipe| &recipe.old);
-        let errand = errand(state, node, recipes.iter().copied().cloned().collect(), old());
-        let errand = Errand { is_pressing, ..errand };
-        let peer = self.steward.roster.peer(&state.members, node)?;
-        attend(&peer, old().map(|segment| segment.bytes).sum(), peer.far.recut(errand)).await
-    }
 }
 
 /// What to put in the ledger, if every node made the same segments, and they have every home row.
 fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<Replacement> {
-    let Rewrite { owner, recipe, nodes } = rewrite;
+    let Rewrite { owner, recipe, nodes, .. } = rewrite;
     let first = made.first().filter(|_| made.len() == nodes.len())?;
     let rows_before: u64 = recipe.old.iter().map(|old| u64::from(old.home_rows)).sum();
     let rows_after: u64 = first.iter().map(|new| u64::from(new.home_rows)).sum();
@@ -160,10 +236,9 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{ArrayRef, Float64Array, RecordBatch};
     use arrow::datatypes::Schema;
+    use skyweave_batch::Recipe;
     use skyweave_ledger::{Entry, Layout, Member, Position};
     use skyweave_sky::Cell;
     use skyweave_store::{DiskId, SegmentId, fresh_id};
@@ -204,6 +279,8 @@ mod tests {
             owner: skyweave_ledger::OwnerId(1),
             recipe,
             nodes: [0, 1].map(NodeId).into_iter().collect(),
+            share: Default::default(),
+            is_pressing: false,
         };
         assert!(replacement(&state, &rewrite, &[made(1), made(1)]).is_some());
         assert!(replacement(&state, &rewrite, &[made(1), made(2)]).is_none());

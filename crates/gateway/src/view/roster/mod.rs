@@ -27,7 +27,9 @@ use skyweave_store::{ClusterId, DiskCondition};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::rounds::{NODES_PER_ROUND, ROUND};
+use super::inventory::Inventory;
 use super::leases::{Lease, Leases};
+use super::listing::Listings;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
@@ -53,6 +55,8 @@ pub(crate) struct Roster {
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
     pub(crate) leases: Leases,
+    pub(crate) inventory: Arc<Inventory>,
+    pub(crate) listings: Listings,
     sightings: Mutex<Sightings>,
     /// The highest position that any node has been told of.
     highest_position: Mutex<Position>,
@@ -82,6 +86,8 @@ impl Roster {
             peers,
             founders,
             leases,
+            inventory: Arc::default(),
+            listings: Listings::default(),
             sightings,
             highest_position,
             has_heard_enough: AtomicBool::default(),
@@ -255,6 +261,7 @@ impl Roster {
     pub(crate) async fn follow(&self) {
         loop {
             let rest = sleep(FOLLOW_EVERY);
+            self.listings.forget_old();
             let followed = async {
                 let state = self.next().await?;
                 *self.last_followed.lock() = Some(Instant::now());

@@ -75,8 +75,20 @@ impl Roster {
     }
 
     /// Whether enough nodes to be witnesses answered their last greeting, and half of all the nodes too.
+    /// A machine that has been replaced is not its node, though a stale host name may still lead to it.
     pub(super) fn reaches_most_nodes(&self) -> bool {
-        self.are_answering(|members, names| are_enough(members, names) && are_half(members, names))
+        let sightings = self.sightings();
+        self.are_answering(|members, names| {
+            let mut names = names.clone();
+            for (node, member) in members.iter() {
+                let last =
+                    sightings.get(&member.address).and_then(|last| last.answer.as_ref().ok());
+                if last.is_some_and(|greeting| members.had_earlier(node, greeting.disk)) {
+                    names.remove(&*member.name);
+                }
+            }
+            are_enough(members, &names) && are_half(members, &names)
+        })
     }
 
     /// Remembers that only these silent `nodes` have some segments, until one of them answers or leaves.

@@ -1,7 +1,10 @@
 //! What the steward should do, as plain functions of what it sees.
 
+mod amiss;
+mod backlog;
 mod board;
 mod evening;
+mod of_cell;
 mod rearrange;
 mod recut;
 mod repair;
@@ -14,8 +17,13 @@ use skyweave_ledger::{NodeId, Nodes, Placement, Segment, State, Status};
 use skyweave_sky::{Cell, TilingPolicy};
 use tokio::time::Instant;
 
+pub(super) use self::amiss::Amiss;
+pub(super) use self::backlog::Backlog;
 pub(super) use self::rearrange::{Mood, rearrange};
-pub(super) use self::recut::{Rewrite, Rewrites, Urgency, is_untidy, is_worth_merging, recut};
+pub(super) use self::recut::{
+    MOST_REWRITES, Rewrite, Rewrites, ToPurge, UnderWay, Urgency, is_untidy, is_worth_merging,
+    recut,
+};
 pub(super) use self::repair::{Mend, out_of_reach, repair};
 use super::Upkeep;
 use crate::view::census::Census;

@@ -1,29 +1,23 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use arrow::datatypes::DataType;
-use skyweave_batch::{Growth, Recipe};
-use skyweave_ledger::{Layout, NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
+use skyweave_batch::Recipe;
+use skyweave_ledger::{NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{SegmentId, StagingId};
 
 use super::Scene;
-use crate::view::debt::{Debt, FEWEST_MERGED, SMALL_BYTES, cut_by_the_tiling};
+use super::backlog::{Backlog, Place, awaits_division, sorters};
+use super::of_cell::{BYTES_PER_NODE, MOST_UNMERGED, OVERHEAD_PER_NODE, OfCell};
+use crate::view::debt::{Debt, FEWEST_MERGED};
 
-/// A cell that is still getting rows is left alone until it has this many to merge.
-const MOST_UNMERGED: usize = 24;
+/// The most that one plan has.
+pub(in crate::upkeep::steward) const MOST_REWRITES: usize = 2048;
 
-/// How much one node rewrites in a round, all of which is in memory at once.
-const BYTES_PER_NODE: u64 = 32 << 20;
-/// What the columns of those segments may take besides their values. See `Layout::overhead_bytes`.
-const OVERHEAD_PER_NODE: usize = 128 << 20;
-/// A segment that newer columns could swell to over this size, and to so many times its own, is merged
-/// only with others that have its own columns. It would leave no room in a merge for the rest.
-const SWOLLEN_BYTES: u64 = BYTES_PER_NODE / MOST_UNMERGED as u64;
-const SWOLLEN_TIMES: u64 = 4;
-const MOST_REWRITES: usize = 2048;
-const MOST_MERGED: usize = 512;
+/// Merges give way to visits and queries, but a cell that has waited for this long is merged without rests.
+const LONGEST_GIVING_WAY: Duration = Duration::from_secs(300);
 
 /// A cell that has split further is divided in steps, each into 64 cells at most.
 const ORDERS_PER_STEP: u8 = 3;
@@ -37,21 +31,17 @@ const UNTIDY_SEGMENTS_IN_USE: usize = 32;
 /// What is replaced meanwhile stays on the disk, so larger segments are left for the next opening.
 const LARGEST_MERGED_IN_USE: u64 = 4 << 20;
 
-/// A node with this many segments waiting spends more on naming and opening them than on merging.
-/// A whole night that is left unmerged gives a node of a small cluster about half as many.
-const MOST_WAITING: usize = 20_000;
-
 /// Each match in a cell with this many segments to merge spends most of its time on opening them.
 /// The longest run of visits to one field in an ordinary night leaves about half as many.
 const SEGMENTS_OF_A_CROWDED_CELL: usize = 200;
 
-/// One round's rewrites.
+/// One plan's rewrites.
 pub(in crate::upkeep::steward) struct Rewrites {
     pub(in crate::upkeep::steward) all: Vec<Rewrite>,
     /// The nodes on which merging has fallen far behind.
     pub(in crate::upkeep::steward) behind: Vec<NodeId>,
-    /// The nodes that are to merge a crowded cell.
-    pub(in crate::upkeep::steward) crowded: BTreeSet<NodeId>,
+    /// Whether some cell had to wait for want of room, or is so crowded that it will need another turn.
+    pub(in crate::upkeep::steward) has_more: bool,
 }
 
 /// A recipe, and the nodes that are each to follow it.
@@ -59,9 +49,24 @@ pub(in crate::upkeep::steward) struct Rewrite {
     pub(in crate::upkeep::steward) owner: OwnerId,
     pub(in crate::upkeep::steward) recipe: Recipe,
     pub(in crate::upkeep::steward) nodes: Nodes,
+    /// What it takes of each node.
+    pub(in crate::upkeep::steward) share: Share,
+    /// Whether its nodes are to do it without rests, even while visits come.
+    pub(in crate::upkeep::steward) is_pressing: bool,
 }
 
-/// What one round may take on.
+/// The rewrites of earlier plans that are not over.
+#[derive(Default)]
+pub(in crate::upkeep::steward) struct UnderWay {
+    pub(in crate::upkeep::steward) places: BTreeSet<Place>,
+    /// What each node has yet to be sent.
+    pub(in crate::upkeep::steward) shares: BTreeMap<NodeId, Share>,
+}
+
+/// The segments that are rewritten even if there is nothing to merge them with.
+pub(in crate::upkeep::steward) type ToPurge = BTreeMap<SegmentId, Place>;
+
+/// What one plan may take on.
 #[derive(Clone, Copy)]
 pub(in crate::upkeep::steward) struct Scope {
     /// A cell with rows newer than this may be about to get more.
@@ -88,9 +93,9 @@ pub(in crate::upkeep::steward) enum Urgency {
 }
 
 impl Urgency {
-    pub(in crate::upkeep::steward) fn scope(self, a_round_ago: Version) -> Scope {
+    pub(in crate::upkeep::steward) fn scope(self, a_moment_ago: Version) -> Scope {
         let (settled, divides) = match self {
-            Self::Usual => (a_round_ago, true),
+            Self::Usual => (a_moment_ago, true),
             Self::BesideRepair => (Version(0), false),
             Self::Tidying => (Version(u64::MAX), false),
             Self::InUse(_, through) => (through, false),
@@ -100,113 +105,129 @@ impl Urgency {
     }
 }
 
-/// What one node has been given in a round.
+/// Some of one node's next errand.
 #[derive(Clone, Copy, Default)]
-struct Share {
+pub(in crate::upkeep::steward) struct Share {
     rewrites: usize,
     bytes: u64,
     overhead_bytes: usize,
 }
 
-/// What to rewrite now. The new segments are numbered in `staging`.
-/// Those `to_purge` are rewritten even if there is nothing to merge them with.
+impl Share {
+    pub(in crate::upkeep::steward) fn add(&mut self, other: Self) {
+        self.rewrites += other.rewrites;
+        self.bytes += other.bytes;
+        self.overhead_bytes += other.overhead_bytes;
+    }
+}
+
+/// What to rewrite now, beside what is under way. The new segments are numbered in `staging`.
 pub(in crate::upkeep::steward) fn recut(
-    scene: &Scene,
+    (scene, debt): (&Scene, &Debt),
+    (backlog, UnderWay { places, mut shares }): (&mut Backlog, UnderWay),
     scope: Scope,
-    to_purge: &BTreeSet<SegmentId>,
+    to_purge: &ToPurge,
     staging: StagingId,
 ) -> Rewrites {
-    let state = &scene.state;
-    let debt = Debt::count(state, &scene.upkeep);
-    let is_pressing = |owner: Owner<'_>| debt.is_pressing(owner.name);
-    let mut candidates = Vec::new();
-    let will_do = move |segment: &Segment| {
-        (scope.only.is_none() || segment.versions.newest <= scope.settled)
-            && scene.can_rewrite(segment)
-    };
-    for of_cell in by_cell(state, scope.only, will_do) {
-        let OfCell { owner, ref segments, .. } = of_cell;
-        let is_live = owner.catalog.is_some_and(|catalog| catalog.dropped.is_none());
-        if scope.divides && is_live && state.tiling.is_split(segments[0].cell) {
-            let count = of_cell.fitting(|_, _| true).max(1);
-            candidates.push((true, segments[..count].to_vec(), of_cell));
-            continue;
-        }
-        // An unfinished load is always about to get more rows.
-        let is_settled = owner.catalog.is_some()
-            && segments.iter().all(|segment| segment.versions.newest <= scope.settled);
-        let enough = if is_settled || is_pressing(owner) { FEWEST_MERGED } else { MOST_UNMERGED };
-        let old = of_cell.mergeable();
-        if old.len() >= enough.min(of_cell.most_merged()) {
-            candidates.push((false, old.to_vec(), of_cell));
-        } else if let Some(&alone) = segments.iter().find(|segment| to_purge.contains(&segment.id))
-        {
-            candidates.push((false, vec![alone], of_cell));
-        }
-    }
-    // A merge takes only so many, so it is the cell's own count that says how far behind it is.
-    candidates
-        .sort_by_key(|(_, old, of_cell)| std::cmp::Reverse((old.len(), of_cell.segments.len())));
-    let behind = behind(state, candidates.iter().map(|(_, old, _)| &old[..]));
-
-    let mut shares = vec![Share::default(); state.members.iter().len()];
-    let (mut rewrites, mut numbers, mut crowded) = (Vec::new(), 0.., BTreeSet::new());
-    for (is_division, old, OfCell { owner, overhead_bytes, segments, grown_bytes }) in candidates {
-        let is_full = |node: &NodeId| {
-            let share = shares[node.0 as usize];
-            share.rewrites >= scene.census.of(*node).merging.pace.items
+    let Scene { state, census, now, .. } = scene;
+    backlog.catch_up(state, to_purge.values().copied().collect(), *now);
+    let (behind, mut sorters) = (backlog.behind(), sorters(state));
+    let (mut all, mut names, mut has_more) =
+        (Vec::new(), (0..).map(|at| staging.segment(at)), false);
+    let is_full = |shares: &BTreeMap<NodeId, Share>, node: &NodeId| {
+        shares.get(node).is_some_and(|share| {
+            share.rewrites >= census.of(*node).merging.pace.items
                 || share.bytes >= BYTES_PER_NODE
                 || share.overhead_bytes >= OVERHEAD_PER_NODE
-        };
+        })
+    };
+    for (place @ (id, cell), waiting) in backlog.in_order(*now) {
         // In a backlog this rules out nearly all, without a look at each segment.
-        let is_in_the_way = |node: &NodeId| is_full(node) && !scene.merges_slowly(*node);
-        if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_in_the_way)) {
+        let is_in_the_way = |node: &NodeId| is_full(&shares, node) && !scene.merges_slowly(*node);
+        if all.len() >= MOST_REWRITES
+            || state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_in_the_way))
+        {
+            has_more = true;
             continue;
         }
-        let is_crowded = owner.catalog.is_some() && segments.len() >= SEGMENTS_OF_A_CROWDED_CELL;
-        let nodes = nodes_for(scene, &old, is_crowded || is_pressing(owner));
-        let Some(nodes) = nodes.filter(|of| !of.iter().any(is_full)) else { continue };
-        crowded.extend(nodes.iter().filter(|_| is_crowded));
-        let cell = old[0].cell;
-        let cells =
-            if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
-        let shape = merged_shape(owner, &old);
-        let are_alike = old.iter().all(|segment| segment.shape == shape);
-        let bytes: u64 = match are_alike {
-            true => old.iter().map(|segment| segment.bytes).sum(),
-            false => grown_bytes[..old.len()].iter().sum(),
+        let is_free = !places.contains(&place) && scope.only.is_none_or(|only| only == id);
+        let Some(sorter) = sorters.get_mut(&id).filter(|_| is_free) else { continue };
+        let (owner, slows_senders) = (sorter.owner, debt.is_pressing(sorter.owner.name));
+        let is_division = scope.divides && awaits_division(state, owner, cell);
+        let will_do = |segment: &&Segment| {
+            let is_early = segment.versions.newest <= scope.settled;
+            (scope.only.is_none() || (is_early && segment.bytes <= LARGEST_MERGED_IN_USE))
+                && scene.can_rewrite(segment)
         };
-        for node in &nodes {
-            let share = &mut shares[node.0 as usize];
-            share.rewrites += 1;
-            share.bytes += bytes;
-            share.overhead_bytes += (old.len() + cells.len()) * overhead_bytes;
-        }
-        let mut recipe = Recipe {
-            layout: owner.shapes.get(shape, owner.layout).clone(),
-            shape,
-            places: old
-                .iter()
-                .filter(|_| !are_alike)
-                .map(|of| owner.shapes.places(of.shape))
-                .collect(),
-            old: old.into_iter().cloned().collect(),
-            new: cells
-                .into_iter()
-                .zip(&mut numbers)
-                .map(|(of, at)| (of, staging.segment(at)))
-                .collect(),
-            purged: Vec::new(),
-        };
-        if let Some(catalog) = owner.catalog {
-            recipe.purged = catalog.retracted_by(state.calendar.horizon, recipe.versions());
-        }
-        rewrites.push(Rewrite { owner: owner.id, recipe, nodes });
-        if rewrites.len() == MOST_REWRITES {
-            break;
+        for kind in sorter.kinds(owner.segments.cut_for(cell).filter(will_do)) {
+            // An unfinished load is always about to get more rows.
+            let is_settled = owner.catalog.is_some()
+                && kind.segments.iter().all(|segment| segment.versions.newest <= scope.settled);
+            let enough = if is_settled || slows_senders { FEWEST_MERGED } else { MOST_UNMERGED };
+            let old = if is_division {
+                &kind.segments[..kind.fitting(|_, _| true).max(1)]
+            } else if kind.mergeable().len() >= enough.min(kind.most_merged()) {
+                kind.mergeable()
+            } else {
+                let alone = kind.segments.iter().find(|segment| to_purge.contains_key(&segment.id));
+                let Some(alone) = alone else { continue };
+                std::slice::from_ref(alone)
+            };
+            let is_crowded =
+                owner.catalog.is_some() && kind.segments.len() >= SEGMENTS_OF_A_CROWDED_CELL;
+            let Some(nodes) = nodes_for(scene, old, is_crowded || slows_senders) else { continue };
+            let has_room = !nodes.iter().any(|node| is_full(&shares, node));
+            has_more |= is_crowded || !has_room;
+            if !has_room {
+                continue;
+            }
+            let cells =
+                if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
+            let new = cells.into_iter().zip(&mut names).collect();
+            let (recipe, share) = recipe(state, owner, (&kind, old), new);
+            nodes.iter().for_each(|&node| shares.entry(node).or_default().add(share));
+            let is_pressing = is_crowded
+                || nodes.iter().any(|node| behind.contains(node))
+                || (*now - waiting.since >= LONGEST_GIVING_WAY && old.len() >= MOST_UNMERGED);
+            all.push(Rewrite { owner: id, recipe, nodes, share, is_pressing });
         }
     }
-    Rewrites { all: rewrites, behind, crowded }
+    all.iter().for_each(|rewrite| backlog.note_planned(rewrite.place(), *now));
+    Rewrites { all, behind, has_more }
+}
+
+impl Rewrite {
+    pub(in crate::upkeep::steward) fn place(&self) -> Place {
+        (self.owner, self.recipe.old[0].cell)
+    }
+}
+
+/// How to make `new` segments of `old` ones of this `kind`, and what that takes of a node.
+fn recipe(
+    state: &State,
+    owner: Owner<'_>,
+    (kind, old): (&OfCell<'_>, &[&Segment]),
+    new: Vec<(Cell, SegmentId)>,
+) -> (Recipe, Share) {
+    let shape = merged_shape(owner, old);
+    let are_alike = old.iter().all(|segment| segment.shape == shape);
+    let bytes: u64 = match are_alike {
+        true => old.iter().map(|segment| segment.bytes).sum(),
+        false => kind.grown_bytes[..old.len()].iter().sum(),
+    };
+    let overhead_bytes = (old.len() + new.len()) * kind.overhead_bytes;
+    let mut recipe = Recipe {
+        layout: owner.shapes.get(shape, owner.layout).clone(),
+        shape,
+        places: old.iter().filter(|_| !are_alike).map(|of| owner.shapes.places(of.shape)).collect(),
+        old: old.iter().copied().cloned().collect(),
+        new,
+        purged: Vec::new(),
+    };
+    if let Some(catalog) = owner.catalog {
+        recipe.purged = catalog.retracted_by(state.calendar.horizon, recipe.versions());
+    }
+    (recipe, Share { rewrites: 1, bytes, overhead_bytes })
 }
 
 /// The columns to rewrite `old` with: their own if they agree, or else the first that hold them all.
@@ -217,23 +238,6 @@ fn merged_shape(owner: Owner<'_>, old: &[&Segment]) -> Shape {
     // The segments of a load have no versions yet.
     let newest = owner.catalog.and(old.iter().map(|segment| segment.versions.newest).max());
     owner.shapes.at(newest.unwrap_or(Version(u64::MAX)))
-}
-
-/// How the rows of each `shape` grow when they are given their catalog's latest columns.
-fn growth(owner: Owner<'_>, shape: Shape) -> Growth {
-    let as_struct = |layout: &Layout| DataType::Struct(layout.schema.fields().clone());
-    Growth::between(&as_struct(owner.shapes.get(shape, owner.layout)), &as_struct(owner.layout))
-}
-
-/// The nodes that have too many of the segments that are `waiting` to be rewritten together.
-fn behind<'a>(state: &State, waiting: impl Iterator<Item = &'a [&'a Segment]>) -> Vec<NodeId> {
-    let mut counts = vec![0; state.members.iter().len()];
-    for old in waiting {
-        let nodes = state.members.having(&old[0].holders);
-        nodes.iter().for_each(|node| counts[node.0 as usize] += old.len());
-    }
-    let nodes = state.members.iter().map(|(node, _)| node);
-    nodes.filter(|node| counts[node.0 as usize] >= MOST_WAITING).collect()
 }
 
 /// Whether a store has enough to merge or to free to be worth a pause.
@@ -247,80 +251,19 @@ pub(in crate::upkeep::steward) fn is_worth_merging(state: &State, catalog: Owner
 }
 
 fn mergeable_segments(state: &State, only: Option<OwnerId>) -> usize {
-    let merged = by_cell(state, only, |_| true).map(|of_cell| of_cell.mergeable().len());
-    merged.filter(|&count| count >= FEWEST_MERGED).sum()
-}
-
-/// The segments that a catalog or a load has for one cell and may merge together, the smallest first.
-struct OfCell<'a> {
-    owner: Owner<'a>,
-    /// What each takes in memory besides its values.
-    overhead_bytes: usize,
-    segments: Vec<&'a Segment>,
-    /// The most that each can grow to, if it is merged with any that have other columns.
-    grown_bytes: Vec<u64>,
-}
-
-/// The segments that `will_do`, by catalog or load and by cell. See [`Scope::only`].
-fn by_cell<'a>(
-    state: &'a State,
-    only: Option<OwnerId>,
-    will_do: impl Fn(&Segment) -> bool + Copy + 'a,
-) -> impl Iterator<Item = OfCell<'a>> {
-    let will_do =
-        move |of: &Segment| (only.is_none() || of.bytes <= LARGEST_MERGED_IN_USE) && will_do(of);
-    let is_meant = move |owner: &Owner<'_>| only.is_none_or(|id| owner.id == id);
-    cut_by_the_tiling(state).filter(is_meant).flat_map(move |owner| {
-        let overhead_bytes = owner.layout.overhead_bytes();
-        let mut all = owner.segments.cut().filter(move |segment| will_do(segment)).peekable();
-        let mut growths = BTreeMap::new();
-        let cells = std::iter::from_fn(move || {
-            let (cell, mut kinds) = (all.peek()?.cell, BTreeMap::<_, Vec<_>>::new());
-            while let Some(segment) = all.next_if(|segment| segment.cell == cell) {
-                let &Segment { shape, bytes, .. } = segment;
-                let growth = growths.entry(shape).or_insert_with(|| growth(owner, shape));
-                let grown_bytes = bytes.saturating_add(growth.most_bytes(segment.rows(), bytes));
-                let is_swollen = grown_bytes > SWOLLEN_BYTES.max(SWOLLEN_TIMES * bytes);
-                kinds.entry(is_swollen.then_some(shape)).or_default().push((segment, grown_bytes));
-            }
-            Some(kinds.into_values())
-        });
-        cells.flatten().map(move |mut kind| {
-            kind.sort_by_key(|(segment, _)| segment.bytes);
-            let (segments, grown_bytes) = kind.into_iter().unzip();
-            OfCell { owner, overhead_bytes, segments, grown_bytes }
-        })
-    })
-}
-
-impl<'a> OfCell<'a> {
-    /// The most that can be merged so that each row's segment at least doubles, unless it is small.
-    /// A row is then rewritten a number of times that grows only as the logarithm of the nights.
-    fn mergeable(&self) -> &[&'a Segment] {
-        &self.segments[..self.fitting(|largest, others| largest <= others.max(SMALL_BYTES))]
-    }
-
-    /// The most of the first segments that fit in one, and are `alike` in their bytes.
-    fn fitting(&self, alike: impl Fn(u64, u64) -> bool) -> usize {
-        let (mut count, mut bytes, mut grown_bytes, mut are_alike) = (0, 0, 0_u64, true);
-        for (index, segment) in self.segments.iter().take(self.most_merged()).enumerate() {
-            are_alike &= segment.shape == self.segments[0].shape;
-            grown_bytes = grown_bytes.saturating_add(self.grown_bytes[index]);
-            if (if are_alike { bytes + segment.bytes } else { grown_bytes }) > BYTES_PER_NODE {
-                break;
-            }
-            if alike(segment.bytes, bytes) {
-                count = index + 1;
-            }
-            bytes += segment.bytes;
+    let mut count = 0;
+    for (id, mut sorter) in sorters(state) {
+        let all = sorter.owner.segments.cut().take_while(|_| only.is_none_or(|only| only == id));
+        let all =
+            Vec::from_iter(all.filter(|of| only.is_none() || of.bytes <= LARGEST_MERGED_IN_USE));
+        for of_cell in all.chunk_by(|a, b| a.cell == b.cell).filter(|of| of.len() >= FEWEST_MERGED)
+        {
+            let kinds = sorter.kinds(of_cell.iter().copied());
+            let merged = kinds.iter().map(|kind| kind.mergeable().len());
+            count += merged.filter(|&merged| merged >= FEWEST_MERGED).sum::<usize>();
         }
-        count
     }
-
-    /// How many segments with so many columns a node can have in memory at once.
-    fn most_merged(&self) -> usize {
-        (OVERHEAD_PER_NODE / self.overhead_bytes).clamp(FEWEST_MERGED, MOST_MERGED)
-    }
+    count
 }
 
 /// The tiling's cells within `cell`, down to this many more `orders`.

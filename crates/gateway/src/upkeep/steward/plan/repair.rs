@@ -5,10 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skyweave_ledger::{Holder, Holders, NodeId, Nodes, OwnerId, Placement, Segment, Status};
-use skyweave_sky::Cell;
+use skyweave_ledger::{Holders, NodeId, Nodes, OwnerId, Placement, Segment, Status};
 
-use super::Scene;
+use super::{Amiss, Scene};
 use crate::view::speed::BYTES_PER_SEGMENT;
 
 /// With one copy left that answers, the steward waits only this part as long for the others.
@@ -39,19 +38,8 @@ pub(in crate::upkeep::steward) struct Mend {
 
 /// The segments that need something, those with fewest copies first. Otherwise those of a staging
 /// come together, for then they share a file and a sync.
-pub(in crate::upkeep::steward) fn repair<'a>(scene: &'a Scene) -> Vec<Mend> {
-    let mut last = None;
-    let segments = scene.state.catalogs.segments().filter(|(_, segment)| {
-        // Nearly all are where they should be, and those of one cell come together.
-        last.take_if(|(cell, _)| *cell != segment.cell);
-        let (_, proper) =
-            last.get_or_insert_with(|| (segment.cell, proper_holders(scene, segment.cell)));
-        let is_held = |holder: &Holder| {
-            segment.holders.contains(holder)
-                && !scene.census.of(holder.node).lacking.contains(&segment.id)
-        };
-        proper.len() != segment.holders.len() || !proper.iter().all(is_held)
-    });
+pub(in crate::upkeep::steward) fn repair<'a>(scene: &'a Scene, amiss: &mut Amiss) -> Vec<Mend> {
+    let segments = amiss.find(scene).into_iter();
     let members = &scene.state.members;
     let ranked = |(owner, segment): (OwnerId, &'a Segment)| {
         let sources = scene.census.sources(members, segment);
@@ -83,15 +71,6 @@ pub(in crate::upkeep::steward) fn out_of_reach(scene: &Scene) -> BTreeSet<NodeId
     let segments = scene.state.catalogs.segments().map(|(_, segment)| segment);
     let unreachable = segments.filter(|segment| scene.census.sources(members, segment).is_empty());
     unreachable.flat_map(|segment| members.having(&segment.holders)).filter(is_gone).collect()
-}
-
-/// The disks of the nodes of `cell`, if all of those serve and answer and are safe. Otherwise none.
-fn proper_holders(scene: &Scene, cell: Cell) -> Holders {
-    let members = &scene.state.members;
-    let is_well = |&node: &NodeId| scene.answers(node) && members.status(node) == Status::Serving;
-    let own = scene.state.placement.nodes(cell);
-    let own = own.filter(|own| own.iter().all(is_well) && members.is_safe(own));
-    own.into_iter().flatten().map(|&node| members.holder(node)).collect()
 }
 
 /// An empty disk would take all its copies through its one link, and they would be in danger for

@@ -1,5 +1,6 @@
 //! Plans for ten nodes in five racks. That they are carried out rightly is the simulation's to show.
 
+mod backlog;
 mod pods;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,8 @@ use skyweave_store::{DiskId, StagingId, Usage};
 use super::recut::Scope;
 use super::*;
 use crate::view::census::{Finding, list_by_node};
+use crate::view::debt::Debt;
+use crate::view::inventory::Inventory;
 
 fn cell(index: u64) -> Cell {
     Cell::new(2, index).unwrap()
@@ -116,9 +119,23 @@ impl Scene {
     }
 }
 
+fn repair(scene: &Scene) -> Vec<Mend> {
+    super::repair(scene, &mut Amiss::default())
+}
+
+fn next_plan(scene: &Scene, backlog: &mut Backlog, under_way: UnderWay, scope: Scope) -> Rewrites {
+    let Scene { state, upkeep, .. } = scene;
+    let debt = Inventory::default().at(state, |totals| Debt::count(state, totals, upkeep));
+    recut((scene, &debt), (backlog, under_way), scope, &ToPurge::new(), StagingId::fresh())
+}
+
+fn first_plan(scene: &Scene, scope: Scope) -> Rewrites {
+    next_plan(scene, &mut Backlog::default(), UnderWay::default(), scope)
+}
+
 fn rewrites(scene: &Scene, settled: u64) -> Vec<Rewrite> {
     let scope = Scope { settled: Version(settled), divides: true, only: None };
-    recut(scene, scope, &BTreeSet::new(), StagingId::fresh()).all
+    first_plan(scene, scope).all
 }
 
 fn stocked() -> Scene {
@@ -250,8 +267,9 @@ fn a_crowded_cell_is_merged_in_haste_even_with_a_replica_down_and_however_wide_i
         scene.census.of_mut(own[0]).absence = Some((Error::Unavailable("down".into()), scene.now));
         let plan = |scene: &Scene| {
             let scope = Urgency::BesideRepair.scope(Version(0));
-            let Rewrites { all, crowded, .. } =
-                recut(scene, scope, &BTreeSet::new(), StagingId::fresh());
+            let all = first_plan(scene, scope).all;
+            let crowded = all.iter().filter(|it| it.is_pressing).flat_map(|it| &it.nodes);
+            let crowded = BTreeSet::from_iter(crowded);
             (all.iter().map(|it| it.recipe.old.len()).sum::<usize>(), crowded.len())
         };
         (0..199).for_each(|_| scene.commit_with_columns([cell(7)].into_iter(), 50_000, columns));
@@ -268,7 +286,7 @@ fn nodes_that_are_far_behind_with_merges_are_relieved_though_their_cells_keep_sp
     let cells = Vec::from_iter((7 << 6..8 << 6).map(|index| Cell::new(5, index).unwrap()));
     let behind = |scene: &Scene| {
         let scope = Scope { settled: Version(0), divides: true, only: None };
-        BTreeSet::from_iter(recut(scene, scope, &BTreeSet::new(), StagingId::fresh()).behind)
+        BTreeSet::from_iter(first_plan(scene, scope).behind)
     };
     (0..300).for_each(|_| scene.commit(cells.iter().copied(), 100));
     assert!(behind(&scene).is_empty());
@@ -418,6 +436,6 @@ fn a_batch_of_an_embedded_store_does_not_wait_for_later_batches_to_be_merged() {
     let catalog = scene.state.catalogs.get("stars").unwrap().id();
     let scope = Urgency::InUse(catalog, scene.state.version()).scope(Version(0));
     (0..6).for_each(|_| scene.commit([7, 8].map(cell).into_iter(), 1000));
-    let rewrites = recut(&scene, scope, &BTreeSet::new(), StagingId::fresh()).all;
+    let rewrites = first_plan(&scene, scope).all;
     assert_eq!(Vec::from_iter(rewrites.iter().map(|rewrite| rewrite.recipe.old.len())), [5]);
 }
