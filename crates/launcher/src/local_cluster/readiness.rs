@@ -15,6 +15,9 @@ use crate::ledger_member::{TlsFiles, voters};
 const POLL: Duration = Duration::from_millis(25);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// Every node is asked, and they all share this machine's cores.
+const HEALTH_TIMEOUT_PER_NODE: Duration = Duration::from_millis(50);
+
 /// Long enough for hundreds of processes that share a few cores.
 pub(super) const START_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -173,7 +176,8 @@ impl LocalCluster {
     }
 
     fn health(&self, url: &str) -> Result<Health> {
-        self.connect(url)?.health(Call::default().within(Some(HEALTH_TIMEOUT)))
+        let for_nodes = HEALTH_TIMEOUT_PER_NODE * self.with_role(Role::Node).count() as u32;
+        self.connect(url)?.health(Call::default().within(Some(HEALTH_TIMEOUT.max(for_nodes))))
     }
 
     fn connect(&self, url: &str) -> Result<Sky> {
