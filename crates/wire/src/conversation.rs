@@ -20,9 +20,10 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
 use h2::server::{Builder, Connection, SendResponse};
 use h2::{Ping, PingPong, Reason, RecvStream};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::unconstrained;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::corked::Corked;
 use crate::link::{CONNECTION_WINDOW_BYTES, MOST_EARLY_RESETS, STREAM_WINDOW_BYTES};
@@ -52,7 +53,8 @@ pub(crate) struct Conversation<Link> {
 
 impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
     pub(crate) async fn begin(link: Link, keep_alive_every: Duration) -> io::Result<Self> {
-        let pace = Arc::new(Pace { frames_left: FRAMES_AT_A_TIME.into() });
+        let [last_read, last_written] = [Instant::now(); 2].map(Mutex::new);
+        let pace = Arc::new(Pace { frames_left: FRAMES_AT_A_TIME.into(), last_read, last_written });
         let (link, head) = (Corked::new(link), Vec::new());
         let paced =
             Paced { link: link.clone(), pace: pace.clone(), head, bytes_due: PREFACE_BYTES };
@@ -66,7 +68,7 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
             .handshake(paced);
         let mut connection = handshake.await.map_err(io::Error::other)?;
         let pings = connection.ping_pong().ok_or(io::ErrorKind::Unsupported)?;
-        let pinging = keep_pinging(pings, keep_alive_every).boxed();
+        let pinging = keep_pinging(pings, pace.clone(), keep_alive_every).boxed();
         Ok(Self { connection, link, pace, readers: FuturesUnordered::new(), pinging })
     }
 
@@ -103,11 +105,17 @@ impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
 }
 
 /// Has a quiet connection carry something both ways, for each end gives up a [silent](crate::silence) one.
-async fn keep_pinging(mut pings: PingPong, every: Duration) {
+/// One that carries calls needs no pings, which for a camera's senders would be a packet in four.
+async fn keep_pinging(mut pings: PingPong, pace: Arc<Pace>, every: Duration) {
     loop {
-        sleep(every).await;
-        if pings.ping(Ping::opaque()).await.is_err() {
+        let due = Instant::min(*pace.last_read.lock(), *pace.last_written.lock()) + every;
+        if Instant::now() < due {
+            sleep_until(due).await;
+        } else if pings.ping(Ping::opaque()).await.is_err() {
             return;
+        } else {
+            // On a slow link the answer comes long after the ping was written.
+            sleep(every).await;
         }
     }
 }
@@ -155,6 +163,8 @@ pub(crate) async fn respond(
 struct Pace {
     /// How many more frames may begin in this turn.
     frames_left: AtomicUsize,
+    last_read: Mutex<Instant>,
+    last_written: Mutex<Instant>,
 }
 
 /// A link that gives no more frames in one turn than its [`Pace`] allows.
@@ -202,6 +212,7 @@ impl<Link: AsyncRead + Unpin> AsyncRead for Paced<Link> {
         ready!(Pin::new(&mut self.link).poll_read(context, &mut part))?;
         let (bytes, frames) = (part.filled().len(), self.count_frames(part.filled()));
         buffer.advance(bytes);
+        *self.pace.last_read.lock() = Instant::now();
         self.pace.frames_left.store(frames_left.saturating_sub(frames), Relaxed);
         Poll::Ready(Ok(()))
     }
@@ -209,11 +220,11 @@ impl<Link: AsyncRead + Unpin> AsyncRead for Paced<Link> {
 
 impl<Link: AsyncWrite + Unpin> AsyncWrite for Paced<Link> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.link).poll_write(context, bytes)
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -221,7 +232,9 @@ impl<Link: AsyncWrite + Unpin> AsyncWrite for Paced<Link> {
         context: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.link).poll_write_vectored(context, parts)
+        let written = ready!(Pin::new(&mut self.link).poll_write_vectored(context, parts));
+        *self.pace.last_written.lock() = Instant::now();
+        Poll::Ready(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -234,5 +247,55 @@ impl<Link: AsyncWrite + Unpin> AsyncWrite for Paced<Link> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.link).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use h2::client::SendRequest;
+    use tokio::io::{duplex, join, split};
+    use tokio_util::io::InspectWriter;
+
+    use super::*;
+
+    const EVERY: Duration = Duration::from_secs(5);
+
+    /// The lengths of a server's writes.
+    type Writes = Arc<Mutex<Vec<usize>>>;
+
+    /// A caller of a server that answers each call with 5 kB.
+    async fn connect() -> (SendRequest<Bytes>, Writes) {
+        let ((near, far), writes) = (duplex(1 << 20), Writes::default());
+        let ((reading, writing), noted) = (split(far), writes.clone());
+        let note = move |bytes: &[u8]| noted.lock().push(bytes.len());
+        let link = join(reading, InspectWriter::new(writing, note));
+        let take = |_, responder| {
+            tokio::spawn(respond(responder, async { Response::new(Body::from(vec![7; 5000])) }));
+            None
+        };
+        tokio::spawn(
+            async move { Conversation::begin(link, EVERY).await.unwrap().serve(take).await },
+        );
+        let (caller, connection) = h2::client::handshake(near).await.unwrap();
+        tokio::spawn(connection);
+        sleep(EVERY / 10).await;
+        writes.lock().clear();
+        (caller, writes)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_reply_is_one_write_and_only_a_quiet_connection_is_pinged() {
+        const PING_BYTES: usize = FRAME_HEAD_BYTES + 8;
+        let (mut caller, writes) = connect().await;
+        for _ in 0..5 {
+            sleep(EVERY / 2).await;
+            let call = Request::get("http://localhost/").body(()).unwrap();
+            let mut reply = caller.send_request(call, true).unwrap().0.await.unwrap().into_body();
+            while reply.data().await.is_some() {}
+            assert!(matches!(std::mem::take(&mut *writes.lock())[..], [bytes] if bytes > 5000));
+        }
+        sleep(3 * EVERY + EVERY / 2).await;
+        assert_eq!(*writes.lock(), [PING_BYTES; 3]);
     }
 }
