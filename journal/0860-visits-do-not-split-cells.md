@@ -32,6 +32,13 @@ Tests with a limit of 100 rows have a threshold of 3, so they still make their s
 For the size of the cluster, the order of the sparse sky now stops at 5, which is what 97 to 384 nodes had. Nothing changes up to 384 nodes, so the night on 100 machines is cut exactly as it was.
 We did not stop at 4. A run of visits to one sparse field would then put about twice as much of each visit on its busiest node, and [the wait is that node's](0033-pods-and-siblings.md).
 
+## What it gained
+
+On five local nodes, 100 times the limit went to one field in 166 visits, and neither catalog gained a cell. In a field with no reference rows, the splits stopped within the first 100 times the limit, and 200 times more made none. Both are tests.
+
+On 1,000 local nodes, a visit of 40,000 rows took **28 deliveries where it had taken 62,** against 25 on 200 nodes. The same small sky took 24,800 segments and not 94,400. That was one run, on a machine too busy to compare processor times.
+In a test of placing, the fullest of 1,000 nodes has under 1.25 times the mean with cells of order 5.
+
 ## The price
 
 A match of a field's history with itself joins each of a cell's full segments with each other, and a cell now has more of them. That cost grows with age, where it used to be paid by every visit. We have not measured it.

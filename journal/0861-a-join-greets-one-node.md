@@ -24,6 +24,7 @@ These runs had four cores of a machine whose load was 200 to 500, and our crates
 
 The greetings in those runs were 2,874 and 1,781. The gateways' usual rounds account for about 3,000 and 1,600, so the joins add next to none, and a test counts them.
 **The aim of 15 s was not shown.** What is left is starting a process, and the launcher's own 45 to 60 ms, which includes a look at every process of the machine. A `skyweave join` by itself took 37 ms on 20 nodes.
+On 1,000 nodes with two gateways, 20 joins took 8.1 s, or 0.4 s each where it had been 1.8. They had 652 greetings, of which the usual rounds account for about 520.
 
 **Nor did 1,000 nodes and 50 gateways start on those cores.** The idle nodes alone used 2.7 of the three cores that we got. The first two gateways were ready after 47 s, and `cluster up` gave up on the next two after 120 s.
 Their `health` kept outlasting the launcher's 6 s. That limit now grows with the number of nodes, but we have not tried again. It needs a run on more cores.
