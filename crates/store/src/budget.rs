@@ -11,7 +11,10 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::read_to_string;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 use crate::container;
 
@@ -49,6 +52,18 @@ static HELD: [Counter; 32] = [const { Counter(AtomicUsize::new(0)) }; 32];
 /// Each has a line of the processor's cache to itself.
 #[repr(align(128))]
 struct Counter(AtomicUsize);
+
+/// The thread that [sleeps until the process grows](sleep_until_growth) is woken whenever one of the
+/// counters passes a multiple of this. So at most 64 MiB can be allocated unseen.
+const STEP_BYTES: usize = 2 << 20;
+
+static SLEEPER: OnceLock<Thread> = OnceLock::new();
+
+/// Sleeps for `at_most`, or until the process allocates more than a little. Only one thread may ever call this.
+pub fn sleep_until_growth(at_most: Duration) {
+    SLEEPER.get_or_init(thread::current);
+    thread::park_timeout(at_most);
+}
 
 /// Gives this process a budget. Without one, it is never short of memory.
 pub fn set(bytes: usize) {
@@ -141,7 +156,13 @@ fn counter_of(memory: *mut u8) -> &'static AtomicUsize {
 
 fn note(memory: *mut u8, bytes: usize) -> *mut u8 {
     if !memory.is_null() {
-        counter_of(memory).fetch_add(bytes, Relaxed);
+        let before = counter_of(memory).fetch_add(bytes, Relaxed);
+        if before % STEP_BYTES + bytes >= STEP_BYTES
+            && let Some(sleeper) = SLEEPER.get()
+        {
+            // This allocates nothing, and makes a system call only if that thread is asleep here.
+            sleeper.unpark();
+        }
     }
     memory
 }
@@ -187,6 +208,17 @@ mod tests {
     fn memory_that_is_resident_counts_though_nothing_holds_it() {
         assert_eq!([1500, 2000, 2700].map(|own| room_mib(2000, own, 100_000)), [4096, 4096, 3396]);
         assert_eq!([2000, 2700].map(|own| room_mib(2000, own, 500)), [3012, 3012]);
+    }
+
+    #[test]
+    fn a_large_allocation_wakes_the_sleeper() {
+        let sleeper = thread::spawn(|| sleep_until_growth(Duration::from_hours(24)));
+        while SLEEPER.get().is_none() {
+            thread::yield_now();
+        }
+        let memory = std::ptr::dangling_mut();
+        counter_of(note(memory, STEP_BYTES)).fetch_sub(STEP_BYTES, Relaxed);
+        sleeper.join().unwrap();
     }
 
     #[test]

@@ -21,7 +21,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Author;
 use skyweave_protocol::{Run, Running, User};
 use skyweave_store::fresh_id;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use self::account::Account;
@@ -128,6 +128,7 @@ pub(crate) struct Desk {
     accounts: Accounts,
     shares: Mutex<BTreeMap<User, Arc<Share>>>,
     tickets: Mutex<Vec<Weak<Ticket>>>,
+    newly_listed: Notify,
     receipt_memory: Arc<Account>,
     /// What else all receipts share. None of it is waited for.
     receipts: Accounts,
@@ -138,11 +139,11 @@ impl Desk {
         let Limits { answer_memory_bytes, working_memory_bytes, upload_disk_bytes, .. } = limits;
         let accounts =
             Accounts::of_stocks([answer_memory_bytes, working_memory_bytes, upload_disk_bytes]);
-        let (shares, tickets) = Default::default();
+        let (shares, tickets, newly_listed) = Default::default();
         let receipts = Accounts::of_stocks([0, RECEIPT_MEMORY_BYTES / 2, 0]).open();
         let receipt_memory = Account::of_stock_with_common_credit(RECEIPT_MEMORY_BYTES);
         let places = Account::of_stock(limits.queries);
-        Self { limits, places, accounts, shares, tickets, receipt_memory, receipts }
+        Self { limits, places, accounts, shares, tickets, newly_listed, receipt_memory, receipts }
     }
 
     /// A ticket for the pairs of a receipt, which wait for nothing that queries hold. Those
@@ -197,6 +198,7 @@ impl Desk {
         let mut tickets = self.tickets.lock();
         tickets.retain(|ticket| ticket.strong_count() > 0);
         tickets.push(Arc::downgrade(&ticket));
+        self.newly_listed.notify_one();
         ticket
     }
 

@@ -30,6 +30,10 @@ const STALL: Duration = Duration::from_millis(500);
 impl Desk {
     pub(crate) async fn keep_within_budget(&self) {
         loop {
+            // With no query to end, there is nothing to wake for.
+            if self.tickets.lock().iter().all(|ticket| ticket.strong_count() == 0) {
+                self.newly_listed.notified().await;
+            }
             let pause = if budget::is_tight() {
                 TIME_BETWEEN_LOOKS_WHILE_TIGHT
             } else {

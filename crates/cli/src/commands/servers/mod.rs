@@ -127,7 +127,12 @@ fn keep_watching_memory() {
             budget::look_at_the_machine();
             last_look = Some((Instant::now(), held));
         }
-        thread::sleep(if budget::is_tight() { TIME_BETWEEN_RETURNS } else { TIME_BETWEEN_LOOKS });
+        if budget::is_tight() {
+            thread::sleep(TIME_BETWEEN_RETURNS);
+        } else {
+            thread::sleep(TIME_BETWEEN_LOOKS);
+            budget::sleep_until_growth(TIME_BETWEEN_CALM_LOOKS - TIME_BETWEEN_LOOKS);
+        }
     }
 }
 
