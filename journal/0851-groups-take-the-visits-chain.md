@@ -15,5 +15,12 @@ So two ways are left, and they differ for a reason: a chain for rows that all go
 
 ## What it gains
 
-One slow holder now costs a group one more copy, where it cost three and a stand-in. The gateway sends to each node only when the nodes cannot reach one another, and backs off from the chain for up to 16 s.
+One slow holder now costs a group one more copy, where it cost three and a stand-in. The gateway sends to each node only when the chain fails, and backs off from the chain for up to 16 s.
 The group keeps its name then, since two packs of the same segments do no harm.
+
+## What failed
+
+The first version left a chain only when its nodes fell silent. If a stop's disk and its only stand-in's both stood still, every first node waited for them, although a gateway knew of a third node in that rack. An older test of stuck disks found that.
+A gateway now leaves a chain once each stop has had its turn, as a sender does, and pays for that from the budget.
+
+The code did not get shorter. The gateway's relay lost a third of its lines, but the budget, the shared type and their tests added more, about 140 in all.

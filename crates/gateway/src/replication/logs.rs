@@ -1,18 +1,20 @@
 //! Sending a group's log segments down a chain, as a sender does with a visit.
 //!
 //! A gateway's link is the narrowest that a small batch passes, and this halves what crosses it.
-//! It is only a short cut. If the nodes cannot reach one another, the gateway sends the segments to
-//! each of them, and for a while so it does with the next ones.
+//! It is only a short cut. If the chain is stuck, or its nodes cannot reach one another, the gateway
+//! sends the segments to each node, and for a while so it does with the next ones.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Nodes, Segment, State};
 use skyweave_protocol::{Backoff, Hedge, Patience, Relay, Relayed, RepeatBudget, Stage, Stop};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_store::{StagingId, fresh_id};
+use tokio::time::sleep;
 
 use super::Stager;
 use super::staging::{Group, Staging};
@@ -109,7 +111,13 @@ impl Stager {
             stored.await.map_err(Error::internal)?
         };
         let bytes = logs.iter().map(|(log, _)| log.bytes as usize).sum();
-        let holders = hedge.race(peers, bytes, &send).await?;
+        let every_turn = hedge.patience().storing(bytes as u64).at_most * (nodes.len() as u32 + 1);
+        // A chain has few stand-ins, and all of them may be stuck. A gateway can ask any node.
+        let holders = tokio::select! {
+            biased;
+            holders = hedge.race(peers, bytes, &send) => holders?,
+            _ = sleep(every_turn).then(|()| hedge.budget().draw()) => None,
+        };
         let holders = holders.ok_or_else(|| Error::unavailable("too few of its nodes answer"))?;
         for node in holders.iter().map(|holder| holder.node) {
             staging.involve(node, &self.roster.peer(members, node)?);
