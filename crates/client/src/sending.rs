@@ -85,7 +85,11 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
             None => self.relay(gateway, ingest).await,
             Some(staged) => self.hand_over(gateway, &ingest, &staged).await,
         };
-        if sent.as_ref().is_err_and(Error::is_outdated) && *as_of.lock() == Some(known) {
+        // The ledger has no record of a call that only repeats a batch. Once that is acknowledged, a
+        // later version would store it again in a new catalog, of which its receipt says nothing.
+        let is_outdated = sent.as_ref().is_err_and(Error::is_outdated);
+        let keeps_its_version = is_outdated && doubt.acknowledged().is_some();
+        if is_outdated && !keeps_its_version && *as_of.lock() == Some(known) {
             doubt.dispel();
         }
         // Attempts that may both land share a version, so that no drop can come between.
@@ -95,7 +99,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         as_of.lock().take_if(|_| doubt.is_clear() && !is_still_good);
         // The answer to a slower attempt may yet bring a receipt, or clear the way for a later version.
         let is_last = Arc::strong_count(&under_way) == 2;
-        if !error.is_overtaken() || *as_of.lock() != Some(known) {
+        if !(error.is_overtaken() || keeps_its_version) || *as_of.lock() != Some(known) {
             return Err(error);
         }
         drop(under_way);
@@ -210,6 +214,23 @@ mod tests {
         let sending = Sending::new(&ingest, &doubt, star, None, Some(before), Instant::now());
         let sent = sending.try_at(Peer::<dyn Service>::new("only", store)).await;
         assert_eq!(sent.flatten().map(|receipt| receipt.rows), Ok(1));
+    }
+
+    #[tokio::test]
+    async fn a_repeat_that_has_been_acknowledged_is_not_stored_again_after_a_drop() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let ((store, _lock), ingest) = (opened.unwrap(), Ingest::new("stars", "a"));
+        let stored = store.clone().ingest(ingest.clone(), star()).await.unwrap().receipt.version;
+        let (gateway, doubt) = (Peer::<dyn Service>::new("only", store.clone()), Doubt::default());
+        let sending = Sending::new(&ingest, &doubt, star, None, None, Instant::now());
+        assert!(sending.try_at(gateway.clone()).await.flatten().is_ok());
+        store.clone().change(Change::Drop("stars".into()), stored.into()).await.unwrap();
+
+        // This stands for a scout that was sent while the first attempt's pairs were on their way.
+        assert!(sending.try_at(gateway).await.is_ok_and(|outcome| outcome.is_err()));
+        assert_eq!(doubt.acknowledged().map(|receipt| receipt.version), Some(stored));
+        assert!(store.catalogs().await.unwrap().is_empty());
     }
 
     #[tokio::test]
