@@ -95,7 +95,7 @@ impl Guarded {
         overview.catalogs.retain(|catalog| is_shown(&catalog.name, overview.version));
         overview.saved.retain(|name| is_shown(name, overview.version));
         overview.tonight.retain(|batch| is_shown(&batch.catalog, batch.version));
-        Ok(overview)
+        self.unless_revoked(overview)
     }
 
     /// [`Gateway::density`], if the caller may read that catalog.
@@ -110,6 +110,11 @@ impl Guarded {
             Box::pin(self.gateway.view.roster.latest()).await?;
         }
         self.gateway.check_token(&self.who)
+    }
+
+    /// What has just been `read` from the ledger, unless that has also brought the token's revocation.
+    fn unless_revoked<T>(&self, read: T) -> Result<T> {
+        self.gateway.check_token(&self.who).map(|()| read)
     }
 
     /// The gateway itself, for a call that takes this right, and may show or change what is stored.
@@ -440,7 +445,7 @@ impl Service for Guarded {
         catalog: String,
         most_keys: u16,
     ) -> Result<Option<Recipient>> {
-        let state = self.gateway.view.latest().await?;
+        let state = self.unless_revoked(self.gateway.view.latest().await?)?;
         if !self.who.has(Right::Admin) {
             state.check_use(&self.who, &catalog, Use::Write)?;
         }
@@ -469,7 +474,7 @@ impl Service for Guarded {
         if user != self.who.user {
             self.who.require(Right::Admin)?;
         }
-        self.with_either(Right::Read, Right::Ingest)?.space(Some(user)).await
+        self.unless_revoked(self.with_either(Right::Read, Right::Ingest)?.space(Some(user)).await?)
     }
 
     async fn now(self: Arc<Self>) -> Result<Moment> {
@@ -550,7 +555,7 @@ impl Service for Guarded {
         for load in health.unfinished_loads.iter_mut().filter(|(name, _)| is_hidden(name)) {
             *load = (HIDDEN.into(), HIDDEN.into());
         }
-        Ok(health)
+        self.unless_revoked(health)
     }
 
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray}
 use futures::{StreamExt, TryStreamExt, stream};
 use skyweave_error::{Error, Result};
 use skyweave_gateway::{Gateway, Guarded};
-use skyweave_ledger::{Change, Grant, Match, Part, Principal, Right, Version};
+use skyweave_ledger::{Change, Grant, Match, Part, Principal, Right, TokenId, Version};
 use skyweave_protocol::{Entrance, Heading, Ingest, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
 use skyweave_sky::Radius;
@@ -176,6 +176,22 @@ async fn an_overview_lacks_a_table_that_has_just_been_unshared() {
     assert_eq!(shown().await, Ok(1));
     change(&site, share(None)).await;
     assert_eq!(shown().await, Ok(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_just_started_shows_a_revoked_token_nothing() {
+    let (site, token) = (Site::with_stars().await, TokenId(7));
+    change(&site, Change::Revoke(token)).await;
+    let ada = Principal { token: Some(token), ..Principal::new("ada", &[Right::Admin]) };
+    let started = || Guarded::new(site.another_gateway(), ada.clone());
+    let refusals = [
+        started().overview().await.err(),
+        started().recipient("stars".into(), 9).await.err(),
+        started().space(None).await.err(),
+        started().health().await.err(),
+        started().catalogs().await.err(),
+    ];
+    assert!(refusals.iter().all(|of| matches!(of, Some(Error::Denied(_)))), "{refusals:?}");
 }
 
 #[tokio::test(start_paused = true)]
