@@ -148,7 +148,13 @@ impl Gateways {
             let answering = order.iter().take_while(|of| !of.is_suspect(Patience::SHORT)).count();
             order[..answering].rotate_left(refused % answering.max(1));
             let question = |gateway: GatewayPeer| gateway.far.clone().now().map_ok(drop);
-            let error = match urgency.race(order, attempt, question).await {
+            let raced = match urgency.crowd.filter(|_| order.len() > 1) {
+                Some((crowd, is_backlog)) => {
+                    crowd.race((order, is_backlog), attempt, question).await
+                }
+                None => urgency.race(order, attempt).await,
+            };
+            let error = match raced {
                 Err(error) if error.may_pass() => error,
                 result => return result,
             };

@@ -28,6 +28,7 @@ mod call;
 mod change;
 mod contiguous;
 mod courier;
+mod crowd;
 mod doubt;
 mod export;
 mod gateways;

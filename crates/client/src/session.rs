@@ -18,6 +18,7 @@ use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Courier;
+use crate::crowd::Crowd;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
 use crate::patch::Patch;
@@ -82,6 +83,7 @@ pub struct Session {
     relays: Scouting,
     handovers: Scouting,
     questions: Scouting,
+    crowd: Crowd,
 }
 
 impl Session {
@@ -117,6 +119,7 @@ impl Session {
             relays,
             handovers,
             questions,
+            crowd: Crowd::default(),
         }
     }
 
@@ -228,8 +231,9 @@ impl Session {
         let ingest = &ingest;
         let urgency = match row_count {
             _ if staged.is_some() => self.handovers.of(Patience::SHORT, 1),
-            _ if ingest.hints.is_backlog => Urgency::of_a_backlog(),
-            _ if patch.is_some() => self.relays.in_a_crowd(),
+            _ if patch.is_some() || ingest.hints.is_backlog => {
+                Urgency::in_a_crowd(&self.crowd, ingest.hints.is_backlog)
+            }
             Some(rows @ ..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => {
                 self.relays.of(Patience::BRIEF, 1 + (rows / ROWS_THAT_DOUBLE_A_RELAY) as u32)
             }

@@ -52,7 +52,7 @@ pub use node::{
     Addresses, Connect, Destination, Excerpt, Greeting, Hello, Node, SkyRows, Stage, Wanted, Work,
 };
 pub use objects::Objects;
-pub use peer::{Patience, Peer, Ping, race, race_until};
+pub use peer::{Patience, Peer, Ping, race, race_until, race_unwatched};
 pub use priority::Priority;
 pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
 pub use recipient::{KeyOfRows, Recipient};

@@ -85,10 +85,6 @@ impl Patience {
     /// For a call of a visit that is small, so that making it twice costs next to nothing.
     pub const SHORT: Self = Self { silence: Duration::from_millis(200), ..Self::BRIEF };
 
-    /// For one of a camera's many small batches. They often take over a tenth of a second, and a
-    /// ping from each of their senders would double the calls of a gateway that is busy already.
-    pub const IN_A_CROWD: Self = Self { silence: Duration::from_millis(600), ..Self::BRIEF };
-
     /// For a bulk load. It makes its peers slow to answer, and sending it twice makes them slower.
     pub const LONG: Self = Self { silence: Duration::from_secs(4), ..Self::BRIEF };
 
@@ -424,6 +420,24 @@ pub async fn race_until<
     overdue: impl Fn(Arc<Peer<Far>>) -> Overdue,
     call: impl Fn(Arc<Peer<Far>>) -> Call,
 ) -> Result<T> {
+    let watched = |peer: Arc<Peer<Far>>| {
+        let call = call(peer.clone());
+        async move { peer.watch(call).await }
+    };
+    race_unwatched(peers, overdue, watched).await
+}
+
+/// The same, for calls that see to it themselves that they end if their peer is gone.
+pub async fn race_unwatched<
+    Far: ?Sized,
+    T,
+    Call: Future<Output = Result<T>>,
+    Overdue: Future<Output = ()>,
+>(
+    peers: Vec<Arc<Peer<Far>>>,
+    overdue: impl Fn(Arc<Peer<Far>>) -> Overdue,
+    call: impl Fn(Arc<Peer<Far>>) -> Call,
+) -> Result<T> {
     let mut untried = peers.iter();
     let mut running = FuturesUnordered::new();
     let mut failure = None;
@@ -432,7 +446,7 @@ pub async fn race_until<
         if let Some(peer) = newest {
             metrics::counter!("skyweave_failovers_total")
                 .increment((untried.len() + 1 < peers.len()).into());
-            running.push(peer.watch(call(peer.clone())));
+            running.push(call(peer.clone()));
         }
         let overdue = async {
             match newest {

@@ -28,8 +28,8 @@ const GAP_MS: u64 = 700;
 /// What a batch cost on average.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
-    /// How often it was sent to a gateway.
-    pub attempts: f64,
+    /// The calls to gateways, with pings and further attempts. One attempt is two calls here.
+    pub gateway_calls: f64,
     /// Its share of the calls to nodes, and of the ledger's entries for groups.
     pub calls: f64,
     /// The longest wait of a batch that was sent when it was taken.
@@ -81,7 +81,7 @@ pub(crate) fn play(world: &Arc<World>, visits: usize, is_backlog: bool) -> Work 
         let counts = world.trace.outcome().counts;
         let count = |what| counts.get(what).copied().unwrap_or_default();
         let entries = ["groups", "groups void", "associations", "associations void"].map(count);
-        [count("attempts at batches"), count("calls that took time") + entries.iter().sum::<u64>()]
+        [count("calls to gateways"), count("calls that took time") + entries.iter().sum::<u64>()]
     };
     // The first visit creates the catalog.
     send(&mut cluster, 0, &Arc::default());
@@ -98,5 +98,5 @@ pub(crate) fn play(world: &Arc<World>, visits: usize, is_backlog: bool) -> Work 
     let after = finish(&mut cluster);
     let each = |at: usize| (after[at] - before[at]) as f64 / ((visits + FIELDS) * DETECTORS) as f64;
     let [longest_live_wait_ms, longest_wait_ms] = [live, late].map(|longest_ms| *longest_ms.lock());
-    Work { attempts: each(0), calls: each(1), longest_live_wait_ms, longest_wait_ms }
+    Work { gateway_calls: each(0), calls: each(1), longest_live_wait_ms, longest_wait_ms }
 }

@@ -18,9 +18,9 @@ fn a_batch_is_no_more_work_in_a_backlog_and_live_ones_pass_it() {
         let runs = [(16, false), (16, true), (96, true)].map(|run| scope.spawn(move || play(run)));
         runs.map(|run| run.join().unwrap())
     });
-    println!("{all:#?}");
+    println!("{all:?}");
     assert!(short.calls <= 1.1 * calm.calls && long.calls <= 1.1 * short.calls, "{all:#?}");
-    assert!(short.attempts <= 1.1 && long.attempts <= 1.1, "{all:#?}");
+    assert!(short.gateway_calls.max(long.gateway_calls) <= 1.1 * calm.gateway_calls, "{all:#?}");
     assert!(long.longest_wait_ms < u64::MAX, "{all:#?}");
     assert!(long.longest_live_wait_ms < long.longest_wait_ms / 2, "{all:#?}");
 }

@@ -27,6 +27,7 @@ const GAPS_MS: [u64; 4] = [0, 25, 100, 400];
 
 /// With so many groups under way in all, the next leaves only after the longest gap.
 const MOST_UNDER_WAY: usize = 6;
+const MOST_UNDER_WAY_OF_A_BACKLOG: usize = 3;
 
 /// A full group leaves at once, so a sender who fills groups delays nobody else.
 const MOST_ITEMS: usize = 256;
@@ -85,6 +86,7 @@ struct Queue<Item> {
     /// How many items those lots and groups have.
     present: usize,
     crowd: Crowd,
+    is_backlog: bool,
     /// Tells that task that a group may be due sooner than it thought.
     news: Arc<Notify>,
 }
@@ -92,7 +94,6 @@ struct Queue<Item> {
 /// Items of one field that are to leave together.
 struct Lot<Item> {
     field: Option<Field>,
-    is_backlog: bool,
     items: Vec<Item>,
     bytes: usize,
     first_came: Instant,
@@ -198,28 +199,21 @@ impl<Item> Lot<Item> {
 
 impl<Item> Queue<Item> {
     fn new(crowd: Option<Crowd>) -> Self {
-        let (lots, under_way, present, news) = Default::default();
-        Self { lots, under_way, present, crowd: crowd.unwrap_or(Crowd::of(0)), news }
+        let (lots, under_way, present, is_backlog, news) = Default::default();
+        Self { lots, under_way, present, crowd: crowd.unwrap_or(Crowd::of(0)), is_backlog, news }
     }
 
     fn push(&mut self, item: Item, Traits { field, bytes, is_backlog }: Traits) {
         let (now, open) = (Instant::now(), |lot: &Lot<_>| lot.field == field && !lot.is_full());
         let at = self.lots.iter().position(open).unwrap_or_else(|| {
             let items = Vec::new();
-            self.lots.push(Lot {
-                field,
-                is_backlog,
-                items,
-                bytes: 0,
-                first_came: now,
-                last_came: now,
-            });
+            self.lots.push(Lot { field, items, bytes: 0, first_came: now, last_came: now });
             self.lots.len() - 1
         });
         let lot = &mut self.lots[at];
         lot.items.push(item);
         (lot.bytes, lot.last_came) = (lot.bytes + bytes, now);
-        self.present += 1;
+        (self.present, self.is_backlog) = (self.present + 1, is_backlog);
         let present = Crowd::of(self.present);
         let have_all_come = present.items >= self.crowd.items || !self.crowd.is_recent();
         if have_all_come {
@@ -232,8 +226,12 @@ impl<Item> Queue<Item> {
 
     /// When the next group is to leave, and the lot that it begins with. The oldest that is due goes first.
     fn next(&self, now: Instant) -> Option<(Instant, usize)> {
-        let is_busy = self.under_way.len() >= MOST_UNDER_WAY;
-        let longest_gap = Duration::from_millis(GAPS_MS[GAPS_MS.len() - 1]);
+        let (times, most_under_way) = match self.is_backlog {
+            true => (PATIENCE_OF_A_BACKLOG, MOST_UNDER_WAY_OF_A_BACKLOG),
+            false => (1, MOST_UNDER_WAY),
+        };
+        let is_busy = self.under_way.len() >= most_under_way;
+        let longest_gap = times * Duration::from_millis(GAPS_MS[GAPS_MS.len() - 1]);
         let has_room = self.under_way.last().filter(|_| is_busy).map(|last| last.at + longest_gap);
         // The lots that would share a group wait as one.
         let few = || self.lots.iter().filter(|lot| !lot.is_worth_a_group());
@@ -248,20 +246,22 @@ impl<Item> Queue<Item> {
                 false => (None, items_of_few, last_of_few.unwrap_or(lot.last_came)),
             };
             let others = if items < self.crowd.items { self.crowd.items - 1 } else { 0 };
-            let times = if lot.is_backlog { PATIENCE_OF_A_BACKLOG } else { 1 };
             let pause = times * (PAUSE_PER_ITEM * others as u32).min(LONGEST_PAUSE);
             let gathered = (last_came + pause).min(lot.first_came + times * LONGEST_WAIT);
-            [has_room, self.end_of_gap(field)].into_iter().flatten().fold(gathered, Instant::max)
+            [has_room, self.end_of_gap(field, times)]
+                .into_iter()
+                .flatten()
+                .fold(gathered, Instant::max)
         };
         self.lots.iter().map(|lot| due(lot).max(now)).zip(0..).min()
     }
 
     /// Until when a group of `field` waits for those before it. One with no field waits for any.
-    fn end_of_gap(&self, field: Option<Field>) -> Option<Instant> {
+    fn end_of_gap(&self, field: Option<Field>, times: u32) -> Option<Instant> {
         let is_near = |other: &&Departure| field.zip(other.field).is_none_or(|(a, b)| a == b);
         let near = || self.under_way.iter().filter(is_near);
         let gap = Duration::from_millis(GAPS_MS[near().count().min(GAPS_MS.len() - 1)]);
-        near().next_back().map(|last| last.at + gap)
+        near().next_back().map(|last| last.at + times * gap)
     }
 
     /// The group that begins with this lot.

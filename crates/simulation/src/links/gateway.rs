@@ -57,6 +57,7 @@ impl Link {
             checkers::composure::on_reply(&world, &served);
             Some(served)
         };
+        self.world.trace.count("calls to gateways", 1);
         let reply = self.world.call(self.from, to, serve).await;
         reply.unwrap_or_else(|| Err(broken(format!("the link to {to} broke"))))
     }
@@ -157,7 +158,6 @@ impl Ping for Link {
 impl Service for Link {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
         routes::on_relay(&self.world, &ingest);
-        self.world.trace.count("attempts at batches", 1);
         let rows = self.upload(rows).await?;
         if self.world.bug == Some(Bug::AcknowledgesEarly) && self.world.dice.one_in(10) {
             return self.call(|gateway| acknowledge_early(gateway, ingest, rows)).await;

@@ -79,7 +79,9 @@ impl Request {
     /// The connection that it belongs on.
     fn priority(&self) -> Priority {
         match self {
-            Self::Ingest(ingest, ..) if ingest.part.is_none() => Priority::High,
+            Self::Ingest(ingest, ..) if ingest.part.is_none() && !ingest.hints.is_backlog => {
+                Priority::High
+            }
             Self::Run(run, _) if run.is_for_a_batch => Priority::High,
             Self::Recipient(..) | Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => {
                 Priority::High

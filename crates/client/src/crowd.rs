@@ -1,0 +1,261 @@
+//! Judging a gateway for one of a camera's small batches.
+//!
+//! Hundreds of connections each do that alone. If each pinged for as long as its batch waited, a slow
+//! cluster would get more pings than batches, and would never catch up. So a batch that is late asks its
+//! gateway one small question, and the next only when it has waited twice as long. It moves on if
+//! another gateway answers far sooner. See journal/0812-pings-that-grew-with-the-wait.md.
+
+use std::collections::BTreeMap;
+use std::future::{pending, ready};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use skyweave_error::Result;
+use skyweave_protocol::{Peer, Ping, race_unwatched};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use crate::scouting::{TIMES_THE_USUAL, WAITS_REMEMBERED};
+
+/// A live batch is late after twice the usual wait, but never before this long.
+const SOONEST_LATE: Duration = Duration::from_millis(300);
+
+/// What a new connection takes for the usual wait.
+const FIRST_USUAL: Duration = Duration::from_millis(300);
+
+/// A backlog's batches are slow by design. This is also when a silent gateway begins to be given up.
+const LATE_IN_A_BACKLOG: Duration = Duration::from_secs(5);
+
+/// A gateway is not at fault if it answers within this part of the time that the batch has waited.
+const PART_FOR_AN_ANSWER: u32 = 3;
+
+/// If it does not, so many others are asked, one after another.
+const OTHERS_ASKED: usize = 2;
+
+/// A gateway that answers may yet be cut off from the nodes. So one batch of a connection that is far
+/// later than usual tries the next gateway anyway, but never before this long.
+const SOONEST_SCOUT: Duration = Duration::from_secs(2);
+
+/// What a connection knows about its small batches.
+pub(crate) struct Crowd {
+    usual: Mutex<Duration>,
+    /// When each gateway last answered a question in time. Its lock is held while one is asked.
+    cleared: tokio::sync::Mutex<BTreeMap<String, Instant>>,
+}
+
+impl Default for Crowd {
+    fn default() -> Self {
+        Self { usual: FIRST_USUAL.into(), cleared: Default::default() }
+    }
+}
+
+impl Crowd {
+    /// As [`race`](skyweave_protocol::race). The `question` is one that a sound gateway answers at once.
+    pub(crate) async fn race<Far: Ping + ?Sized, T, Call, Asked>(
+        &self,
+        (peers, is_backlog): (Vec<Arc<Peer<Far>>>, bool),
+        call: impl Fn(Arc<Peer<Far>>) -> Call,
+        question: impl Fn(Arc<Peer<Far>>) -> Asked,
+    ) -> Result<T>
+    where
+        Call: Future<Output = Result<T>>,
+        Asked: Future<Output = Result<()>>,
+    {
+        let (began, all, call, question) = (Instant::now(), &peers[..], &call, &question);
+        let place_of = |peer| all.iter().take_while(|of| !Arc::ptr_eq(of, &peer)).count();
+        let overdue = |peer| {
+            let place = place_of(peer);
+            async move {
+                tokio::select! {
+                    biased;
+                    () = until_shunned(&all[place]) => {}
+                    () = self.until_at_fault(&all[place..], is_backlog, question) => all[place].shun(),
+                    () = self.until_it_scouts(), if place == 0 && !is_backlog => {}
+                }
+            }
+        };
+        let attempt = |peer: Arc<Peer<Far>>| async move {
+            let asked = Instant::now();
+            let answer = tokio::select! {
+                biased;
+                answer = call(peer.clone()) => peer.watch(ready(answer)).await,
+                gone = until_gone(&peer, question) => gone,
+            };
+            answer.map(|answer| (answer, peer, asked.elapsed()))
+        };
+        let (answer, winner, took) = race_unwatched(peers.clone(), overdue, attempt).await?;
+        if began.elapsed() > SOONEST_LATE.max(TIMES_THE_USUAL * took) {
+            all[..place_of(winner)].iter().for_each(Peer::shun);
+        }
+        if !is_backlog {
+            let usual = &mut *self.usual.lock();
+            *usual = ((WAITS_REMEMBERED - 1) * *usual + took) / WAITS_REMEMBERED;
+        }
+        Ok(answer)
+    }
+
+    /// Ends once the first of `peers` is found to lag behind the next.
+    async fn until_at_fault<Far: Ping + ?Sized, Asked: Future<Output = Result<()>>>(
+        &self,
+        peers: &[Arc<Peer<Far>>],
+        is_backlog: bool,
+        question: impl Fn(Arc<Peer<Far>>) -> Asked,
+    ) {
+        let (began, own) = (Instant::now(), &peers[0]);
+        let late = SOONEST_LATE.max(2 * *self.usual.lock());
+        let mut waited = if is_backlog { LATE_IN_A_BACKLOG } else { late.min(LATE_IN_A_BACKLOG) };
+        loop {
+            sleep_until(began + waited).await;
+            let mut cleared = self.cleared.lock().await;
+            if cleared.get(own.address()).is_none_or(|at| *at < began + waited / 2) {
+                if lags(peers, waited / PART_FOR_AN_ANSWER, &question).await {
+                    return;
+                }
+                cleared.insert(own.address().to_owned(), Instant::now());
+            }
+            waited = 2 * began.elapsed();
+        }
+    }
+
+    /// Ends once this batch is far later than usual. Its wait is then taken for usual, so that the
+    /// connection's other batches stay where they are unless the gateway is shunned.
+    async fn until_it_scouts(&self) {
+        let began = Instant::now();
+        loop {
+            let due = began + SOONEST_SCOUT.max(2 * TIMES_THE_USUAL * *self.usual.lock());
+            if due <= Instant::now() {
+                return *self.usual.lock() = began.elapsed();
+            }
+            sleep_until(due).await;
+        }
+    }
+}
+
+/// Ends once another batch has found `peer` at fault.
+async fn until_shunned<Far: Ping + ?Sized>(peer: &Peer<Far>) {
+    let was_shunned = peer.is_shunned();
+    sleep(SOONEST_LATE).await;
+    while was_shunned || !peer.is_shunned() {
+        sleep(SOONEST_LATE / PART_FOR_AN_ANSWER).await;
+    }
+}
+
+/// Whether the first of `peers` neither answers a question in so much `time`, nor nearly as soon as another.
+async fn lags<Far: Ping + ?Sized, Asked: Future<Output = Result<()>>>(
+    peers: &[Arc<Peer<Far>>],
+    time: Duration,
+    question: impl Fn(Arc<Peer<Far>>) -> Asked,
+) -> bool {
+    let (began, question) = (Instant::now(), &question);
+    let mut own = pin!(async {
+        if question(peers[0].clone()).await.is_err() {
+            pending::<()>().await;
+        }
+    });
+    let others = (1..).zip(&peers[1..]).take(OTHERS_ASKED).map(|(number, peer)| {
+        Box::pin(async move {
+            sleep(number * number * time).await;
+            let asked = Instant::now();
+            question(peer.clone()).await.map(|()| asked.elapsed())
+        })
+    });
+    let other = select_ok(others).map(|first| first.map(|(took, _)| took));
+    tokio::select! {
+        biased;
+        () = &mut own => false,
+        other = timeout(LATE_IN_A_BACKLOG, other) => match other {
+            Ok(Ok(took)) => timeout_at(began + TIMES_THE_USUAL * took, own).await.is_err(),
+            _ => false,
+        }
+    }
+}
+
+/// Ends with an error once `peer` has left a question unanswered for long, and then its pings too.
+async fn until_gone<Far: Ping + ?Sized, T, Asked: Future<Output = Result<()>>>(
+    peer: &Arc<Peer<Far>>,
+    question: impl Fn(Arc<Peer<Far>>) -> Asked,
+) -> Result<T> {
+    let mut pause = LATE_IN_A_BACKLOG;
+    loop {
+        sleep(pause).await;
+        let _answer = peer.watch(question(peer.clone()).map(Ok)).await?;
+        pause *= 2;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use futures::future::join_all;
+    use skyweave_store::DiskCondition;
+
+    use super::*;
+
+    const NEVER_MS: u64 = 1_000_000;
+
+    /// How long it takes for a batch, and for a question or a ping, and how many it has had of each.
+    struct Gateway([u64; 2], [AtomicU64; 2]);
+
+    impl Gateway {
+        async fn serve(&self, kind: usize) -> Result<()> {
+            self.1[kind].fetch_add(1, Relaxed);
+            sleep(Duration::from_millis(self.0[kind])).await;
+            Ok(())
+        }
+    }
+
+    #[async_trait::async_trait]
+    impl Ping for Gateway {
+        async fn ping(&self) -> Result<DiskCondition> {
+            self.serve(1).await.map(|()| DiskCondition::Sound)
+        }
+    }
+
+    /// Sends four batches at once on a new connection. Gives the longest wait, whether all were
+    /// answered, and how many batches and how many other calls the gateways got.
+    async fn send(takes_ms: [[u64; 2]; 3], is_backlog: bool) -> (u128, bool, [u64; 2]) {
+        let peer = |(name, takes_ms)| Peer::new(name, Gateway(takes_ms, Default::default()).into());
+        let peers = Vec::from_iter(["a", "b", "c"].into_iter().zip(takes_ms).map(peer));
+        let serve =
+            |kind| move |peer: Arc<Peer<Gateway>>| async move { peer.far.serve(kind).await };
+        let (crowd, began) = (Crowd::default(), Instant::now());
+        let batch = |_| crowd.race((peers.clone(), is_backlog), serve(0), serve(1));
+        let are_answered = join_all((0..4).map(batch)).await.iter().all(Result::is_ok);
+        let count = |kind: usize| peers.iter().map(|peer| peer.far.1[kind].load(Relaxed)).sum();
+        (began.elapsed().as_millis(), are_answered, [0, 1].map(count))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_cluster_gets_few_questions_and_hardly_a_batch_twice() {
+        assert_eq!(send([[500, 5]; 3], false).await, (500, true, [4, 0]));
+        assert_eq!(send([[4000, 5]; 3], true).await, (4000, true, [4, 0]));
+        let (_, _, [batches, others]) = send([[4000, 50]; 3], false).await;
+        assert!(batches == 5 && others <= 5, "{batches}, {others}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_is_silent_or_starved_is_soon_left() {
+        for faulty in [[NEVER_MS; 2], [5000, 400]] {
+            let (wait_ms, are_answered, _) = send([faulty, [100, 5], [100, 5]], false).await;
+            assert!(are_answered && wait_ms < 1000, "{wait_ms}");
+        }
+        let (wait_ms, ..) = send([[NEVER_MS; 2], [NEVER_MS; 2], [100, 5]], false).await;
+        assert!(wait_ms < 3000, "{wait_ms}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_answers_but_stores_nothing_is_left_too() {
+        let (wait_ms, are_answered, _) = send([[NEVER_MS, 5], [100, 5], [100, 5]], false).await;
+        assert!(are_answered && wait_ms < 6000, "{wait_ms}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_ends_when_every_gateway_is_silent() {
+        let (wait_ms, are_answered, _) = send([[NEVER_MS; 2]; 3], false).await;
+        assert!(!are_answered && wait_ms < 40_000, "{wait_ms}");
+    }
+}
