@@ -40,3 +40,33 @@ The simulation showed this most clearly, because it counts. Its nodes take 40 ms
 
 Between those two rows gateways also began to match the tail themselves, so compare along the rows. `crates/simulation/tests/backlog.rs` is this trial, and failed on the first row.
 
+## Old and new, from half of the capacity to eight times
+
+This is `skyweave bench camera --local-nodes 5 --server-cores 2 --scale 0.02 --detection-scale 0.5 --seed 811`, with a tenth of the readers and the senders on two more cores. A surge lasted 8 s, with a timeout of 15 s. Every answer was checked, and none was wrong.
+The builds were at opt-level 1, and the machine's load average was over 300, so a rate can differ by two times between runs. **The new build also has the gateway's own tail, the new flush and a cheaper intake,** so not all of the gain is from this change.
+
+| offered a second | answered a second in the surge: old, new | ms for a batch: old, new | failed: old, new |
+|--:|--:|--:|--:|
+| 125 | 118, 118 | 8.4, 8.6 | none |
+| 250 | 236, 237 | 5.6, 5.5 | none |
+| 500 | 202, 480 | 8.7, 3.0 | 2%, none |
+| 1,000 | 219, 372 | 8.9, 5.3 | 47%, 32% |
+| 2,000 | 95, 228 | 19.0, 8.7 | 76%, 70% |
+| 2,000, while tests used the same cores | not run, 116 | not run, 15.5 | not run, 86% |
+
+| trouble | the backlog cleared in, s: old, new | the sender's live p99, s | another user's, and before | ms for a batch |
+|---|--:|--:|--:|--:|
+| a catch-up after 20 s, at 50 a second for each user | 20.7, 6.1 | 18.7, 3.0 | 10.3 and 2.7; 2.5 and 2.2 | 17.1, 6.6 |
+| the nodes are paused for 10 s, at 125 a second | 10.6, **15.5** | 20.4, 17.7 | | 10.4, 9.1 |
+
+**The target is missed.** It was 90% of the best rate at four times the capacity, for 1.1 times the cost. If the new capacity is 480, four times that gave 48%, at nearly three times the cost. And a stall's backlog cleared more slowly than before.
+
+The rate falls when the backlog moves to the low threads, where its groups had only six to eight batches. We see three causes, and have not told them apart.
+
+1. Low threads get little of a core that other processes use too, and fixed costs then weigh more.
+2. A batch may leave its sender with a fifth of its timeout left. With 15 s that is less than the 4 s that a backlog's line is meant to take, so 1,050 batches timed out after they had been sent. A sender should refuse those unsent.
+3. When a backlog expires, each detector gives up other visits, so a gateway gets only a few batches of each patch.
+
+## Not done
+
+A slow gateway does not get less of the sky. Its senders leave it only when it answers [four times as slowly](0812-pings-that-grew-with-the-wait.md) as the next. Debt of flushing and merging still holds a batch back by a pause before its admission, and takes no places.

@@ -7,6 +7,8 @@ With [one admission](0810-one-admission.md) in place, a flood still collapsed tw
 A call that waits has its peer pinged, one to three times a second, on a connection of its own. That suits a few servers. But 567 connections that each wait at up to four gateways ask for over a thousand pings a second, and those come before all other work.
 So the longer batches took, the more of the gateways went on pings. Gateways had always refused a batch after half a second, which had hidden most of this. The release had 1.9 pings for each batch in a surge.
 
+On 47 real machines, at 1,200 batches a second, the gateways were full and had 3.0 pings for each batch, which were two thirds of their calls.
+
 Each first ping also needs a second handshake, so a new camera whose first batches are slow opens twice the connections. That is probably a part of [the two seconds of a cold start](0770-where-the-time-goes.md), but we did not profile a start.
 
 ## The options

@@ -9,4 +9,6 @@ In a later run none did. With the camera's usual 10 queries and 100 light curves
 
 **Why it is not fixed.** A thread that has lowered its priority cannot take a higher one back. A larger share for good would slow the visits of every crowded night, to help only a cluster that is already refusing them.
 
+**What has changed.** A backlog now [runs on the same low threads](../0811-a-live-batch-passes-a-backlog.md), so it no longer starves queries outright. But each step of a query then waits behind its batches, and on two crowded cores small queries still took 11 s.
+
 **Test.** `tests/known_issues/queries_time_out_under_a_flood.py`.
