@@ -18,7 +18,7 @@ use skyweave_error::Result;
 use skyweave_protocol::{Peer, Ping, race_unwatched};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::scouting::{TIMES_THE_USUAL, WAITS_REMEMBERED};
+use crate::scouting::{LOOK_EVERY, TIMES_THE_USUAL, WAITS_REMEMBERED};
 
 /// A live batch is late after twice the usual wait, but never before this long.
 const SOONEST_LATE: Duration = Duration::from_millis(300);
@@ -139,7 +139,7 @@ async fn until_shunned<Far: Ping + ?Sized>(peer: &Peer<Far>) {
     let was_shunned = peer.is_shunned();
     sleep(SOONEST_LATE).await;
     while was_shunned || !peer.is_shunned() {
-        sleep(SOONEST_LATE / PART_FOR_AN_ANSWER).await;
+        sleep(LOOK_EVERY).await;
     }
 }
 

@@ -23,7 +23,7 @@ use crate::crowd::Crowd;
 pub(crate) const TIMES_THE_USUAL: u32 = 4;
 const SOONEST_LATE: Duration = Duration::from_millis(200);
 
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// The usual wait is the mean of the first few, and then each new one counts for this part.
 pub(crate) const WAITS_REMEMBERED: u32 = 4;
