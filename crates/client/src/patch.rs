@@ -1,7 +1,7 @@
 //! Sending the small batches of one patch of sky to the same gateway.
 //!
-//! A gateway stores concurrent small batches together. If they are neighbours, their file lies on
-//! the nodes of their cell, few queries have to read it, and few nodes are asked for their matches.
+//! A gateway stores concurrent small batches together. If they are neighbours, few queries have to
+//! read their file, and few nodes are asked for their matches.
 //! This is only a hint, for any gateway takes any batch.
 
 use arrow::array::AsArray;

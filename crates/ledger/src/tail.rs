@@ -1,7 +1,7 @@
 //! Log segments, in which the small batches of a [group](crate::Publish) are stored together.
 //!
 //! A log segment is not cut by the tiling, and has no margin. It is filed under a point, only so
-//! that it has nodes. A catalog's log segments are its *tail*, which queries read like any other
+//! that it [has nodes](crate::State::own_nodes). A catalog's log segments are its *tail*, which queries read like any other
 //! segments. A flush later puts ordinary segments in their place.
 
 use serde::{Deserialize, Serialize};

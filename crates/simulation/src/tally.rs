@@ -152,7 +152,7 @@ fn on_decision(world: &World, decision: &Decision, before: &State, after: &State
 }
 
 fn is_own(state: &State, segment: &Segment, node: NodeId) -> bool {
-    state.placement.nodes(segment.cell).is_some_and(|own| own.contains(&node))
+    state.own_nodes(segment).is_some_and(|own| own.contains(&node))
 }
 
 /// The segment that a move is about, if it is still there.

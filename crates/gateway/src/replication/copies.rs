@@ -79,11 +79,11 @@ impl Stager {
             let mut asks: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
             for segment in changed {
                 let cell = group[segment].cell;
-                let own = match state.placement.nodes(cell) {
-                    Some(own) => &own[..],
+                let own = &match state.own_nodes(&group[segment]) {
+                    Some(own) => own,
                     // A restored segment waits on stand-ins until the steward has divided it,
                     // and a saved one until its point is in a cell that has nodes.
-                    None if state.tiling.is_split(cell) || cell.is_point() => &[],
+                    None if state.tiling.is_split(cell) || cell.is_point() => Nodes::new(),
                     None => return Err(Error::internal("a cell was not placed")),
                 };
                 for node in copies[segment].next(&Chooser { cell, own, members, is_suspect }) {

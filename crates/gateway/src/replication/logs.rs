@@ -70,16 +70,16 @@ impl Stager {
         &self,
         staging: &Staging,
         logs: &Group,
-        State { members, placement, .. }: &State,
+        state @ State { members, .. }: &State,
     ) -> Result<Option<Holders>> {
         let Relaying { hedge, backoff, .. } = &*self.relaying;
         let seal = self.seal.as_ref().filter(|_| backoff.lock().left().is_zero());
-        let Some((seal, (Segment { cell, .. }, _))) = seal.zip(logs.first()) else {
+        let Some((seal, (log, _))) = seal.zip(logs.first()) else {
             return Ok(None);
         };
-        let own = placement.nodes(*cell).map_or(&[][..], |own| &own[..]);
+        let own = &state.own_nodes(log).unwrap_or_default();
         let is_suspect = |node| self.is_suspect(members, node, Patience::BRIEF);
-        let chooser = Chooser { cell: *cell, own, members, is_suspect };
+        let chooser = Chooser { cell: log.cell, own, members, is_suspect };
         let mut nodes = chooser.to_complete(Nodes::new(), &[]);
         if nodes.len() < 2 || !members.is_safe(&nodes) || nodes.iter().copied().any(is_suspect) {
             return Ok(None);

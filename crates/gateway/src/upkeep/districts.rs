@@ -1,6 +1,6 @@
 //! When log segments are flushed, and by which gateway.
 //!
-//! A telescope stays on a field for a while, and then moves on. So the log segments of a *district*
+//! A telescope stays on a field for a while, and then moves on. So the log segments of a [district](district_of)
 //! of the sky wait until no more come, or until they are many, and are then flushed together, whoever
 //! wrote them. A cell gets one large segment, which seldom needs a merge. Districts that have got
 //! only a few rows wait longer, and share a flush with the others whose log segments are in their pod.
@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skyweave_ledger::{Catalog, Segment, State};
+use skyweave_ledger::{Catalog, Segment, State, district_of};
 use skyweave_protocol::Backoff;
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
@@ -20,17 +20,8 @@ use tokio::time::Instant;
 use crate::Upkeep;
 use crate::view::debt::TailLimits;
 
-/// A cell of this order is nearly two degrees wide, so several nodes share the flush of a field.
-const ORDER_OF_A_DISTRICT: u8 = 5;
-
 /// The districts of one cell wait for each other, so that it gets one segment, unless it is larger than this.
 const ORDER_OF_THE_LARGEST_CELL: u8 = 3;
-
-/// A log segment with rows in more cells of this order than a field has belongs to a wide district,
-/// of about 30 degrees. Otherwise each of its cells would get a segment from many districts.
-const ORDER_OF_A_FIELD: u8 = 4;
-const MOST_CELLS_OF_A_FIELD: u64 = 6;
-const ORDER_OF_A_WIDE_DISTRICT: u8 = 1;
 
 /// With so many log segments or bytes, a district is worth a flush of its own.
 const WORTHWHILE_SEGMENTS: usize = 64;
@@ -55,18 +46,6 @@ const AFTER_A_FAILURE: Backoff = Backoff::new(Duration::from_secs(1), Duration::
 
 /// A log segment that cannot be read is left out for this long, so that it holds up no others.
 const PUT_OFF_FOR: Duration = Duration::from_secs(15);
-
-/// The district that a log segment with this `footprint` belongs to.
-pub(crate) fn district_of(footprint: &[Cell]) -> Cell {
-    let field =
-        |cell: &Cell| Cell::containing(cell.keys().start, cell.order().min(ORDER_OF_A_FIELD));
-    let fields = footprint.chunk_by(|a, b| field(a) == field(b));
-    let width: u64 = fields.map(|of| 1 << (2 * (ORDER_OF_A_FIELD - field(&of[0]).order()))).sum();
-    let order =
-        if width > MOST_CELLS_OF_A_FIELD { ORDER_OF_A_WIDE_DISTRICT } else { ORDER_OF_A_DISTRICT };
-    let middle = footprint.get(footprint.len() / 2).map_or(0, |cell| cell.keys().start);
-    Cell::containing(middle, order)
-}
 
 /// Log segments of one catalog that are due to be flushed, the oldest first.
 #[derive(Clone)]

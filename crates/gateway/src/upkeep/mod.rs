@@ -2,7 +2,7 @@
 //!
 //! A cluster's gateways do it in the background. An embedded store asks for it between batches.
 
-pub(crate) mod districts;
+mod districts;
 mod embedded;
 mod filing;
 mod flush;

@@ -13,11 +13,11 @@ use skyweave_batch::{Run, log_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Catalogs, Commit, Footprint, Layout, NewObjects, Outcome, Publish, Segment, Shape, Staged,
-    State, Target, Verdict, Version, split_name,
+    State, Target, Verdict, Version, point_of_log, split_name,
 };
 use skyweave_protocol::{Field, Objects, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
-use skyweave_store::{SegmentId, StagingId, fresh_id, nameless};
+use skyweave_store::{SegmentId, StagingId, nameless};
 use tokio::sync::oneshot;
 
 use super::Writer;
@@ -35,11 +35,6 @@ use crate::view::gathering::{Gathering, Traits};
 
 /// A larger batch is worth segments of its own, and its rows are then written only once.
 const MOST_BYTES: usize = 1 << 20;
-
-/// The log segments of a cell of this order, which is nearly two degrees wide, have the same holders.
-/// One call then reads them all, however many they are. With larger cells, most of a camera's visit
-/// would cross one node's link.
-const ORDER_OF_A_NEIGHBOURHOOD: u8 = 5;
 
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
 /// the bits of the radius with which they ask for objects.
@@ -333,14 +328,10 @@ fn with_lasting_ids(
 }
 
 /// The log segment that has `rows`, before any disk has confirmed it.
-///
-/// It is filed under the first point of the neighbourhood of one of its rows. That row is drawn at
-/// random, so that groups which span a whole field are shared among its neighbourhoods.
 fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
     let keys = rows.column(layout.key()).as_primitive::<UInt64Type>().values();
-    let drawn = keys[(fresh_id().as_u128() % keys.len() as u128) as usize];
     let logged = Footprint::of(keys.iter().copied()).for_log();
-    let point = Cell::point(Cell::containing(drawn, ORDER_OF_A_NEIGHBOURHOOD).keys().start);
+    let point = point_of_log(keys, &logged.footprint);
     Segment { log: Some(logged.into()), ..Segment::saved(id, point, rows) }
 }
 

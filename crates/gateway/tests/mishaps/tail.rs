@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
+use skyweave_gateway::Gateway;
 use skyweave_ledger::{Change, Entry};
 use skyweave_protocol::{Heading, Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
@@ -53,7 +55,11 @@ async fn site(west_deg: f64, more: usize) -> Site {
 }
 
 async fn count(site: &Site, query: Query) -> u64 {
-    let replies = site.gateway().run(Run::new(query, Want::Rows), Vec::new()).await.unwrap();
+    count_at(site.gateway(), query).await
+}
+
+async fn count_at(gateway: Arc<Gateway>, query: Query) -> u64 {
+    let replies = gateway.run(Run::new(query, Want::Rows), Vec::new()).await.unwrap();
     replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await.unwrap()
 }
 
@@ -84,14 +90,21 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_non
         site.ingest(&visit.to_string(), rows_at(ra_deg(), 1.2, 0)).await.unwrap();
     }
     assert_eq!(tail(&site).await, 40);
+    // A star at the edge of a cell is asked of two nodes.
+    let requests = Arc::new(AtomicUsize::new(0));
+    let noted = requests.clone();
+    let gateway = site.gateway_with_delays(move |_, call| {
+        noted.fetch_add((call == "answer").into(), Relaxed);
+        0
+    });
     for ra_deg in ra_deg() {
         let star = Position::new(ra_deg, 1.2).unwrap();
         let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
         let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
-        assert_eq!(count(&site, curve).await, 41);
+        assert_eq!(count_at(gateway.clone(), curve).await, 41);
     }
     let for_curves = counted(&recorder, "log_fetches");
-    assert!((1..=30).contains(&for_curves), "{for_curves}");
+    assert!((1..=requests.load(Relaxed)).contains(&for_curves), "{for_curves}");
 
     tokio::spawn(site.gateway().keep_watch());
     sleep(Duration::from_secs(30)).await;

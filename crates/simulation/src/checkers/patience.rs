@@ -16,8 +16,7 @@ pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
     };
     let copied = moves.iter().filter(|moved| moved.removed.is_empty());
     for segment in copied.filter_map(|moved| moved_in(before, moved)) {
-        let (own, holders) =
-            (before.placement.nodes(segment.cell), before.members.having(&segment.holders));
+        let (own, holders) = (before.own_nodes(segment), before.members.having(&segment.holders));
         // A copy that was planned for a drain may land just after the drain is called off.
         let is_serving = |node| {
             before.members.serving().any(|other| other == node)
@@ -30,7 +29,7 @@ pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
         };
         let anywhere = durability::placeless_home(before, segment);
         if own
-            .or(anywhere.as_ref())
+            .or(anywhere)
             .is_some_and(|own| own.iter().all(|&of| holders.contains(&of) && is_serving(of)))
         {
             world.trace.violate(Promise::Patience, format_args!("{segment:?} was copied"));

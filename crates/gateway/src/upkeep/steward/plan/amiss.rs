@@ -9,7 +9,6 @@ use std::sync::Arc;
 use skyweave_ledger::{
     Catalogs, Holder, Holders, Members, NodeId, OwnerId, Segment, SegmentKey, Status,
 };
-use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
 use super::Scene;
@@ -31,7 +30,7 @@ struct Look {
 }
 
 impl Amiss {
-    /// The segments that are not on just their cells' own nodes, or of whose nodes one is unwell.
+    /// The segments that are not on just their own nodes, or of whose nodes one is unwell.
     pub(super) fn find<'a>(&mut self, scene: &'a Scene) -> Vec<(OwnerId, &'a Segment)> {
         let (catalogs, members) = (&scene.state.catalogs, &scene.state.members);
         let finding = |(node, _)| (scene.answers(node), scene.census.of(node).lacking.clone());
@@ -62,9 +61,9 @@ fn among<'a>(
     let mut last = None;
     let is_amiss = |(_, segment): &(OwnerId, &Segment)| {
         // Nearly all are where they should be, and those of one cell come together.
-        last.take_if(|(cell, _)| *cell != segment.cell);
-        let (_, proper) =
-            last.get_or_insert_with(|| (segment.cell, proper_holders(scene, segment.cell)));
+        let place = (segment.cell, segment.log.is_some());
+        last.take_if(|(other, _)| *other != place);
+        let (_, proper) = last.get_or_insert_with(|| (place, proper_holders(scene, segment)));
         let is_held = |holder: &Holder| {
             segment.holders.contains(holder) && !scene.census.lacks(holder.node, segment.id)
         };
@@ -73,11 +72,11 @@ fn among<'a>(
     segments.filter(is_amiss).collect()
 }
 
-/// The disks of the nodes of `cell`, if all of those serve and answer and are safe. Otherwise none.
-fn proper_holders(scene: &Scene, cell: Cell) -> Holders {
+/// The disks of the own nodes of `segment`, if all of those serve and answer and are safe. Otherwise none.
+fn proper_holders(scene: &Scene, segment: &Segment) -> Holders {
     let members = &scene.state.members;
     let is_well = |&node: &NodeId| scene.answers(node) && members.status(node) == Status::Serving;
-    let own = scene.state.placement.nodes(cell);
+    let own = scene.state.own_nodes(segment);
     let own = own.filter(|own| own.iter().all(is_well) && members.is_safe(own));
-    own.into_iter().flatten().map(|&node| members.holder(node)).collect()
+    own.into_iter().flatten().map(|node| members.holder(node)).collect()
 }

@@ -14,7 +14,7 @@ mod tests;
 use std::time::Duration;
 
 use skyweave_ledger::{NodeId, Nodes, Placement, Segment, State, Status};
-use skyweave_sky::{Cell, TilingPolicy};
+use skyweave_sky::TilingPolicy;
 use tokio::time::Instant;
 
 pub(super) use self::amiss::Amiss;
@@ -86,16 +86,16 @@ impl Scene {
             && !self.census.sources(&self.state.members, segment).is_empty()
     }
 
-    /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:
-    /// on the cell's own nodes, and on the same stand-ins as a new batch would choose.
-    fn wanted(&self, cell: Cell, counted: &[NodeId]) -> Nodes {
-        self.wanted_among(cell, counted, |_| true)
+    /// Where `segment` should be, given the nodes that can be `counted` on to have it:
+    /// on its own nodes, and on the same stand-ins as a new batch would choose.
+    fn wanted(&self, segment: &Segment, counted: &[NodeId]) -> Nodes {
+        self.wanted_among(segment, counted, |_| true)
     }
 
     /// The same, if only those nodes may be given a copy that `have_time`.
     fn wanted_among(
         &self,
-        cell: Cell,
+        segment: &Segment,
         counted: &[NodeId],
         have_time: impl Fn(NodeId) -> bool,
     ) -> Nodes {
@@ -104,7 +104,7 @@ impl Scene {
             (self.is_open(node) && have_time(node))
                 || (counted.contains(&node) && members.status(node) == Status::Serving)
         };
-        let own = self.state.placement.nodes(cell).map_or(&[][..], |own| own);
+        let (cell, own) = (segment.cell, &self.state.own_nodes(segment).unwrap_or_default());
         let mut wanted: Nodes = own.iter().copied().filter(|&node| will_do(node)).collect();
         members.make_safe(&mut wanted, counted.iter().chain(members.pods().around(own)), |node| {
             will_do(node).then(|| (!counted.contains(&node), Placement::affinity(cell, node)))

@@ -287,6 +287,6 @@ fn nodes_for(scene: &Scene, old: &[&Segment], is_pressing: bool) -> Option<Nodes
     [false, true].into_iter().find_map(|may_be_slow| {
         let will_do = |node| scene.is_open(node) && (may_be_slow || !scene.merges_slowly(node));
         let having = Nodes::from_iter(sources.iter().copied().filter(|&node| will_do(node)));
-        Some(scene.wanted_among(cell, &having, will_do)).filter(|nodes| members.is_safe(nodes))
+        Some(scene.wanted_among(old[0], &having, will_do)).filter(|nodes| members.is_safe(nodes))
     })
 }

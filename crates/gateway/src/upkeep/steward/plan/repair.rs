@@ -85,7 +85,7 @@ fn spread(scene: &Scene, mends: &mut [Mend]) {
                 && !scene.census.of(node).copying.is_slow(scene.now)
         };
         if !mend.copy_to.iter().copied().all(has_time) {
-            let wanted = scene.wanted_among(mend.segment.cell, &mend.counted, has_time);
+            let wanted = scene.wanted_among(&mend.segment, &mend.counted, has_time);
             if members.is_safe(&wanted) {
                 mend.copy_to =
                     wanted.iter().copied().filter(|of| !mend.counted.contains(of)).collect();
@@ -105,14 +105,14 @@ fn mend(scene: &Scene, owner: OwnerId, segment: &Segment, overhead_bytes: u64) -
     counted.retain(|&mut node| {
         sources.contains(&node) || (!scene.answers(node) && scene.is_expected(node, patience))
     });
-    let wanted = scene.wanted(segment.cell, &counted);
+    let wanted = scene.wanted(segment, &counted);
     let copy_to: Nodes = wanted.iter().copied().filter(|node| !counted.contains(node)).collect();
 
     // A silent node of the cell's own stays on the list, so that its return moves nothing.
-    let own = scene.state.placement.nodes(segment.cell);
+    let own = scene.state.own_nodes(segment);
     let mut spare = segment.holders.clone();
     spare.retain(|holder| {
-        let is_own = own.is_some_and(|own| own.contains(&holder.node));
+        let is_own = own.as_ref().is_some_and(|own| own.contains(&holder.node));
         *holder != members.holder(holder.node) || !(is_own || wanted.contains(&holder.node))
     });
     if !(wanted.iter().all(|node| sources.contains(node)) && members.is_safe(&wanted)) {

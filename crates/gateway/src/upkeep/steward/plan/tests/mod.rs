@@ -11,6 +11,7 @@ use skyweave_error::Error;
 use skyweave_ledger::{
     Commit, Entry, Layout, Member, Position, Publish, Segment, Staged, Target, Version, Versions,
 };
+use skyweave_sky::Cell;
 use skyweave_sky::Radius;
 use skyweave_store::{DiskId, StagingId, Usage};
 
