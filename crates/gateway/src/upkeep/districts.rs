@@ -34,6 +34,9 @@ const ENOUGH_BYTES: u64 = 48 << 20;
 /// One flush has no more, counting what each column takes besides its values. One node gets them all.
 const MOST_BYTES: usize = 64 << 20;
 
+/// Nor do its footprints have more cells, for each may bring segments. A wide district has half as many.
+const MOST_PLACES: usize = 8192;
+
 /// A district is quiet when nothing has come for this part of [`Upkeep::flush_after`]. If it never
 /// is, it waits for so many times as long as that.
 const PART_UNTIL_QUIET: u32 = 6;
@@ -74,13 +77,18 @@ impl Due {
         let bytes = |log: &&Segment| log.bytes as usize + overhead_bytes;
         for alike in logs.chunk_by(|a, b| a.shape == b.shape) {
             let all: usize = alike.iter().map(bytes).sum();
-            let (each, mut before) = (all.div_ceil(all.div_ceil(MOST_BYTES).max(1)).max(1), 0);
-            let is_same_part = |log: &&Segment, _: &&Segment| {
-                let part = before / each;
-                before += bytes(log);
-                part == before / each
+            let each = all.div_ceil(all.div_ceil(MOST_BYTES).max(1));
+            let (mut taken, mut places) = (0, BTreeSet::new());
+            let has_room = |log: &&Segment, _: &&Segment| {
+                taken += bytes(log);
+                places.extend(log.homes().iter().copied());
+                let is_full = taken >= each || places.len() >= MOST_PLACES;
+                if is_full {
+                    (taken, places) = (0, BTreeSet::new());
+                }
+                !is_full
             };
-            for logs in alike.chunk_by(is_same_part) {
+            for logs in alike.chunk_by(has_room) {
                 let (catalog, logs) =
                     (self.catalog.clone(), logs.iter().copied().cloned().collect());
                 parts.push(Self { catalog, logs, ..*self });

@@ -159,3 +159,22 @@ async fn one_holder_with_a_wrong_value_that_passes_its_checksum_spoils_no_copy()
         assert_eq!(Vec::from_iter(decs.copied()), [1.0; 10]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn few_rows_in_very_many_places_are_flushed_in_parts() {
+    let site = Site::of(3, |_| {});
+    let watched = Watched::on(&site, |_, _| 0).await;
+    for visit in 0..50 {
+        let rows = rows_at((0..200).map(f64::from), f64::from(visit) - 25.0, 0);
+        watched
+            .gateway
+            .clone()
+            .ingest(Ingest::new("stars", visit.to_string()), rows)
+            .await
+            .unwrap();
+    }
+    assert_eq!(tail(&site).await, 50);
+    sleep(12 * SECOND).await;
+    assert_eq!((tail(&site).await, site.read("stars").await), (0, Ok(10_001)));
+    assert_eq!(watched.count("make_images"), 2);
+}
