@@ -55,3 +55,5 @@ One pair that ran in turn, with a healthy camera at 150 a second, gave the nodes
 - **The gateways spent 8 to 21% more** in every pair that ran together. The tail is about twice as long, and they match against it. `ENOUGH_SEGMENTS` and `flush_after` are what to turn.
 - **Merges are still about as large as flushes** on these loads. A field is several flushes of 48 MiB over a dozen cells, so each cell still gets four segments of a few megabytes.
 - The first build sent images as rows, and narrowing those compressed bytes was a tenth of the low threads' samples. They now travel in the note.
+- **A node's memory still grows.** Over 25 minutes of a camera at 100 a second on five nodes, the largest node went from 115 to 184 MiB, with every answer right. That is the 3 MiB a minute of [0682](0682-overload-on-one-machine.md), so neither the old flush nor the excerpts for receipts caused it.
+  The directories of open packs remain the suspect: they take 28 kB for each segment of 110 columns, and are kept up to 512 MiB however long they have been unused. We did not profile a node.
