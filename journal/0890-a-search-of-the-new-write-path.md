@@ -20,6 +20,7 @@ Every table of every receipt, every object and the final catalogs had to be equa
 | nodes and gateways killed and paused, three runs | 13,096 | only probabilities with a measured density, which this release changes on purpose. One of the two such runs was replayed on the new build too, and had none |
 | the same with a wiped disk and the new merging, replayed on the new build | 4,774 | none, but three repeats' objects were asked for after a drop, and were `NotFound` |
 | the release's cluster, killed with a full tail and started by the new build | 4,521 | the first find below |
+| after both fixes, replayed on the new build: visits with expiry, faults, and the release's cluster | 7,650 | one such probability, in a receipt that the release had given |
 | the release's embedded store | 4,648 | none |
 | the release's back-up, restored | 2,435 | none. Objects were left out, for their ids leap |
 
@@ -56,5 +57,5 @@ The wait for a merged copy implies the assertion that it replaced. Its rows come
 
 - Clusters of more than seven nodes, and so pods, and tails that are too long for a gateway's memory.
 - Rotating secrets, which was only read, and faults of the ledger's members or of disks.
-- A drain. Only one run had the new merging and census.
+- A drain. Only four runs had the new merging and census.
 - Files, SQL and the web, beyond their check of tokens.
