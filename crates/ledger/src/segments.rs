@@ -147,7 +147,12 @@ impl SegmentIndex {
         self.logs(self.footprints_over(cell))
     }
 
-    /// The same, without log segments.
+    /// Those that overlap any of `cells`, each once.
+    pub fn tail_overlapping_any(&self, cells: BTreeSet<Cell>) -> impl Iterator<Item = &Segment> {
+        self.logs(cells.into_iter().flat_map(|cell| self.footprints_over(cell)))
+    }
+
+    /// The segments that may have rows at home in `cell`, but for log segments.
     pub fn cut_overlapping(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
         let inside = self.from(cell).take_while(move |segment| cell.contains(segment.cell));
         self.containing(cell).filter(move |segment| segment.cell != cell).chain(inside)

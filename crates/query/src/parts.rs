@@ -4,12 +4,13 @@
 //! its part as if that were the whole catalog. The answers then [meet](Task::meet), just as those of
 //! different cells do when left rows are spread.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skyweave_error::Result;
-use skyweave_ledger::{Footprint, Segment, SegmentIndex, Snapshot};
-use skyweave_sky::{Angle, Cell, Key};
+use skyweave_ledger::{Footprint, Segment, Snapshot};
+use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, rows_in};
 
 use crate::{Plan, Side, Task, Unit};
 
@@ -27,20 +28,39 @@ impl Task {
 }
 
 impl Plan {
-    /// Moves into a plan of their own those log segments which left rows with these `keys` can
-    /// reach, and which pass `is_taken`. The newest are offered first. Those out of reach are dropped.
-    pub fn take_logs(&mut self, keys: &[Key], is_taken: impl FnMut(&&Segment) -> bool) -> Self {
-        let right = &self.sources[Side::Right as usize];
-        let (mut taken, mut rest) = (SegmentIndex::default(), right.segments.clone());
-        if self.task.can_be_parted() {
-            let (near, far): (Vec<_>, Vec<_>) =
-                self.logs_near(keys).into_iter().partition(is_taken);
-            (taken, rest) = (near.into_iter().cloned().collect(), right.segments.without_tail());
-            far.into_iter().for_each(|log| rest.insert(log.clone()));
+    /// Takes out the log segments that pass `is_taken`, and gives the units that search them for each
+    /// cell. It is offered those that the left rows can reach, newest first. The others are dropped.
+    ///
+    /// The left rows have these `keys`, and only log segments that pass `may_be_near` are looked at.
+    pub fn take_logs(
+        &mut self,
+        keys: &[Key],
+        may_be_near: impl Fn(&Segment) -> bool,
+        mut is_taken: impl FnMut(&Segment) -> bool,
+    ) -> Vec<(Cell, Vec<Unit>)> {
+        let [left, right] = [Side::Left, Side::Right].map(|side| &self.sources[side as usize]);
+        if !self.task.can_be_parted() || right.segments.tail().len() == 0 {
+            return Vec::new();
         }
-        let sources = vec![self.sources[0].clone(), Snapshot { segments: taken, ..right.clone() }];
+        let distance = self.farthest_partner();
+        let near =
+            |cell: Cell| (cell, logs_near(right, &keys[rows_in(keys, cell.keys())], distance));
+        let of_cells = Vec::from_iter(left.segments.iter().map(|segment| near(segment.cell)));
+        let age = |log: &Segment| (Reverse(log.versions.newest), log.id);
+        let all = of_cells.iter().flat_map(|(_, logs)| logs).map(|&log| (age(log), log));
+        let (mut taken, mut rest) = (BTreeMap::from_iter(all), right.segments.without_tail());
+        taken.retain(|_, log| may_be_near(log));
+        taken.extract_if(.., |_, log| !is_taken(log)).for_each(|(_, log)| rest.insert(log.clone()));
+        let units = |(cell, mut logs): (Cell, Vec<&Segment>)| {
+            logs.retain(|log| taken.contains_key(&age(log)));
+            let slices = self.slices(Side::Right, logs.into_iter(), |_| EVERY_KEY);
+            let mut units = (!slices.is_empty()).then(|| self.units_with(cell, Some(slices)))?;
+            add_nearest_of_mutual(&mut units);
+            Some((cell, units))
+        };
+        let units = of_cells.into_iter().filter_map(units).collect();
         self.sources[Side::Right as usize].segments = rest;
-        Self { task: self.task.clone(), tiling: self.tiling.clone(), sources }
+        units
     }
 
     /// False only if no right row that counts can be the partner of a left row in these `cells`.
@@ -65,26 +85,18 @@ impl Plan {
         let radius = self.task.binding().query.join.as_ref().map(|join| join.radius.angle());
         self.reach().map(|reach| reach.greatest()).or(radius).unwrap_or_default()
     }
+}
 
-    /// The right log segments that left rows with these `keys` can reach, newest first.
-    ///
-    /// This goes by the rows and not by their cells, which may be wider than a camera's whole field.
-    /// So the work depends on how many log segments are nearby, and not on the length of the tail.
-    fn logs_near(&self, keys: &[Key]) -> Vec<&Segment> {
-        let right = &self.sources[Side::Right as usize];
-        if right.segments.tail().len() == 0 {
-            return Vec::new();
-        }
-        let (distance, mut logs) = (self.farthest_partner(), BTreeMap::new());
-        if distance <= Angle::WIDEST_WINDOW {
-            let cells = cells_within(distance, keys).into_iter();
-            let near = cells.flat_map(|cell| right.segments.tail_overlapping(cell));
-            logs.extend(near.map(|log| ((log.versions.newest, log.id), log)));
-        } else {
-            logs.extend(right.segments.tail().map(|log| ((log.versions.newest, log.id), log)));
-        }
-        logs.into_values().rev().filter(|log| right.may_show(log)).collect()
+/// The log segments of `right` that count, and that may be within `distance` of rows with these `keys`.
+///
+/// This goes by the rows and not by their cell, which may be wider than a camera's whole field.
+/// So the work depends on how many log segments are nearby, and not on the length of the tail.
+fn logs_near<'a>(right: &'a Snapshot, keys: &[Key], distance: Angle) -> Vec<&'a Segment> {
+    let counts = |log: &&Segment| right.may_show(log);
+    if distance > Angle::WIDEST_WINDOW {
+        return right.segments.tail().filter(counts).collect();
     }
+    right.segments.tail_overlapping_any(cells_within(distance, keys)).filter(counts).collect()
 }
 
 /// Cells that hold everything within `distance` of the `keys`, and are no finer than footprints are.

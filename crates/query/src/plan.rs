@@ -9,6 +9,7 @@ use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
 use crate::parts::add_nearest_of_mutual;
 use crate::unit::{bundled, naming_bytes};
+use crate::widened::widened_for;
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
 
 /// A cell that is so many orders deeper than another is a 256th of it.
@@ -83,6 +84,11 @@ impl Plan {
 
     /// The units for the left rows that are at home in `cell`, or were spread to it.
     pub fn units(&self, cell: Cell) -> Vec<Unit> {
+        self.units_with(cell, None)
+    }
+
+    /// The same, where `only` these whole log segments are searched, if that is set.
+    pub(crate) fn units_with(&self, cell: Cell, only: Option<Vec<Slice>>) -> Vec<Unit> {
         // Left is home rows only. Their copies in other cells' margins own no pairs.
         let is_spread = self.task.is_spread();
         let left_keys = if is_spread { EVERY_KEY } else { cell.keys() };
@@ -90,10 +96,12 @@ impl Plan {
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
             let (radius, reach) = (join.radius.angle(), self.reach());
-            right = match (&reach, join.find) {
-                (Some(reach), _) => self.widened_right(reach, cell),
+            right = match (only, &reach, join.find) {
+                (Some(logs), Some(reach), _) => widened_for(cell, logs, reach),
+                (Some(logs), None, _) => logs,
+                (_, Some(reach), _) => self.widened_right(reach, cell),
                 _ if is_spread => self.at_home(cell),
-                (_, Find::Nearest(k)) if self.task.binding().has_no_radius() => {
+                (.., Find::Nearest(k)) if self.task.binding().has_no_radius() => {
                     let segments = self.nearest_segments(cell, k.get());
                     self.slices(Side::Right, segments.into_iter(), home_keys)
                 }

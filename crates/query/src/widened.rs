@@ -134,6 +134,11 @@ impl Plan {
     }
 }
 
+/// Tells each of some right `slices` how to find the partners of the left rows of `cell`.
+pub(crate) fn widened_for(cell: Cell, slices: Vec<Slice>, reach: &Reach) -> Vec<Slice> {
+    widened(slices, reach, &partners_in(cell, reach))
+}
+
 fn partners_in(cell: Cell, reach: &Reach) -> Vec<Need> {
     reach.partners_of(Side::Left, Need::around(cell, Angle::default()))
 }

@@ -36,6 +36,9 @@ const MOST_BYTES_OF_A_BATCH: usize = PIECE_BYTES;
 /// Tables that are expected to be larger than this together would be cut short by the nodes.
 const MOST_BYTES_EXPECTED: usize = 4 * PIECE_BYTES;
 
+/// So much is dealt out in less time than it takes to hand the work to another thread.
+const SMALL_TABLE_BYTES: usize = 256 << 10;
+
 /// A match that takes no longer than this is not worth stopping.
 pub(crate) const BRIEF_MATCH: Duration = Duration::from_secs(1);
 
@@ -132,14 +135,21 @@ fn deal_out(
     dealt: &mut HashMap<Version, usize>,
 ) -> Result<()> {
     let versions = pairs.remove_column(pairs.num_columns() - 1);
-    let mut rows: HashMap<u64, Vec<u32>> = HashMap::new();
-    for (row, &version) in (0..).zip(versions.as_primitive::<UInt64Type>().values()) {
-        rows.entry(version).or_default().push(row);
-    }
+    let versions = versions.as_primitive::<UInt64Type>().values();
+    let mut order = Vec::from_iter(0..versions.len() as u32);
+    order.sort_by_key(|&row| versions[row as usize]);
+    let order = UInt32Array::from(order);
+    let take = |rows: &UInt32Array| take_record_batch(&pairs, rows).map_err(Error::internal);
+    // A slice holds on to the whole table until its sender has read it, so a large one is copied apart.
+    let is_small = askers.len() > 1 && batch_bytes(&pairs) <= SMALL_TABLE_BYTES;
+    let in_order = is_small.then(|| take(&order)).transpose()?;
     for (version, sender) in askers {
-        let own = match UInt32Array::from(rows.remove(&version.0).unwrap_or_default()) {
-            all if all.len() == pairs.num_rows() => pairs.clone(),
-            some => take_record_batch(&pairs, &some).map_err(Error::internal)?,
+        let before = |end: u64| order.values().partition_point(|&row| versions[row as usize] < end);
+        let (first, count) = (before(version.0), before(version.0 + 1) - before(version.0));
+        let own = match &in_order {
+            _ if count == pairs.num_rows() => pairs.clone(),
+            Some(all) => all.slice(first, count),
+            None => take(&order.slice(first, count))?,
         };
         let (bytes, so_far) = (batch_bytes(&own), dealt.entry(version).or_default());
         if *so_far + bytes <= MOST_BYTES_OF_A_BATCH {
@@ -241,6 +251,7 @@ impl Receipts {
                 return Ok(());
             }
         };
+        let bytes: usize = found.values().flat_map(|(_, answers)| answers).map(batch_bytes).sum();
         let deal = move || {
             let mut dealt = HashMap::new();
             for (number, (_, askers)) in tables.into_iter().enumerate() {
@@ -250,7 +261,11 @@ impl Receipts {
             }
             Ok(())
         };
-        self.view.workers.lane(true).compute(deal).await
+        if bytes <= SMALL_TABLE_BYTES {
+            deal()
+        } else {
+            self.view.workers.lane(true).compute(deal).await
+        }
     }
 
     /// The task and the answers of each table that it finds, of those that batches with these versions have `asked` for.

@@ -5,15 +5,15 @@
 //! Whoever asks must be ready to find any of the answers as a query would.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::future::try_join;
 use skyweave_error::Result;
-use skyweave_ledger::{Footprint, Segment, Shapes, Side, Snapshot, State, Version};
+use skyweave_ledger::{Footprint, Segment, Shapes, Side, Snapshot, Spots, State, Version};
 use skyweave_query::{Carried, PIECE_BYTES, Piece, Plan, Task, Unit, slices_of};
 use skyweave_runtime::shelf::{Fetched, Shelf};
-use skyweave_sky::Cell;
+use skyweave_sky::{Angle, Cell};
 use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Receipts;
@@ -21,6 +21,9 @@ use super::left::{Chosen, Left, keys_in};
 use super::tail::{Needs, Tail};
 use crate::read::dispatch::Job;
 use crate::sharing::{Holding, Room, Ticket};
+
+/// At a wider radius, nearly any log segment whose footprint is near has a row within reach.
+const WIDEST_SPOTS: Angle = Angle::from_arcsec(60.0);
 
 /// One match of some batches.
 pub(crate) struct Search {
@@ -54,13 +57,12 @@ pub(super) struct Part {
 }
 
 impl Part {
-    /// With `wants_unmatched`, left rows are told of even where there is nothing to search.
-    fn new(mut job: Job, left: &Arc<Carried>, wants_unmatched: bool) -> Result<Option<Self>> {
-        let each = left.cells().into_iter().map(|cell| (cell, job.plan.units_of_part(cell)));
-        let mut units = Vec::from_iter(each);
-        units.retain(|(_, all)| {
-            all.first().is_some_and(|of| wants_unmatched || !of.right.is_empty())
-        });
+    /// None if it has no units.
+    fn new(
+        mut job: Job,
+        units: Vec<(Cell, Vec<Unit>)>,
+        left: &Arc<Carried>,
+    ) -> Result<Option<Self>> {
         if !job.plan.task.binding().is_spread {
             job.plan.task = job.plan.task.for_part()?;
         }
@@ -134,23 +136,39 @@ impl Receipts {
         let (mut plan, mut held) =
             (Plan { task, tiling: state.tiling.clone(), sources }, Vec::new());
         // The nodes get any log segments for which there is no room here.
-        let has_room = |log: &&Segment| {
+        let has_room = |log: &Segment| {
             let bytes = Tail::bytes_of(log, row_bytes).filter(|&bytes| bytes <= room_bytes);
             let holding = bytes.and_then(|bytes| ticket.hold_rows(bytes));
             room_bytes -= bytes.unwrap_or(0);
             holding.map(|holding| held.push(holding)).is_some()
         };
-        let logs = plan.take_logs(keys_in(&left.rows), has_room);
+        // What came meanwhile is mostly from neighbouring detectors, which share no star with these.
+        let (keys, own_spots) = (keys_in(&left.rows), OnceLock::new());
+        let radius =
+            plan.task.plain_radius().filter(|of| is_supplement && of.angle() <= WIDEST_SPOTS);
+        let may_be_near = |log: &Segment| {
+            let theirs = radius.filter(|_| !self.tail.has(log.id)).zip(state.spots_of(log.id));
+            theirs.is_none_or(|(radius, theirs)| {
+                own_spots.get_or_init(|| Spots::of(keys, radius)).are_near(theirs)
+            })
+        };
+        let units = plan.take_logs(keys, may_be_near, has_room);
         let job = |plan| self.reader.job(plan, state, ticket.clone());
-        let has_logs = logs.sources[Side::Right as usize].segments.count() > 0;
-        let in_tail = if has_logs { Part::new(job(logs), &left.at_home, false)? } else { None };
+        let in_tail = if units.is_empty() {
+            None
+        } else {
+            Part::new(job(plan.clone()), units, &left.at_home)?
+        };
         if is_supplement && !plan.may_have_partners(&left.at_home.cells()) {
             return Ok(Some(Planned { on_nodes: None, in_tail, held }));
         }
         let Some((job, carried)) = self.bring_left_rows(job(plan), left).await? else {
             return Ok(None);
         };
-        Ok(Some(Planned { on_nodes: Part::new(job, &carried, !is_supplement)?, in_tail, held }))
+        let each = carried.cells().into_iter().map(|cell| (cell, job.plan.units_of_part(cell)));
+        let is_needed = |unit: &Unit| !is_supplement || !unit.right.is_empty();
+        let units = each.filter(|(_, units)| units.first().is_some_and(is_needed)).collect();
+        Ok(Some(Planned { on_nodes: Part::new(job, units, &carried)?, in_tail, held }))
     }
 
     /// The `left` rows in each cell that needs them for `job`, unless the copies would be too many.

@@ -89,6 +89,10 @@ impl Tail {
         Some(bytes).filter(|&bytes| bytes <= MOST_BYTES_OF_A_LOG)
     }
 
+    pub(super) fn has(&self, id: SegmentId) -> bool {
+        self.logs.lock().by_id.contains_key(&id)
+    }
+
     /// What it has of a log segment, which may be other columns than are wanted.
     fn get(&self, id: SegmentId) -> Option<(Vec<usize>, Arc<Kept>)> {
         let mut logs = self.logs.lock();
@@ -212,7 +216,7 @@ mod tests {
         let (tail, ids) =
             (Tail::new(30_000), [0, 1, 2, 3, 4].map(|n| StagingId::fresh().segment(n)));
         let keep = |number: usize| drop(tail.keep(ids[number], vec![0], &values).unwrap());
-        let kept = || ids.map(|id| tail.logs.lock().by_id.contains_key(&id));
+        let kept = || ids.map(|id| tail.has(id));
         [0, 1, 2].into_iter().for_each(keep);
         tail.get(ids[0]).unwrap();
         keep(3);

@@ -18,13 +18,12 @@ use skyweave_ledger::{Footprint, Layout, NewObjects, OBJECT_ID, Publish, Spots, 
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Stopwatch};
 use skyweave_runtime::workers::start;
 use skyweave_sky::{Cell, Key, Radius};
-use skyweave_store::nameless;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Writer;
 use super::candidates::Candidates;
-use super::group::{Member, Published, Terms, tell_all};
+use super::group::{Member, Published, Terms, lap, tell_all};
 use super::turns::Contender;
 use crate::receipt::Stored;
 use crate::receipt::group_matches::BRIEF_MATCH;
@@ -108,8 +107,9 @@ impl Writer {
         self: &Arc<Self>,
         terms: &Terms,
         radius: Radius,
-        members: Vec<Member>,
+        mut members: Vec<Member>,
     ) {
+        lap(&mut members, "gather");
         let mut groups = vec![members];
         while let Some(mut members) = groups.pop() {
             let may_be_of_one = |error: &Error| {
@@ -141,6 +141,7 @@ impl Writer {
         let mut contender = Contender::enter(self, &terms.catalog, members, spots).await;
         loop {
             contender.await_turn().await?;
+            lap(members, "turn");
             members.retain(|member| !member.verdict.is_closed());
             if members.is_empty() {
                 return Ok(None);
@@ -155,7 +156,7 @@ impl Writer {
                 settled = self.find_objects(terms, radius, &mut group, &contender.turn) => settled?,
                 () = self.until_deserted(&terms.catalog, members) => continue,
             };
-            members.iter_mut().for_each(|member| member.stopwatch.lap("associate"));
+            lap(members, "associate");
             let (staging, entry) =
                 self.stage_group(terms, members, &rows, Some((objects, &founded))).await?;
             let refusal = match self.publish_group(&staging, entry.clone(), rows).await {
@@ -228,7 +229,7 @@ impl Writer {
             spots: turn.spots.clone(),
             turn: turn.id,
         };
-        Ok((new, founded, nameless(columns)?))
+        Ok((new, founded, RecordBatch::try_new(rows.schema(), columns).map_err(Error::internal)?))
     }
 
     /// Gives their verdicts to the `members` that are void, or that another gateway has stored.

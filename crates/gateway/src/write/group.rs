@@ -17,7 +17,7 @@ use skyweave_ledger::{
 };
 use skyweave_protocol::{Field, Objects, Priority, Stopwatch};
 use skyweave_sky::{Cell, Radius};
-use skyweave_store::{SegmentId, StagingId, nameless};
+use skyweave_store::{SegmentId, StagingId};
 use tokio::sync::oneshot;
 
 use super::Writer;
@@ -35,6 +35,9 @@ use crate::view::gathering::{Gathering, Traits};
 
 /// A larger batch is worth segments of its own, and its rows are then written only once.
 const MOST_BYTES: usize = 1 << 20;
+
+/// So much is put together in less time than it may take to get another thread.
+const MOST_BYTES_ON_THIS_THREAD: usize = 256 << 10;
 
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
 /// the bits of the radius with which they ask for objects.
@@ -183,7 +186,7 @@ impl Writer {
         let published = async {
             let rows = self.rows_of(&members).await?;
             members.iter_mut().for_each(|member| member.runs.clear());
-            members.iter_mut().for_each(|member| member.stopwatch.lap("cut"));
+            lap(&mut members, "cut");
             let head_start = self.start_matching(&terms, &members, (&rows, None));
             let (staging, entry) = self.stage_group(&terms, &mut members, &rows, None).await?;
             Ok((self.publish_group(&staging, entry, rows).await?, head_start))
@@ -197,6 +200,10 @@ impl Writer {
     /// The rows of the log segment of `members`.
     pub(super) async fn rows_of(&self, members: &[Member]) -> Result<RecordBatch> {
         let runs = Vec::from_iter(members.iter().map(|member| member.runs.clone()));
+        let in_memory = runs.iter().flatten().map(|run| Some(run.in_memory()?.0));
+        if in_memory.sum::<Option<usize>>().is_some_and(|all| all <= MOST_BYTES_ON_THIS_THREAD) {
+            return log_of(&runs);
+        }
         self.view.workers.lane(true).compute(move || log_of(&runs)).await
     }
 
@@ -234,7 +241,7 @@ impl Writer {
         let [log, of_objects] =
             [0, 1].map(|number| staged.iter().find(|log| log.id.number == number).cloned());
         let log = log.ok_or_else(|| Error::internal("nothing was staged"))?;
-        members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
+        lap(members, "stage");
         let commits = Vec::from_iter(members.iter().map(|member| member.commit.clone()));
         self.receipts.keep_log_of(&commits, (&terms.catalog, &terms.layout), (log.id, rows)).await;
         if let Some((log, rows)) = of_objects.as_ref().zip(founded) {
@@ -324,7 +331,7 @@ fn with_lasting_ids(
     let (tables, mut columns) =
         (tables_of(&rows, layout, &ids, count).ok()?, rows.columns().to_vec());
     columns[numbers.column] = ids;
-    Some((nameless(columns).ok()?, tables))
+    Some((RecordBatch::try_new(rows.schema(), columns).ok()?, tables))
 }
 
 /// The log segment that has `rows`, before any disk has confirmed it.
@@ -333,6 +340,11 @@ fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
     let logged = Footprint::of(keys.iter().copied()).for_log();
     let point = point_of_log(keys, &logged.footprint);
     Segment { log: Some(logged.into()), ..Segment::saved(id, point, rows) }
+}
+
+/// Ends a `phase` of each of the `members`.
+pub(super) fn lap(members: &mut [Member], phase: &str) {
+    members.iter_mut().for_each(|member| member.stopwatch.lap(phase));
 }
 
 pub(super) fn tell_all(members: Vec<Member>, error: &Error) {

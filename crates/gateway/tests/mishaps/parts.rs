@@ -11,10 +11,11 @@ use arrow::util::display::array_value_to_string;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use metrics_exporter_prometheus::PrometheusBuilder;
+use skyweave_batch::Declared;
 use skyweave_gateway::{Gateway, Settings};
-use skyweave_ledger::{Change, Condition, Entry, Find, Keep, Match, Side};
+use skyweave_ledger::{AtEpoch, Change, Condition, Entry, Find, Keep, Match, Side, Uncertainty};
 use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Run, Service, Want};
-use skyweave_sky::Radius;
+use skyweave_sky::{Prior, Radius};
 use tokio::time::{Instant, sleep};
 
 use crate::groups::tail;
@@ -313,4 +314,75 @@ async fn the_groups_of_one_field_are_shared_among_all_the_copies_of_its_cell() {
     }
     let asked = ASKED.each_ref().map(|count| count.load(Relaxed));
     assert!(asked.iter().all(|&count| 6 * count >= asked.iter().sum()), "{asked:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_that_commits_meanwhile_is_fetched_only_if_a_row_of_it_may_be_a_partner() {
+    for (apart_deg, is_fetched) in [(0.05, false), (0.0, true)] {
+        let (site, radius) = (Site::of(3, |_| {}), Radius::from_arcsec(3.0).unwrap());
+        let ingest = |key| Ingest {
+            associate: Some(radius),
+            ..asking(key, vec![Match::all_pairs("stars", radius)])
+        };
+        let at = |east_deg: f64| scattered(1, 25, (20.0 + east_deg, 1.0), &[]);
+        // Both groups find all their objects here, so neither is associated again.
+        for (key, east_deg) in [("own", 0.0), ("neighbour", apart_deg)] {
+            send(site.gateway(), ingest(key), at(east_deg)).await;
+        }
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _recording = metrics::set_default_local_recorder(&recorder);
+        let neighbour = async {
+            sleep(TIME_HELD / 20).await;
+            send(site.another_gateway(), ingest("meanwhile"), at(apart_deg)).await;
+            counted(&recorder, "tail_fetches")
+        };
+        let (receipt, before) =
+            tokio::join!(send(site.gateway(), ingest(HELD), at(0.0)), neighbour);
+        assert_eq!(counted(&recorder, "tail_fetches") - before, usize::from(is_fetched));
+        assert_as_queried(&site, &[receipt]).await;
+    }
+}
+
+/// A visit of that `year`, whose rows have errors and move by up to 13 arcseconds in a thousand years.
+fn moving(seed: u64, year: f64) -> Rows {
+    let mut rows = scattered(seed, 25, CORNER, &["east", "north"]);
+    let motion = &mut rows.heading.names.motion;
+    motion.declare("pm", ["east", "north"].map(|of| Declared::Column(of.into())).into()).unwrap();
+    motion.declare("epoch", vec![Declared::Number(year)]).unwrap();
+    motion.declare("error", vec![Declared::Number(1.0)]).unwrap();
+    rows
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_move_and_probabilities_are_right_though_a_batch_reaches_farther_than_any_before()
+{
+    let site = Site::of(12, |_| {});
+    let other = site.another_gateway();
+    for (seed, catalog) in (100..106).zip(["stars", "other"].into_iter().cycle()) {
+        send(other.clone(), Ingest::new(catalog, seed.to_string()), moving(seed, 2990.0)).await;
+    }
+    let prior = Prior { completeness: 0.5, density: Some(1e5), order: Prior::USUAL_ORDER };
+    let at_one_epoch = |of: Match| Match { at_epoch: Some(AtEpoch::Year(3000.0)), ..of };
+    let mut matches = every_kind();
+    for catalog in ["stars", "other"] {
+        for (find, prior) in
+            [(Find::All, None), (Find::All, Some(prior)), (Find::Best, Some(prior))]
+        {
+            let (name, uncertainty) =
+                (matches.len().to_string(), Uncertainty { sigma: Some(3.0), prior });
+            matches.push(Match {
+                name,
+                find,
+                uncertainty,
+                ..Match::all_pairs(catalog, Radius::USUAL_MARGIN)
+            });
+        }
+    }
+    let matches = Vec::from_iter(matches.into_iter().map(at_one_epoch));
+    for (seed, year) in [(1, 2990.0), (2, 1000.0), (3, 1000.0)] {
+        let receipt =
+            send(site.gateway(), asking(&seed.to_string(), matches.clone()), moving(seed, year))
+                .await;
+        assert_as_queried(&site, &[receipt]).await;
+    }
 }

@@ -172,7 +172,9 @@ impl<'a> Run<'a> {
         // Only its own side's filters can fail on a row.
         let narrow = if side == self.side { Filter::narrow } else { Filter::narrow_leniently };
         let mut passing = self.selected.clone();
-        if let (Some(shown), Some(versions)) = (&self.slice.shown, self.versions()?) {
+        if let Some(shown) = &self.slice.shown
+            && let Some(versions) = self.versions()?
+        {
             let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
             passing
                 .iter_mut()
