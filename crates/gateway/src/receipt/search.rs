@@ -138,9 +138,10 @@ impl Receipts {
         // The nodes get any log segments for which there is no room here.
         let has_room = |log: &Segment| {
             let bytes = Tail::bytes_of(log, row_bytes).filter(|&bytes| bytes <= room_bytes);
-            let holding = bytes.and_then(|bytes| ticket.hold_rows(bytes));
-            room_bytes -= bytes.unwrap_or(0);
-            holding.map(|holding| held.push(holding)).is_some()
+            let Some(bytes) = bytes else { return false };
+            room_bytes -= bytes;
+            // One that is in memory already takes no more, however many groups are reading it.
+            self.tail.has(log.id) || ticket.hold_rows(bytes).map(|room| held.push(room)).is_some()
         };
         // What came meanwhile is mostly from neighbouring detectors, which share no star with these.
         let (keys, own_spots) = (keys_in(&left.rows), OnceLock::new());
