@@ -142,7 +142,7 @@ async fn assert_as_queried(site: &Site, receipts: &[Receipt]) {
     }
 }
 
-/// The receipts of batches that ask for every kind of table. All but the first are sure to share a group.
+/// The receipts of batches that ask for every kind of table. Most of them share a group.
 async fn send_group<const N: usize>(site: &Site, keys: [&str; N]) -> Vec<Receipt> {
     let seed = |key: &str| key.bytes().map(u64::from).sum::<u64>() + 1000;
     send_all(site.gateway(), keys.map(|key| (asking(key, every_kind()), visit(seed(key)))).into())
@@ -256,11 +256,18 @@ async fn a_column_that_is_added_between_the_search_and_the_commit_is_in_the_tabl
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_its_group_does_not_store_leaves_the_others_their_own_pairs() {
     let (site, _) = site(|_| {}).await;
-    let receipts = send_group(&site, ["ahead", "a", "a", "b"]).await;
-    let state = site.state().await;
-    let mut logs = state.catalogs.get("stars").unwrap().segments.tail();
-    assert!(logs.any(|log| log.committed_rows() < log.home_rows));
-    assert_as_queried(&site, &receipts).await;
+    // Which batches leave together is not fixed, so this goes on until a repeat has shared a group.
+    for round in 0..50 {
+        let [ahead, twice, other] = ["ahead", "twice", "other"].map(|key| format!("{key} {round}"));
+        let receipts = send_group(&site, [&ahead, &twice, &twice, &other]).await;
+        assert_as_queried(&site, &receipts).await;
+        let state = site.state().await;
+        let mut logs = state.catalogs.get("stars").unwrap().segments.tail();
+        if logs.any(|log| log.committed_rows() < log.home_rows) {
+            return;
+        }
+    }
+    panic!("no batch ever shared a group with its repeat");
 }
 
 #[tokio::test(start_paused = true)]
