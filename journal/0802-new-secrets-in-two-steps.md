@@ -37,3 +37,7 @@ A list in a file on each gateway is how users are revoked, and a gateway that mi
 The id is a hash of the claims, so the tokens of earlier releases have one too. New tokens have a salt, or two for one user would be the same token.
 
 The ports check the state that the gateway already knows, which costs no call. A gateway that has only just started knows nothing, so until it has greeted the nodes, every call that shows or changes data reads the ledger first.
+
+## A mistake
+
+To read a certificate's hosts and expiry, we added `x509-parser`, having checked that it changed no feature of `time` that mattered. It also turns on features of `syn` and `num`, so Arrow and DataFusion were all compiled again in every checkout. `cargo tree -e features` on the whole workspace, before and after, would have shown that.

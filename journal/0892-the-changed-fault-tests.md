@@ -32,3 +32,8 @@ They were read and not run, so the edits below are untried. This entry changes n
 
 P148, P181 and P197 now say what the manual says. The longer waits of P148 and P197 are [a softening](0681-the-promises-that-were-softened.md), so each row keeps its first words, and those two still count as broken.
 The manual's 50 ms leave something out: `gathering.rs` lets a backlog's batches wait eight times as long.
+
+## What was done about it
+
+All seven edits were then made, and both causes of chance were removed. One needed a change to the client: a connection again learns its usual wait from its first batch, and tries another gateway after four times that, where it had waited for eight times and at least 2 s.
+The release had the same rule. What it costs in an overload, in batches that are sent twice, was not measured apart.

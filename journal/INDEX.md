@@ -290,6 +290,38 @@
 - 0791 [An independent check of what users put in and get out](0791-what-users-put-in-and-get-out.md)
 - 0792 [The promises, checked on the ledger's format 13](0792-the-promises-on-format-13.md)
 - 0800 [Alarms come from what a gateway knows already](0800-alarms-from-what-a-gateway-knows.md)
+- 0801 [A test that could not see its secret](0801-a-test-that-could-not-see-its-secret.md)
+- 0802 [New secrets in two steps](0802-new-secrets-in-two-steps.md)
+- 0810 [One admission, and groups that keep to one field](0810-one-admission.md)
+- 0811 [A live batch passes a backlog](0811-a-live-batch-passes-a-backlog.md)
+- 0812 [Pings that grew with the wait](0812-pings-that-grew-with-the-wait.md)
+- 0820 [The gateway matches the tail](0820-the-gateway-matches-the-tail.md)
+- 0821 [A head start for a group's matches](0821-a-head-start-for-a-groups-matches.md)
+- 0830 [What a small batch costs on its way in and out](0830-what-a-small-batch-costs-on-its-way-in.md)
+- 0831 [A camera's batch from Python](0831-a-cameras-batch-from-python.md)
+- 0840 [Dialling that cannot feed itself](0840-dialling-that-cannot-feed-itself.md)
+- 0841 [A flush that does its work once](0841-a-flush-that-does-its-work-once.md)
+- 0842 [Log segments lie on teams, apart from their cells](0842-log-segments-lie-on-teams.md)
+- 0850 [One budget for repeated calls](0850-one-budget-for-repeats.md)
+- 0851 [A group's copies are made as a visit's are](0851-groups-take-the-visits-chain.md)
+- 0852 [The bytes of a night, and fewer of them at its peak](0852-the-bytes-of-a-night.md)
+- 0853 [What an idle server wakes for](0853-what-an-idle-server-wakes-for.md)
+- 0860 [Visits do not split cells](0860-visits-do-not-split-cells.md)
+- 0861 [A join greets one node](0861-a-join-greets-one-node.md)
+- 0862 [Upkeep goes by what has changed](0862-upkeep-goes-by-what-has-changed.md)
+- 0863 [Each node merges from its own queue](0863-each-node-merges-from-its-own-queue.md)
+- 0864 [The leader has an allowance](0864-the-leader-has-an-allowance.md)
+- 0865 [A design for small catalogs](0865-a-design-for-small-catalogs.md)
+- 0870 [Rows straight to the nodes](0870-rows-straight-to-the-nodes.md)
+- 0871 [The camera on real machines: two routes, and what binds next](0871-the-camera-on-real-machines.md)
+- 0880 [What a link, a copy or a length hid](0880-what-a-link-or-a-copy-hides.md)
+- 0881 [A proposal names its run](0881-a-proposal-names-its-run.md)
+- 0882 [Late remarks without a second reading](0882-late-remarks-without-a-second-reading.md)
+- 0883 [Refusals have subjects, and a token outlasts a new field](0883-refusals-have-subjects.md)
+- 0884 [The spare tells damage from intent](0884-the-spare-tells-damage-from-intent.md)
+- 0890 [A search of the new write path](0890-a-search-of-the-new-write-path.md)
+- 0891 [The promises, checked on the new write path](0891-the-promises-on-the-new-write-path.md)
+- 0892 [The fault tests that changed with the new write path](0892-the-changed-fault-tests.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

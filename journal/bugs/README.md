@@ -8,7 +8,6 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
-- [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
 - [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
@@ -644,6 +643,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A cold start never ended if its founder's disk failed](founders_disk_fails_and_the_cold_start_never_ends.md)
 - [A renamed store on a full disk could not make room](full_linked_store_cannot_drop.md)
 - [A full store was not freed by retracting its batches](full_store_is_not_freed_by_retracting.md)
+- [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
 - [One gateway's stuck disk stopped the collection of garbage on every node](gateways_stuck_disk_stops_all_collection.md)
 - [Small batches that fitted their quota were denied if they were sent at once](grouped_batches_that_fit_are_denied.md)
 - [A file that had grown was stored again whole](grown_file_is_stored_twice.md)

@@ -9,11 +9,15 @@ from tests.local_cluster import BINARY
 from tests.skies import all_sky
 
 MEMBERS, NODES = "abcde", [f"n{number}" for number in range(5)]
+CLAIMS = []
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    """It stays bound, so that nothing else is given it. A server can still listen there."""
+    CLAIMS.append(claim := socket.socket())
+    claim.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    claim.bind(("127.0.0.1", 0))
+    return claim.getsockname()[1]
 
 
 class Site:

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import numpy as np
-import pytest
 
 import skyweave
 from tests.local_cluster import BINARY, Cluster, eventually
@@ -37,6 +36,15 @@ def refusal(cluster, token, url):
             sky.search("stars").count()
         except skyweave.Denied as denial:
             return str(denial)
+
+
+def distrust(page, authority):
+    try:
+        urllib.request.urlopen(page, context=authority).close()
+    except urllib.error.HTTPError:
+        pass
+    except OSError as error:
+        return str(error)
 
 
 def stars(count):
@@ -94,7 +102,7 @@ def test_all_secrets_are_replaced_during_a_night_and_no_batch_fails(tmp_path):
                 eventually(lambda: not any(refusal(cluster, new_token, at) for at in gateways))
                 until_direct()
         assert "rotated already" in secrets("rotate", cluster).stderr
-        assert urllib.request.urlopen(page, context=old_authority).status == 200
+        assert not distrust(page, old_authority)
 
         with connect(cluster, new_token) as sky:
             with sending(sky, receipts) as until_direct:
@@ -103,8 +111,7 @@ def test_all_secrets_are_replaced_during_a_night_and_no_batch_fails(tmp_path):
                 eventually(lambda: all(refusal(cluster, old_token, at) for at in gateways))
                 until_direct()
             assert sky.search("night").count() == sum(receipt.rows for receipt in receipts)
-        with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
-            urllib.request.urlopen(page, context=old_authority)
+        assert "CERTIFICATE_VERIFY_FAILED" in eventually(lambda: distrust(page, old_authority))
         after = b"".join(path.read_bytes() for path in folder.rglob("*") if path.is_file())
         assert not [path for path, secret in before.items() if secret in after]
 

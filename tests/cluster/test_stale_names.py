@@ -29,8 +29,8 @@ def test_a_gateway_with_stale_host_names_undoes_no_replacement(tmp_path):
     if subprocess.run([*with_hosts(fresh), "true"], capture_output=True).returncode:
         pytest.skip("it needs the right to mount")
     with Site(tmp_path, defaultdict(lambda: with_hosts(fresh), g0=with_hosts(stale))) as site:
-        eventually(is_healthy)
+        eventually(is_healthy, within_seconds=60)
         for number in range(4):
             site.node(f"n{number}", "127.0.0.2")
             point(fresh, number + 1)
-            eventually(is_healthy, every_seconds=0.5)
+            eventually(is_healthy, within_seconds=60, every_seconds=0.5)

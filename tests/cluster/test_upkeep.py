@@ -216,15 +216,15 @@ def test_disks_that_were_only_unmounted_come_back_with_their_data(tmp_path):
 
 
 def test_an_overloaded_gateway_refuses_clearly_and_loses_nothing(tmp_path):
-    with running(tmp_path, "--gateways=1") as (cluster, sky), ThreadPoolExecutor(600) as threads:
+    with running(tmp_path, "--gateways=1") as (cluster, sky), ThreadPoolExecutor(400) as threads:
+        # One connection would keep most of its batches to itself until the first were answered.
+        skies = [cluster.connect() for _ in range(100)]
         # With the nodes paused, no batch can finish and make room for another.
         cluster.send(cluster.processes(role="node"), signal.SIGSTOP)
-        visits = [crowds(seed, 5, first_id=1000 * seed) for seed in range(600)]
-        # Whole batches wait in their connection, but the parts of loads all go to the gateway.
-        ways = [{}] * 400 + [{"key": f"load {seed}", "part": (0, 1)} for seed in range(200)]
+        visits = [crowds(seed, 5, first_id=1000 * seed) for seed in range(400)]
         sent = [
-            threads.submit(sky.ingest, "night", visit, timeout=300, **way)
-            for visit, way in zip(visits, ways, strict=True)
+            threads.submit(sender.ingest, "night", visit, timeout=300)
+            for sender, visit in zip(itertools.cycle(skies), visits)
         ]
         eventually(lambda: cluster.counter("skyweave_overloads_total") > 0)
         cluster.send(cluster.processes(role="node"), signal.SIGCONT)

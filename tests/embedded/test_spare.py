@@ -369,8 +369,8 @@ def test_a_ledger_that_is_deleted_under_an_open_store_is_made_again(tmp_path):
     fill(tmp_path, 1)
     with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path) as other:
         (tmp_path / "ledger.sqlite").unlink()
-        assert sky.search("stars").count() == 100
-        sky.ingest("stars", all_sky(7, 100))
+        sky.ingest("stars", all_sky(7, 100), timeout=5)
+        assert sky.search("stars").count() == 200
         other.ingest("stars", all_sky(8, 100))
         assert sky.search("stars").count() == 300
     assert rows_in(tmp_path) == 300

@@ -37,22 +37,22 @@ const OTHERS_ASKED: usize = 2;
 
 /// A gateway that answers may yet be cut off from the nodes. So one batch of a connection that is far
 /// later than usual tries the next gateway anyway, but never before this long.
-const SOONEST_SCOUT: Duration = Duration::from_secs(2);
+const SOONEST_SCOUT: Duration = Duration::from_millis(400);
 
 /// What a connection knows about its small batches.
+#[derive(Default)]
 pub(crate) struct Crowd {
-    usual: Mutex<Duration>,
+    /// None until its first batch has been answered.
+    usual: Mutex<Option<Duration>>,
     /// When each gateway last answered a question in time. Its lock is held while one is asked.
     cleared: tokio::sync::Mutex<BTreeMap<String, Instant>>,
 }
 
-impl Default for Crowd {
-    fn default() -> Self {
-        Self { usual: FIRST_USUAL.into(), cleared: Default::default() }
-    }
-}
-
 impl Crowd {
+    fn usual(&self) -> Duration {
+        self.usual.lock().unwrap_or(FIRST_USUAL)
+    }
+
     /// As [`race`](skyweave_protocol::race). The `question` is one that a sound gateway answers at once.
     pub(crate) async fn race<Far: Ping + ?Sized, T, Call, Asked>(
         &self,
@@ -92,7 +92,8 @@ impl Crowd {
         }
         if !is_backlog {
             let usual = &mut *self.usual.lock();
-            *usual = ((WAITS_REMEMBERED - 1) * *usual + took) / WAITS_REMEMBERED;
+            let before = usual.unwrap_or(took);
+            *usual = Some(((WAITS_REMEMBERED - 1) * before + took) / WAITS_REMEMBERED);
         }
         Ok(answer)
     }
@@ -105,7 +106,7 @@ impl Crowd {
         question: impl Fn(Arc<Peer<Far>>) -> Asked,
     ) {
         let (began, own) = (Instant::now(), &peers[0]);
-        let late = SOONEST_LATE.max(2 * *self.usual.lock());
+        let late = SOONEST_LATE.max(2 * self.usual());
         let mut waited = if is_backlog { LATE_IN_A_BACKLOG } else { late.min(LATE_IN_A_BACKLOG) };
         loop {
             sleep_until(began + waited).await;
@@ -125,9 +126,9 @@ impl Crowd {
     async fn until_it_scouts(&self) {
         let began = Instant::now();
         loop {
-            let due = began + SOONEST_SCOUT.max(2 * TIMES_THE_USUAL * *self.usual.lock());
+            let due = began + SOONEST_SCOUT.max(TIMES_THE_USUAL * self.usual());
             if due <= Instant::now() {
-                return *self.usual.lock() = began.elapsed();
+                return *self.usual.lock() = Some(began.elapsed());
             }
             sleep_until(due).await;
         }
@@ -251,6 +252,23 @@ mod tests {
     async fn a_gateway_that_answers_but_stores_nothing_is_left_too() {
         let (wait_ms, are_answered, _) = send([[NEVER_MS, 5], [100, 5], [100, 5]], false).await;
         assert!(are_answered && wait_ms < 6000, "{wait_ms}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_connection_learns_the_usual_wait_from_its_first_batch() {
+        let (crowd, mut waits_ms) = (Crowd::default(), Vec::new());
+        let peer = |name| Peer::new(name, Gateway([0; 2], Default::default()).into());
+        let peers = vec![peer("0"), peer("1")];
+        for takes_ms in [[100; 2], [60_000, 100]] {
+            let call = |peer: Arc<Peer<Gateway>>| {
+                let takes_ms = takes_ms[usize::from(peer.address() == "1")];
+                sleep(Duration::from_millis(takes_ms)).map(Ok)
+            };
+            let began = Instant::now();
+            crowd.race((peers.clone(), false), call, |_| ready(Ok(()))).await.unwrap();
+            waits_ms.push(began.elapsed().as_millis());
+        }
+        assert_eq!(waits_ms, [100, 500]);
     }
 
     #[tokio::test(start_paused = true)]

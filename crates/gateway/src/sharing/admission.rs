@@ -260,6 +260,17 @@ mod tests {
         let pause = |ended: Result<Admitted>| ended.err().unwrap().retry_after();
         let one_more = admission.admit("ada".into(), Hints::default()).now_or_never();
         assert_eq!(pause(one_more.unwrap()), Duration::from_millis(300));
-        assert_eq!(pause(waiting.remove(0).await), WAIT_FOR_A_TURN / 2);
+        assert_eq!(pause(waiting.remove(0).await), Duration::from_millis(500));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_waits_a_second_for_a_place_or_at_most_ten_if_its_sender_asks() {
+        let admission = Admission::new(8);
+        let _ahead = ask(&admission, "ada", (4, 0));
+        for (may_wait, seconds) in [(None, 1), (Some(Duration::from_secs(60)), 10)] {
+            let (hints, began) = (Hints { may_wait, ..Hints::default() }, Instant::now());
+            assert!(admission.admit("ada".into(), hints).await.is_err());
+            assert_eq!(began.elapsed(), Duration::from_secs(seconds));
+        }
     }
 }

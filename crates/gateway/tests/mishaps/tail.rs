@@ -104,7 +104,7 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_non
         assert_eq!(count_at(gateway.clone(), curve).await, 41);
     }
     let for_curves = counted(&recorder, "log_fetches");
-    assert!((1..=requests.load(Relaxed)).contains(&for_curves), "{for_curves}");
+    assert!((1..=requests.load(Relaxed).min(30)).contains(&for_curves), "{for_curves}");
 
     tokio::spawn(site.gateway().keep_watch());
     sleep(Duration::from_secs(30)).await;

@@ -266,7 +266,7 @@ impl Node for Link {
         let serve = |node: Arc<StorageNode>, (hold, flush)| async move {
             node.make_images(hold, flush).await
         };
-        self.call("make images", (hold, flush), serve).await
+        self.call("stage", (hold, flush), serve).await
     }
 
     async fn digest_logs(&self, flush: Flush) -> Result<Vec<(SegmentId, Digest)>> {
