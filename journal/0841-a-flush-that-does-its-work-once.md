@@ -29,7 +29,7 @@ We thought of a hash in the ledger, made when the log segment is. But a flush dr
 
 ## When
 
-A district is flushed 1.7 s after its last log segment, or at 128 of them or 48 MiB, or after 30 s. The districts of one cell go together. Small ones wait 10 s and share a flush with all others in their pod.
+A district is flushed 1.7 s after its last log segment, or at 128 of them or 48 MiB, or after 20 s. That was 30 s at first, but a steady trickle then took over 90 s to reach its first merge, and a test of back-ups failed. The districts of one cell go together. Small ones wait 10 s and share a flush with all others in their pod.
 The catalog's backlog is one number, which admission already reads: at a quarter of the limit the largest piles stop waiting, at three eighths flushes stop giving way, and at a half senders are slowed. The limit now grows with the pods.
 
 A slow flush keeps going, and only its later steps get the higher priority. Every gateway picks the same maker, which refuses log segments that it is flushing already. So a gateway that takes over from one that is merely slow makes no work.

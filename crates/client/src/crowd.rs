@@ -66,13 +66,16 @@ impl Crowd {
     {
         let (began, all, call, question) = (Instant::now(), &peers[..], &call, &question);
         let place_of = |peer| all.iter().take_while(|of| !Arc::ptr_eq(of, &peer)).count();
+        // A scout raises the usual wait, which must not slow this batch's judging of the next gateway.
+        let late = SOONEST_LATE.max(2 * self.usual());
+        let late = if is_backlog { LATE_IN_A_BACKLOG } else { late.min(LATE_IN_A_BACKLOG) };
         let overdue = |peer| {
             let place = place_of(peer);
             async move {
                 tokio::select! {
                     biased;
                     () = until_shunned(&all[place]) => {}
-                    () = self.until_at_fault(&all[place..], is_backlog, question) => all[place].shun(),
+                    () = self.until_at_fault(&all[place..], late, question) => all[place].shun(),
                     () = self.until_it_scouts(), if place == 0 && !is_backlog => {}
                 }
             }
@@ -98,16 +101,14 @@ impl Crowd {
         Ok(answer)
     }
 
-    /// Ends once the first of `peers` is found to lag behind the next.
+    /// Ends once the first of `peers` is found to lag behind the next. It is first asked when the batch is `late`.
     async fn until_at_fault<Far: Ping + ?Sized, Asked: Future<Output = Result<()>>>(
         &self,
         peers: &[Arc<Peer<Far>>],
-        is_backlog: bool,
+        late: Duration,
         question: impl Fn(Arc<Peer<Far>>) -> Asked,
     ) {
-        let (began, own) = (Instant::now(), &peers[0]);
-        let late = SOONEST_LATE.max(2 * self.usual());
-        let mut waited = if is_backlog { LATE_IN_A_BACKLOG } else { late.min(LATE_IN_A_BACKLOG) };
+        let (began, own, mut waited) = (Instant::now(), &peers[0], late);
         loop {
             sleep_until(began + waited).await;
             let mut cleared = self.cleared.lock().await;

@@ -40,7 +40,7 @@ const MOST_PLACES: usize = 8192;
 /// A district is quiet when nothing has come for this part of [`Upkeep::flush_after`]. If it never
 /// is, it waits for so many times as long as that.
 const PART_UNTIL_QUIET: u32 = 6;
-const LONGEST_WAIT: u32 = 3;
+const LONGEST_WAIT: u32 = 2;
 
 /// The next writer gets its turn when a flush has been due for this long.
 const SHORTEST_TURN: Duration = Duration::from_secs(10);

@@ -74,7 +74,7 @@ async fn a_field_is_flushed_once_soon_after_the_telescope_has_left_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_field_that_is_never_left_keeps_a_short_tail_whether_its_visits_are_many_or_few() {
-    for (gap, longest) in [(SECOND / 50, 160), (SECOND, 32)] {
+    for (gap, longest) in [(SECOND / 50, 160), (SECOND, 22)] {
         let site = Site::of(6, |_| {});
         let watched = Watched::on(&site, |_, _| 0).await;
         for visit in 0..3 * longest {
