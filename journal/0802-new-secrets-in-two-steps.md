@@ -22,6 +22,7 @@ A thread that watches the folder would wake every idle server. Instead a secret 
 Each connection that showed a certificate is judged again at its next read after the authorities have changed. Without that, whoever had stolen a key could keep a connection open through the retirement.
 
 The old token key is in the same file as the new. Our first design had a second file, but a plain `cp -r` after `retire` would have left it on every gateway, and old tokens would have gone on working.
+The old key comes first in that file. We had it last, and [the check under faults](0891-the-promises-on-the-new-write-path.md) caught a gateway that read half of the file and denied every old token for a second.
 
 ## The seal has no overlap
 

@@ -50,10 +50,10 @@ pub(crate) fn with_loopback(hosts: &[String]) -> Result<Vec<String>> {
     Ok(all)
 }
 
-/// A new key for the seal, and then one for tokens, which any `old_token_key` follows.
+/// A new key for the seal, and then one for tokens, which follows any `old_token_key`.
 pub(crate) fn key_files(dir: &Path, old_token_key: &[u8]) -> Result<[File; 3]> {
     let seal = random_bytes(KEY_BYTES)?;
-    let tokens = [&random_bytes(KEY_BYTES)?, old_token_key].concat();
+    let tokens = [old_token_key, &random_bytes(KEY_BYTES)?].concat();
     let files = [(GATEWAY_SEAL_KEY, seal.clone()), (NODE_SEAL_KEY, seal), (TOKEN_KEY, tokens)];
     Ok(files.map(|(name, bytes)| (dir.join(name), bytes)))
 }

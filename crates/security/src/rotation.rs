@@ -49,8 +49,8 @@ pub fn rotate_secrets(dir: &Path, more_hosts: &[String]) -> Result<()> {
 
 /// Takes from `dir` all that it had before it was rotated.
 pub fn retire_secrets(dir: &Path) -> Result<()> {
-    let mut token_key = token_keys(dir)?;
-    if token_key.len() == KEY_BYTES {
+    let token_keys = token_keys(dir)?;
+    if token_keys.len() == KEY_BYTES {
         let dir = dir.display();
         return Err(invalid!("{dir} has no old secrets; run `skyweave secrets rotate` first"));
     }
@@ -72,8 +72,7 @@ pub fn retire_secrets(dir: &Path) -> Result<()> {
         }
         write_all(&files)?;
     }
-    token_key.truncate(KEY_BYTES);
-    write_all(&[(dir.join(TOKEN_KEY), token_key)])
+    write_all(&[(dir.join(TOKEN_KEY), token_keys[KEY_BYTES..].to_vec())])
 }
 
 fn text_of(path: &Path) -> Result<String> {

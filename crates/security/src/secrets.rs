@@ -17,7 +17,8 @@ fn seal_key(path: PathBuf) -> Result<Live<Vec<u8>>> {
     reread(move || read(&path, |key| key.len() == KEY_BYTES))
 }
 
-/// The key that signs tokens. While the secrets are being rotated, the one before follows it.
+/// The key that signs tokens. While the secrets are being rotated the old one comes before it, so a
+/// file that has been half copied is just the old file.
 pub(crate) fn token_keys(dir: &Path) -> Result<Vec<u8>> {
     read(&dir.join(TOKEN_KEY), |keys| [KEY_BYTES, 2 * KEY_BYTES].contains(&keys.len()))
 }

@@ -96,7 +96,7 @@ pub fn token_id(token: &str) -> Option<TokenId> {
 /// Issues and checks one cluster's tokens.
 #[derive(Clone)]
 pub struct Tokens {
-    /// The first signs, and any will do for a check.
+    /// The newest is first and signs, and any will do for a check.
     keys: Live<Vec<hmac::Key>>,
     passes: Live<PassKey>,
     revoked: PathBuf,
@@ -115,7 +115,7 @@ impl Tokens {
     pub(crate) fn new(keys: &Live<Vec<u8>>, seal_key: &Live<Vec<u8>>, revoked: PathBuf) -> Self {
         let key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
         Self {
-            keys: keys.map(move |all| all.chunks(KEY_BYTES).map(key).collect()),
+            keys: keys.map(move |all| all.chunks(KEY_BYTES).rev().map(key).collect()),
             passes: seal_key.map(|key| PassKey::new(key)),
             revoked,
             check_holder: Arc::new(|_| Ok(())),

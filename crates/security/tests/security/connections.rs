@@ -341,6 +341,16 @@ async fn a_half_copied_certificate_leaves_the_last_good_one_in_use() {
 }
 
 #[test]
+fn a_half_copied_key_of_tokens_takes_the_old_ones() {
+    let ours = Cluster::new();
+    let token = ours.gateway.tokens().issue("vera", &[Right::Read]).unwrap();
+    let keys = ours.after(|dir| rotate_secrets(dir, &[])).file("gateway/tokens.key");
+    fs::write(ours.dir.path().join("gateway/tokens.key"), &keys[..keys.len() / 2]).unwrap();
+    let tokens = GatewaySecrets::load(ours.dir.path()).unwrap().tokens();
+    assert_eq!(tokens.identify(Some(&token)).unwrap().user, "vera");
+}
+
+#[test]
 fn only_loopback_may_be_unencrypted() {
     for listen in ["127.0.0.1:1", "127.8.9.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
         check_exposure(listen.parse().unwrap(), false).unwrap();
