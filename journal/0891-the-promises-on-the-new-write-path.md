@@ -65,7 +65,7 @@ So a gateway that reads the first half takes the old key for retired, and denies
 
 All 24 alarms of night 89143 are this: one gateway denied sound tokens for 0.9 s. Nothing was lost, and none of the denied batches was stored. The other nights missed it, because the file was half written for only 30 ms at most.
 It shows every time if the first 32 bytes of a rotated file are written over a running gateway's. `cp` writes so small a file at once, so few operators will meet it.
-This check did not fix it. If the old key came first, half of the file would be the file as it was before.
+It was mended afterwards: the old key now comes first, so half of the file is the file as it was before.
 
 One thing was slow, though it broke no promise. In night 89122 every node's disk failed for under two seconds, and then no repair was begun for 22 s, while about 300 segments were endangered.
 The likely cause is that the steward avoids a node for 30 s after it has failed an errand, even if that leaves no node. Release 0.5 has the same pause.

@@ -37,3 +37,8 @@ The manual's 50 ms leave something out: `gathering.rs` lets a backlog's batches 
 
 All seven edits were then made, and both causes of chance were removed. One needed a change to the client: a connection again learns its usual wait from its first batch, and tries another gateway after four times that, where it had waited for eight times and at least 2 s.
 The release had the same rule. What it costs in an overload, in batches that are sent twice, was not measured apart.
+
+Two tests then failed.
+
+- **The light curves cost 32 fetches, and not 30.** Two of the 30 stars are at a cell's edge and are asked of two nodes. Before, one of those held the log segments itself, which is no longer so on purpose. The test now pins the 32 requests, and allows one fetch for each.
+- **The planted bug that forgets the newest log segment was caught too seldom.** It is planted in the nodes, which now match the tail only for queries, or when a gateway has no room. Its runs give gateways no room, with the same seeds and the same limit. No bug is planted yet in the gateway's own copy of the tail.

@@ -72,7 +72,10 @@ impl World {
     pub(crate) fn new(seed: u64, bug: Option<Bug>, trace: Arc<Trace>) -> Arc<Self> {
         let dice = Dice::new(seed);
         let mut setup = Setup::draw(&dice, seed >= FIRST_LARGE_SEED);
-        if bug == Some(Bug::ForgetsHighestPosition) {
+        if bug == Some(Bug::ForgetsNewestLog) {
+            // It is planted in the nodes, which match a batch with the tail only if its gateway has no room.
+            setup.settings.limits.tail_bytes = 0;
+        } else if bug == Some(Bug::ForgetsHighestPosition) {
             setup.scenario = Scenario::Rollback;
         } else if bug == Some(Bug::AssumesWeakerPromise) || SEEDS_SHORT_OF_RACKS.contains(&seed) {
             setup = setup.short_of_racks();
