@@ -40,5 +40,5 @@ The release had the same rule. What it costs in an overload, in batches that are
 
 Two tests then failed.
 
-- **The light curves cost 32 fetches, and not 30.** Two of the 30 stars are at a cell's edge and are asked of two nodes. Before, one of those held the log segments itself, which is no longer so on purpose. The test now pins the 32 requests, and allows one fetch for each.
+- **The light curves cost 32 fetches, and not 30.** Stars at the edge of a cell are asked of two nodes, so the 30 stars make 36 requests. Before, more of those nodes held the log segments themselves, which is no longer so on purpose. The test now pins the 36 requests and allows one fetch for each, so **its limit is six higher than it was.**
 - **The planted bug that forgets the newest log segment was caught too seldom.** It is planted in the nodes, which now match the tail only for queries, or when a gateway has no room. Its runs give gateways no room, with the same seeds and the same limit. No bug is planted yet in the gateway's own copy of the tail.

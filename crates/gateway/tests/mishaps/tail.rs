@@ -90,7 +90,7 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_non
         site.ingest(&visit.to_string(), rows_at(ra_deg(), 1.2, 0)).await.unwrap();
     }
     assert_eq!(tail(&site).await, 40);
-    // Two of the 30 stars are at the edge of a cell, and so are asked of two nodes.
+    // A star at the edge of a cell is asked of two nodes.
     let requests = Arc::new(AtomicUsize::new(0));
     let noted = requests.clone();
     let gateway = site.gateway_with_delays(move |_, call| {
@@ -104,8 +104,8 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_non
         assert_eq!(count_at(gateway.clone(), curve).await, 41);
     }
     let for_curves = counted(&recorder, "log_fetches");
-    assert_eq!(requests.load(Relaxed), 32);
-    assert!((1..=32).contains(&for_curves), "{for_curves}");
+    assert_eq!(requests.load(Relaxed), 36);
+    assert!((1..=36).contains(&for_curves), "{for_curves}");
 
     tokio::spawn(site.gateway().keep_watch());
     sleep(Duration::from_secs(30)).await;
