@@ -108,3 +108,7 @@ Skyweave refused those reads, and gave no wrong answer. Five of that night's cli
 - Clients over TLS during a rotation, and a revoked token as the very first call to a gateway that has just started.
 - The upgrade from release 0.5 and the embedded store, though the flush of both has changed.
 - The console, TAP's details, files, and every promise that is not named here.
+
+## After the last fixes
+
+The check was repeated on `403a205d`, after which only tests and documents changed. Four nights had 143 faults and 28,694 acknowledged ingests, and raised no alarm. It again caught all 20 planted lies, and the half-copied file of keys denied no token.

@@ -42,3 +42,6 @@ Two tests then failed.
 
 - **The light curves cost 32 fetches, and not 30.** Stars at the edge of a cell are asked of two nodes, so the 30 stars make 36 requests. Before, more of those nodes held the log segments themselves, which is no longer so on purpose. The test now pins the 36 requests and allows one fetch for each, so **its limit is six higher than it was.**
 - **The planted bug that forgets the newest log segment was caught too seldom.** It is planted in the nodes, which now match the tail only for queries, or when a gateway has no room. Its runs give gateways no room, with the same seeds and the same limit. No bug is planted yet in the gateway's own copy of the tail.
+
+A second independent reading of those edits found no fault in the product, and had four tests tightened again. Each light curve is now held to its own requests.
+It left two things open: a planted bug in the gateway's copy of the tail, and a run of the same seeds with no room and no bug, as a control.

@@ -5,6 +5,7 @@ import re
 import ssl
 import subprocess
 import threading
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -41,8 +42,6 @@ def refusal(cluster, token, url):
 def distrust(page, authority):
     try:
         urllib.request.urlopen(page, context=authority).close()
-    except urllib.error.HTTPError:
-        pass
     except OSError as error:
         return str(error)
 
@@ -111,7 +110,8 @@ def test_all_secrets_are_replaced_during_a_night_and_no_batch_fails(tmp_path):
                 eventually(lambda: all(refusal(cluster, old_token, at) for at in gateways))
                 until_direct()
             assert sky.search("night").count() == sum(receipt.rows for receipt in receipts)
-        assert "CERTIFICATE_VERIFY_FAILED" in eventually(lambda: distrust(page, old_authority))
+        time.sleep(1.1)  # A certificate is read again when it is used, if it is a second old.
+        assert "CERTIFICATE_VERIFY_FAILED" in distrust(page, old_authority)
         after = b"".join(path.read_bytes() for path in folder.rglob("*") if path.is_file())
         assert not [path for path, secret in before.items() if secret in after]
 

@@ -365,10 +365,13 @@ def test_another_format_is_believed_if_the_spare_is_not_of_this_one_either(tmp_p
     assert ledger.read_bytes() == before
 
 
-def test_a_ledger_that_is_deleted_under_an_open_store_is_made_again(tmp_path):
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_a_ledger_that_is_deleted_under_an_open_store_is_made_again(tmp_path, reads_first):
     fill(tmp_path, 1)
     with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path) as other:
         (tmp_path / "ledger.sqlite").unlink()
+        if reads_first:
+            assert sky.search("stars").count() == 100
         sky.ingest("stars", all_sky(7, 100), timeout=5)
         assert sky.search("stars").count() == 200
         other.ingest("stars", all_sky(8, 100))

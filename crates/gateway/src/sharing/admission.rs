@@ -266,11 +266,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_batch_waits_a_second_for_a_place_or_at_most_ten_if_its_sender_asks() {
         let admission = Admission::new(8);
-        let _ahead = ask(&admission, "ada", (4, 0));
+        let ahead = ask(&admission, "ada", (4, 0));
         for (may_wait, seconds) in [(None, 1), (Some(Duration::from_secs(60)), 10)] {
             let (hints, began) = (Hints { may_wait, ..Hints::default() }, Instant::now());
             assert!(admission.admit("ada".into(), hints).await.is_err());
             assert_eq!(began.elapsed(), Duration::from_secs(seconds));
         }
+        let free_at_the_last_moment = async {
+            sleep(Duration::from_millis(990)).await;
+            drop(ahead);
+        };
+        let admitted = admission.admit("ada".into(), Hints::default());
+        assert!(tokio::join!(admitted, free_at_the_last_moment).0.is_ok());
     }
 }

@@ -101,7 +101,9 @@ async fn a_long_tail_on_many_nodes_costs_a_light_curve_one_fetch_and_a_flush_non
         let star = Position::new(ra_deg, 1.2).unwrap();
         let region = Some(Region::cone(star, Angle::from_arcsec(1.0)).unwrap());
         let curve = Query { region, ..Query::search(Source::Catalog("stars".into())) };
+        let before = (counted(&recorder, "log_fetches"), requests.load(Relaxed));
         assert_eq!(count_at(gateway.clone(), curve).await, 41);
+        assert!(counted(&recorder, "log_fetches") - before.0 <= requests.load(Relaxed) - before.1);
     }
     let for_curves = counted(&recorder, "log_fetches");
     assert_eq!(requests.load(Relaxed), 36);
