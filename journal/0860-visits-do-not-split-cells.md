@@ -43,3 +43,8 @@ In a test of placing, the fullest of 1,000 nodes has under 1.25 times the mean w
 
 A match of a field's history with itself joins each of a cell's full segments with each other, and a cell now has more of them. That cost grows with age, where it used to be paid by every visit. We have not measured it.
 A flush counts as one batch, so a large backlog for one field can split it as a large visit would.
+
+## A test that passed by chance
+
+The test of 166 visits failed on a faster build, with 66 cells for 65. One nearly empty cell at the field's edge splits at the 29th visit in every run, and has all its rows in one quarter. It is counted twice until the steward has divided its old segments, which on slower builds had happened before the last visit.
+So "neither catalog gained a cell" is true, but "no cell split" was not. The test now waits for that division, and demands the same counts. A split of any cell with rows in two quarters would raise them for good.

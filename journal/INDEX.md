@@ -323,6 +323,7 @@
 - 0891 [The promises, checked on the new write path](0891-the-promises-on-the-new-write-path.md)
 - 0892 [The fault tests that changed with the new write path](0892-the-changed-fault-tests.md)
 - 0893 [The new write path, timed against the release](0893-the-new-write-path-timed.md)
+- 0894 [Troubles, and the camera beside Q3C](0894-troubles-and-q3c-timed.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -8,11 +8,13 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
+- [Some copies and expressions lose a position's unit or frame](copies_lose_what_a_position_means.md)
 - [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
+- [Some declared units are compared without a check](some_units_are_compared_unchecked.md)
 
 ## Checked independently
 

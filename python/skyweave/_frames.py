@@ -40,6 +40,10 @@ def _has_nanoseconds_in_a_structure(kind: pa.DataType, is_member: bool = False) 
     return any(_has_nanoseconds_in_a_structure(each, pa.types.is_struct(kind)) for each in inner)
 
 
+# What says that a position is, or may be, in another frame or unit than ICRS degrees.
+_FRAME_MARKS = ("other_frame", "may_be_in")
+
+
 def to_astropy(table: pa.Table) -> astropy.table.Table:
     """Columns with nulls are masked, and each gets back its unit and its description."""
     from astropy.table import Column, MaskedColumn, Table
@@ -50,8 +54,8 @@ def to_astropy(table: pa.Table) -> astropy.table.Table:
         described = {"name": field.name, "unit": unit_of(field), "copy": not filled.flags.writeable}
         description = (field.metadata or {}).get(b"description", b"").decode(errors="replace")
         described["description"] = description or None
-        if frame := (field.metadata or {}).get(b"other_frame"):
-            described["meta"] = {"other_frame": frame.decode(errors="replace")}
+        marks = {key: (field.metadata or {}).get(key.encode()) for key in _FRAME_MARKS}
+        described["meta"] = {key: it.decode(errors="replace") for key, it in marks.items() if it}
         if is_null.any():
             return MaskedColumn(filled, mask=is_null, **described)
         return Column(filled, **described)

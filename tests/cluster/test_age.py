@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
-from tests.local_cluster import Cluster
+from tests.local_cluster import Cluster, eventually
 
 ROWS_PER_CELL = 20_000
 ROWS_OF_A_VISIT = 12_000
@@ -16,7 +16,7 @@ def field(rows):
     return pa.table({"id": np.arange(rows), "ra": 10 + 3.5 * ra / side, "dec": 3.5 * dec / side})
 
 
-def test_a_hundred_cells_worth_of_visits_split_no_cell_of_their_field(tmp_path):
+def test_a_hundred_cells_worth_of_visits_add_no_cell_to_their_field(tmp_path):
     options = "--nodes=5", "--gateways=1", f"--rows-per-cell={ROWS_PER_CELL}"
     with Cluster(tmp_path, *options) as cluster, cluster.connect() as sky:
         sky.ingest("stars", field(720_000))
@@ -25,7 +25,13 @@ def test_a_hundred_cells_worth_of_visits_split_no_cell_of_their_field(tmp_path):
         def send(count):
             receipts = [sky.ingest("visits", visit, radius={"stars": 5}) for _ in range(count)]
             assert len({receipt.matches["stars"].num_rows for receipt in receipts}) == 1
+
+        def cells():
             return {catalog.name: catalog.cells for catalog in sky.catalogs()}
 
-        first = send(2)
-        assert send(100 * ROWS_PER_CELL // ROWS_OF_A_VISIT) == first
+        send(2)
+        first = cells()
+        send(100 * ROWS_PER_CELL // ROWS_OF_A_VISIT)
+        # One nearly empty cell at the edge does split, and has all its rows in one quarter.
+        # It is counted twice until its old segments have been divided.
+        eventually(lambda: cells() == first)

@@ -144,3 +144,11 @@ def test_nor_is_the_number_of_a_planetary_system_or_an_image():
     for frame in "FK4", "B1950", "1950":
         with pytest.raises(skyweave.InvalidInput, match="set frame"):
             skyweave.match(STAR | {"system": [frame]}, STAR, 1).count()
+
+
+@pytest.mark.parametrize("remark", REMARKS)
+def test_an_astropy_table_keeps_a_doubt(sky, tmp_path, remark):
+    table = selected(sky, remarked(tmp_path, remark)).to_astropy()
+    with pytest.raises(skyweave.InvalidInput, match=r"set (unit|frame)"):
+        skyweave.match(table, STAR, 1).count()
+    assert skyweave.match(table, STAR, 1, unit="deg", frame="icrs").count() == 1
