@@ -45,3 +45,8 @@ Two tests then failed.
 
 A second independent reading of those edits found no fault in the product, and had four tests tightened again. Each light curve is now held to its own requests.
 It left two things open: a planted bug in the gateway's copy of the tail, and a run of the same seeds with no room and no bug, as a control.
+
+## A flood that was served in time
+
+The audit demands that some of a flood's queries are refused to the end. In one run the gateways refused 359 attempts, and yet all 600 queries got through on a later one, because the threads had begun one after another.
+The flood now keeps all its queries, begins them at once, and adds 120 that have no time to ask twice. In two runs, 97 and 86 were refused, and no promise was broken.
