@@ -49,4 +49,4 @@ It left two things open: a planted bug in the gateway's copy of the tail, and a 
 ## A flood that was served in time
 
 The audit demands that some of a flood's queries are refused to the end. In one run the gateways refused 359 attempts, and yet all 600 queries got through on a later one, because the threads had begun one after another.
-The flood now keeps all its queries, begins them at once, and adds 120 that have no time to ask twice. In two runs, 97 and 86 were refused, and no promise was broken.
+The flood now keeps all its queries, begins them at once, and adds 60 to each 300 that have no time to ask twice. In two runs, 97 and 86 were refused, and no promise was broken.
