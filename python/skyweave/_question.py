@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from skyweave import _arguments, _motion, _native
+from skyweave import _times, _arguments, _motion, _native
 from skyweave._arguments import wrong
 from skyweave.priors import Prior
 from skyweave.records import Catalog
@@ -61,7 +61,7 @@ class Question(NamedTuple):
     region: _native.Region | None
     columns: list[str]
     conditions: list[tuple[str | None, str]]
-    at: int | None
+    at: int | str | None
     batch: str | None
 
     @classmethod
@@ -90,7 +90,7 @@ class Question(NamedTuple):
                 (side, _arguments.text("where", sql))
                 for side, sql in _by_side("where", where, sides)
             ],
-            version(at),
+            _times.checked(at),
             None if batch is None else _arguments.text("batch", batch),
         )
 
@@ -101,7 +101,7 @@ class Grouping(NamedTuple):
     catalogs: list[str]
     radius_arcsec: float
     at_epoch: str | None
-    at: int | None
+    at: int | str | None
 
 
 class Statement(NamedTuple):
@@ -109,7 +109,7 @@ class Statement(NamedTuple):
 
     text: str
     uploads: list[str]
-    at: int | None
+    at: int | str | None
     is_filter: bool = False
     """Whether it is built round a `where`, in which a quotient of integers keeps its fraction."""
 
@@ -119,7 +119,7 @@ class Statement(NamedTuple):
         if not isinstance(tables, Mapping):
             raise wrong("tables", tables, "give a dict from names to tables")
         names = [_arguments.text("a key of tables", name) for name in tables]
-        return cls(_arguments.text("text", text), names, version(at))
+        return cls(_arguments.text("text", text), names, _times.checked(at))
 
     @classmethod
     def of_density(cls, catalog: Catalog, order: int, where: object) -> "Statement":

@@ -2,6 +2,7 @@
 
 import textwrap
 from collections.abc import Mapping
+from datetime import datetime
 from dataclasses import dataclass, field
 
 import pyarrow as pa
@@ -101,6 +102,7 @@ class Batch:
         rows: How many rows it has.
         retracted: Whether it has been retracted since.
         retracted_at: The first version without it, if it has been retracted.
+        time: When it was committed, in UTC. It is None if release 0.5 or earlier stored it.
     """
 
     key: str
@@ -108,6 +110,7 @@ class Batch:
     rows: int
     retracted: bool
     retracted_at: int | None
+    time: datetime | None = field(default=None, repr=False, compare=False)
 
 
 @dataclass(frozen=True)
@@ -148,6 +151,7 @@ class Catalog:
         bytes: What it counts for in a quota.
         owner: The user whose it is, if it has one.
         shared_with: "read" or "write", by user. Only its owner and an operator see them all.
+        retention_days: For how long it keeps its batches, if `Sky.retain` has set that.
     """
 
     name: str
@@ -164,6 +168,7 @@ class Catalog:
     bytes: int = field(default=0, repr=False, compare=False)
     owner: str | None = field(default=None, repr=False, compare=False)
     shared_with: dict[str, str] = field(default_factory=dict, repr=False, compare=False)
+    retention_days: float | None = field(default=None, repr=False, compare=False)
 
     def _repr_html_(self) -> str:
         roles = f"ids in '{self.id}', positions in '{self.ra}' and '{self.dec}'"

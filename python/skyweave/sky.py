@@ -10,7 +10,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
-from skyweave import _arguments, _batch, _html, _motion, _native, _receipts
+from skyweave import _arguments, _batch, _html, _motion, _native, _receipts, _times
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
@@ -19,6 +19,7 @@ from skyweave._question import Grouping, Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
+from skyweave._times import At
 from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
@@ -319,7 +320,8 @@ class Sky:
         """
         catalog, since = text("catalog", catalog), version(since, "since")
         with Call("batches", self._seconds(timeout), self._progress) as call:
-            return [Batch(*fields) for fields in self._open().batches(catalog, since or 0, call)]
+            found = self._open().batches(catalog, since or 0, call)
+        return [Batch(*each[:5], time=_times.from_microseconds(each[5])) for each in found]
 
     def follow(
         self, catalog: str, since: int | None = None, *, timeout: float | None = None
@@ -397,7 +399,7 @@ class Sky:
         # journal/0182-rows-with-no-position.md.
         skip_invalid: bool = False,
         batch: str | None = None,
-        at: int | None = None,
+        at: At | None = None,
         # This gives an answer where unreachable data would fail the call, a gain that was not
         # measured. It is off because a short answer could be taken for a whole one. Turn it on if
         # part of the sky is of use and you read what is missing. See
@@ -450,7 +452,8 @@ class Sky:
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
                 own version, so the pairs are those of its receipt. A catalog that was created
                 after the batch is `NotFound`.
-            at: The version to ask; by default the latest.
+            at: The version to ask; by default the latest. A `datetime` or an ISO 8601 string
+                means the last version committed by then, and is UTC unless it has a zone.
             allow_partial: Leave out what depends on unreachable data, and list it in `missing`.
 
         >>> pairs = sky.match("optical", "infrared", 2 * u.arcsec, where="mag < 19", columns="mag")
@@ -483,7 +486,7 @@ class Sky:
         radius: Any = None,
         *,
         at_epoch: Any = None,
-        at: int | None = None,
+        at: At | None = None,
         timeout: float | None = None,
         progress: bool | None = None,
     ) -> Result:
@@ -496,14 +499,14 @@ class Sky:
         Args:
             catalogs: The names of up to 16 stored catalogs.
             at_epoch: The Julian year to which the rows are moved by their proper motions.
-            at: The version to ask; by default the latest.
+            at: The version or the time to ask at; by default the latest.
 
         >>> groups = sky.group(["optical", "infrared"], radius=2.0).to_arrow()
         >>> max(groups["group_size"].to_pylist())
         2
         """
         names, radius = texts("catalogs", catalogs), radius_arcsec("radius", radius)
-        grouping = Grouping(names, radius, _motion.at_epoch(at_epoch), version(at))
+        grouping = Grouping(names, radius, _motion.at_epoch(at_epoch), _times.checked(at))
         return self._ask(", ".join(names), grouping, [], False, timeout, progress)
 
     def search(
@@ -514,7 +517,7 @@ class Sky:
         columns: Sequence[str] | None = None,
         where: str | None = None,
         batch: str | None = None,
-        at: int | None = None,
+        at: At | None = None,
         # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
         timeout: float | None = None,
@@ -526,7 +529,7 @@ class Sky:
             batch: The key of one batch, whose rows alone are searched. They are read at the
                 batch's own version, so a retracted batch still has them. Once that version has
                 expired, they are read at the last one that has the batch.
-            at: The version to ask; by default the latest. If it lacks `batch`, that is `NotFound`.
+            at: A version or a time; by default the latest. If it lacks `batch`, that is `NotFound`.
 
         >>> sky.search("optical", skyweave.Cone(10, 20, 0.5)).to_arrow().to_pylist()
         [{'id': 1, 'ra': 10.0, 'dec': 20.0, 'mag': 18.5}]
@@ -543,7 +546,7 @@ class Sky:
         hdu: int | str | None = None,
         null: Any = None,
         as_text: str | Sequence[str] | None = None,
-        at: int | None = None,
+        at: At | None = None,
         # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
         timeout: float | None = None,
@@ -578,7 +581,7 @@ class Sky:
         text: str,
         *,
         tables: Mapping[str, Any] | None = None,
-        at: int | None = None,
+        at: At | None = None,
         timeout: float | None = None,
     ) -> str:
         """How `sql` would answer a statement, as lines to print. It is not run.
@@ -597,7 +600,7 @@ class Sky:
         *,
         margin: Any = None,
         rows_per_partition: int | None = None,
-        at: int | None = None,
+        at: At | None = None,
         timeout: float | None = None,
         progress: bool | None = None,
     ) -> Export:
@@ -607,7 +610,7 @@ class Sky:
             path: A new folder for the collection, or a file whose extension names its format.
             margin: A collection's margin, by default 10 arcseconds. LSDB matches no farther.
             rows_per_partition: A collection's partition with more is split; by default a million.
-            at: The version; by default the latest.
+            at: The version or the time; by default the latest.
 
         >>> sky.export("optical", folder / "optical_hats").rows
         3
@@ -619,7 +622,8 @@ class Sky:
         rows = rows_per_partition
         rows = None if rows is None else integer("rows_per_partition", rows, 1, 2**63)
         with Call(f"export {catalog}", self._seconds(timeout), self._shows(progress)) as call:
-            done = self._open().export(catalog, path, version(at), margin, rows, call)
+            pinned = _times.version_at(_times.checked(at), self._open(), call)
+            done = self._open().export(catalog, path, pinned, margin, rows, call)
         return Export(path, *done)
 
     def plot_density(
@@ -699,6 +703,20 @@ class Sky:
         """
         with Call("retract", self._seconds(timeout), self._progress) as call:
             return self._open().retract(text("catalog", catalog), text("key", key), call)
+
+    def retain(self, catalog: str, days: Any, *, timeout: float | None = None) -> int:
+        """Has each batch retracted within a minute of its being so many `days` old.
+
+        `days` may be a fraction, and `None` ends this. Batches that are older already go at once.
+        The catalog's objects stay. It returns the new version.
+
+        >>> _ = sky.retain("optical", days=400)
+        >>> sky.catalogs()[-1].retention_days
+        400.0
+        """
+        days = None if days is None else _arguments.measure("days", days, "day")
+        with Call("retain", self._seconds(timeout), self._progress) as call:
+            return self._open().retain(text("catalog", catalog), days, call)
 
     def drop(self, catalog: str, *, timeout: float | None = None) -> int:
         """Drops a catalog, atomically, and returns the first version without it.
@@ -786,18 +804,20 @@ class Sky:
         with Call("set_quota", self._seconds(timeout), self._progress) as call:
             return self._open().set_quota(user, bytes, call)
 
-    def expire(self, before: int, *, timeout: float | None = None) -> int:
+    def expire(self, before: At, *, timeout: float | None = None) -> int:
         """Forgets the versions before one for good, and returns the oldest that is now kept.
 
         A cluster does this by itself after 30 days. An embedded store keeps every version until
-        told, and frees the space when it is next opened.
+        told, and frees the space when it is next opened. `before` may be a time, as `at` may.
 
         >>> version = sky.drop("infrared")
         >>> sky.expire(before=version) == version
         True
         """
+        if (oldest := _times.checked(before, "before")) is None:
+            raise _arguments.wrong("before", before, "give a version or a time")
         with Call("expire", self._seconds(timeout), self._progress) as call:
-            return self._open().expire(integer("before", before, 0, 2**63), call)
+            return self._open().expire(_times.version_at(oldest, self._open(), call), call)
 
     def close(self) -> None:
         """Lets go of the store. Calls under way, and results already made, go on working."""
@@ -848,6 +868,7 @@ class Sky:
         limits = (label, self._seconds(timeout), self._shows(progress))
         native = self._open()
         with Call(*limits) as call, ExitStack() as stack:
+            question = question._replace(at=_times.version_at(question.at, native, call))
             given = [table for _, table, _ in uploads]
             purpose = "match" if isinstance(question, Question) else "sql"
             send = partial(sending, call=call, purpose=purpose, skip_invalid=skip_invalid)

@@ -51,6 +51,9 @@ pub struct Recipe {
     pub new: Vec<(Cell, SegmentId)>,
     /// The rows of these versions, which are in order, are left out: nothing can ask for them.
     pub purged: Vec<Version>,
+    /// So are those of all versions up to this one, if it is set.
+    #[serde(default)]
+    pub purged_through: Option<Version>,
 }
 
 /// One new segment.
@@ -97,7 +100,15 @@ impl Recut {
 impl Recipe {
     /// The versions that the new segments may have rows of.
     pub fn versions(&self) -> Versions {
-        self.old.iter().map(|old| old.versions).reduce(Versions::spanning).unwrap_or_default()
+        let all = self.old.iter().map(|old| old.versions).reduce(Versions::spanning);
+        let Versions { oldest, newest } = all.unwrap_or_default();
+        let first_kept = self.purged_through.map_or(oldest, |last| Version(last.0.saturating_add(1)));
+        Versions { oldest: oldest.max(first_kept.min(newest)), newest }
+    }
+
+    /// Whether it may leave out any rows.
+    pub fn purges(&self) -> bool {
+        !self.purged.is_empty() || self.purged_through.is_some()
     }
 
     /// The new segments that have any rows.
@@ -109,8 +120,10 @@ impl Recipe {
             Ok::<_, Error>(words.as_primitive::<UInt64Type>().values().clone())
         };
         let (keys, versions) = (&words(self.layout.key())?, words(self.layout.version())?);
-        let is_kept =
-            |&row: &u32| self.purged.binary_search(&Version(versions[row as usize])).is_err();
+        let is_kept = |&row: &u32| {
+            let version = Version(versions[row as usize]);
+            Some(version) > self.purged_through && self.purged.binary_search(&version).is_err()
+        };
         let order: Vec<u32> = sort::order(keys).values().iter().copied().filter(is_kept).collect();
         let keys: Vec<_> = order.iter().map(|&row| keys[row as usize]).collect();
 
@@ -239,7 +252,7 @@ mod tests {
         let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
         let old = vec![Segment::saved(id, cell, &nameless(columns.clone()).unwrap()); 2];
         let (shape, places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
+        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged, purged_through: None };
         let old = Alike(columns, 0.into());
         (recipe.follow(&old).unwrap().remove(0), old.1.get())
     }
@@ -288,7 +301,7 @@ mod tests {
         let segment = Segment::saved(id, cell, &nameless(columns.clone()).unwrap());
         let old = vec![Segment { bytes: 16 * ROWS as u64, ..segment }];
         let (shape, places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
+        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged, purged_through: None };
         assert!(recipe.follow(&Alike(columns, 0.into())).is_err());
     }
 }

@@ -1,7 +1,7 @@
 //! Changes that bring no rows: retracting, dropping, expiring and sharing, and a cluster's nodes.
 
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Grant, Space, TokenId, Version};
+use skyweave_ledger::{Change, Grant, Retention, Space, TokenId, Version};
 
 use crate::{Call, Doubt, Sky};
 
@@ -11,6 +11,12 @@ impl Sky {
     /// Older versions keep it, and its key stays used. An unfinished bulk load is given up.
     pub fn retract(&self, catalog: &str, key: &str, call: Call) -> Result<Version> {
         self.change(&Change::Retract { catalog: catalog.into(), key: key.into() }, call)
+    }
+
+    /// Has each batch of a catalog retracted within a minute of its being so many `days` old, or no longer.
+    pub fn retain(&self, catalog: &str, days: Option<f64>, call: Call) -> Result<Version> {
+        let span = days.map(Retention::span_of).transpose()?;
+        self.change(&Change::Retain(catalog.into(), span), call)
     }
 
     /// Drops a catalog, atomically, and gives the first version without it. Older versions keep it.

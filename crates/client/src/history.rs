@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Event, Version};
+use skyweave_ledger::{Event, Time, Version};
 use skyweave_protocol::{Page, Patience, Poll, Start};
 
 use crate::gateways::{GatewayPeer, Persistence};
@@ -21,6 +21,8 @@ pub struct BatchSummary {
     pub rows: u64,
     /// The first version without it, if it has been retracted.
     pub retracted: Option<Version>,
+    /// When it was committed, unless an earlier release stored it.
+    pub time: Option<Time>,
 }
 
 /// A place in a catalog's history, with the events that lead up to it.
@@ -46,6 +48,13 @@ impl Following {
 }
 
 impl Sky {
+    /// The last version that had been committed by `time`, which is what `at` takes.
+    ///
+    /// A time in the future is `InvalidInput`, and one whose version has expired is `NotFound`.
+    pub fn version_at(&self, time: Time, mut call: Call) -> Result<Version> {
+        self.ask(&mut call, |gateway| gateway.far.clone().version_at(time))
+    }
+
     /// The batches of `catalog` that came after version `since`, oldest first, retracted ones too.
     pub fn batches(
         &self,
@@ -57,11 +66,11 @@ impl Sky {
         let mut start = Some(Start::Listing(since));
         while let Some(next) = start {
             let Page { events, cursor, is_last } = self.page(catalog, next, &mut call)?;
-            for Event { version, key, rows, is_retraction } in events {
+            for Event { version, key, rows, is_retraction, time } in events {
                 if is_retraction {
                     retractions.insert(key, version);
                 } else {
-                    batches.push(BatchSummary { key, version, rows, retracted: None });
+                    batches.push(BatchSummary { key, version, rows, retracted: None, time });
                 }
             }
             start = (!is_last).then_some(Start::After(cursor));

@@ -81,7 +81,7 @@ fn judge_batches(
 ) -> BTreeMap<Version, bool> {
     let Some(catalog) = owner.catalog else { return BTreeMap::new() };
     let is_whole = |version: Version| {
-        !catalog.retracted.contains_key(&version)
+        !catalog.is_retracted(version)
             && !unread.iter().any(|&(oldest, newest)| Versions { oldest, newest }.contains(version))
     };
     let whole = catalog.unfiled.values().filter(|it| it.shapes.is_empty() && is_whole(it.version));

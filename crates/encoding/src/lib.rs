@@ -24,7 +24,7 @@ mod tests;
 mod writer;
 
 pub use postcard::Error;
-pub use reader::from_bytes;
+pub use reader::{from_bytes, take_from_bytes};
 pub use writer::{to_bytes, to_extend, to_lasting_bytes};
 
 type Result<T> = std::result::Result<T, Error>;

@@ -7,7 +7,13 @@ use crate::{Error, Result, is_framed};
 
 /// The value at the start of `bytes`.
 pub fn from_bytes<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Result<T> {
-    T::deserialize(&mut Reader(bytes))
+    take_from_bytes(bytes).map(|(value, _)| value)
+}
+
+/// The same, and the bytes after it.
+pub fn take_from_bytes<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Result<(T, &'de [u8])> {
+    let mut reader = Reader(bytes);
+    Ok((T::deserialize(&mut reader)?, reader.0))
 }
 
 /// What is left of the innermost frame.

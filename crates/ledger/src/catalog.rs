@@ -15,7 +15,7 @@ use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
-use crate::{FileKind, Filed, KeyFile, Ownership, PackedMap, Record, SegmentKey, Stretches};
+use crate::{FileKind, Filed, KeyFile, Ownership, PackedMap, Record, Retention, SegmentKey, Stretches, Time};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
@@ -42,7 +42,8 @@ pub struct Catalog {
     pub unfiled: OrdMap<Arc<str>, Arc<Batch>>,
     /// The files that have the records of all its other batches.
     pub filed: Filed,
-    /// The version of each retracted batch, and the first version that no longer has it.
+    /// The version of each batch that was retracted or replaced by name, and the first version that no
+    /// longer has it. Ask [`Catalog::retraction_of`], which also knows of the `retention`.
     pub retracted: PackedMap<Version, Version>,
     /// The same batches, with what is needed to count without them.
     pub(crate) withdrawn: PackedMap<Version, Withdrawn>,
@@ -58,6 +59,9 @@ pub struct Catalog {
     pub(crate) recalled: Recalled,
     /// Only a private catalog has these.
     pub(crate) sizes: Option<Sizes>,
+    /// For how long it keeps its batches.
+    #[serde(default)]
+    pub retention: Arc<Retention>,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -75,6 +79,9 @@ pub struct Batch {
     pub matches: MatchList,
     /// A few cells that hold all its rows. Earlier releases forgot them when its version expired.
     pub footprint: Vec<Cell>,
+    /// When it was stored, unless that was before times were kept.
+    #[serde(default)]
+    pub time: Option<Time>,
 }
 
 impl Batch {
@@ -142,6 +149,7 @@ impl Catalog {
             history,
             recalled,
             sizes: None,
+            retention: Arc::default(),
         };
         new.with_sums()
     }
@@ -162,12 +170,15 @@ impl Catalog {
         self.unfiled.insert(key, batch);
     }
 
-    pub(crate) fn retract(&mut self, record: &Record, at: Version) {
-        let batch = record.batch.version;
-        self.sizes.iter_mut().for_each(|sizes| sizes.retract(batch, record.batch.fingerprint.rows));
-        self.retracted.insert(batch, at);
-        self.withdrawn.insert(batch, record.withdrawn());
-        self.history.add_retraction(batch, at, &self.withdrawn);
+    pub(crate) fn retract<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>, at: Version) {
+        let mut new = Vec::from_iter(records.into_iter().map(|of| (of.batch.version, of.withdrawn())));
+        new.sort_unstable_by_key(|(batch, _)| *batch);
+        if let Some(sizes) = &mut self.sizes {
+            new.iter().for_each(|&(batch, withdrawn)| sizes.retract(batch, withdrawn.rows));
+        }
+        self.retracted.insert_all(new.iter().map(|&(batch, _)| (batch, at)));
+        self.withdrawn.insert_all(new.iter().copied());
+        self.history.add_retractions(&new, at, &self.withdrawn);
     }
 
     /// All that it has on the nodes: the segments of its rows, and then its key files.
@@ -229,6 +240,7 @@ impl Catalog {
         Ok((self.name_at(version), self.dropped, self.layout_at(version))
             == (&earlier.name, earlier.dropped, &earlier.layout)
             && self.totals_at(version)? == earlier.clone().with_sums().totals()
+            && self.retention.lapsed_by(version) == earlier.retention.lapsed()
             && self.retracted.range(..=version).eq(earlier.retracted.iter()))
     }
 
@@ -311,13 +323,14 @@ impl Catalog {
 
     /// Gives up the segments that only versions before `horizon` need.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
-        if self.retracted.is_empty() {
+        if self.retracted.is_empty() && self.retention.lapsed().batches == 0 {
             return Vec::new();
         }
+        self.retention.expire(horizon);
         let gone = self.stretches_retracted_by(horizon);
         let is_dead = |Segment { versions, log, .. }: &&Segment| {
             if !versions.is_mixed() {
-                return self.retracted.get(&versions.oldest).is_some_and(|at| at <= horizon);
+                return self.retraction_of(versions.oldest).is_some_and(|at| at <= horizon);
             }
             // To rewrite it instead would take room on the disk, which may be full.
             log.is_none()

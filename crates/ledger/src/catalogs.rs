@@ -10,7 +10,7 @@ use skyweave_store::ClusterId;
 
 use crate::{
     Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
-    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, TokenId, Version,
+    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Timeline, TokenId, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -35,6 +35,9 @@ pub struct Catalogs {
     /// The tokens that no gateway takes.
     #[serde(default)]
     pub(crate) revoked_tokens: OrdSet<TokenId>,
+    /// When the versions were made.
+    #[serde(default)]
+    pub timeline: Timeline,
 }
 
 /// A bulk load of which only some parts are in.
@@ -113,7 +116,8 @@ impl Catalogs {
     pub fn last_removal_by(&self, version: Version) -> Version {
         let retractions = self.kept().flat_map(|catalog| catalog.retracted.iter());
         let drops = self.last_dropped.iter().map(|(_, at)| at);
-        let removals = retractions.map(|(_, at)| at).chain(drops);
+        let lapses = self.kept().map(|catalog| catalog.retention.lapsed_by(version).at);
+        let removals = retractions.map(|(_, at)| at).chain(lapses).chain(drops);
         let removals = removals.chain([self.last_dropped.forgotten_through()]);
         removals.filter(|&at| at <= version).max().unwrap_or_default()
     }
@@ -291,14 +295,16 @@ impl Catalogs {
     }
 
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
-        let Self { version, by_creation, last_dropped, quotas, .. } = self.clone();
+        let Self { version, by_creation, last_dropped, quotas, timeline, .. } = self.clone();
         let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();
         let (origin, revoked_tokens) = (Origin { cluster, version }, self.revoked_tokens.clone());
-        Contents { origin, horizon, catalogs, last_dropped, quotas, revoked_tokens }
+        Contents { origin, horizon, catalogs, last_dropped, quotas, revoked_tokens, timeline }
     }
 
+    /// What takes the place of these, which are empty.
     pub(crate) fn restored(
-        Contents { origin, catalogs, last_dropped, quotas, revoked_tokens, .. }: Contents,
+        &self,
+        Contents { origin, catalogs, last_dropped, quotas, revoked_tokens, timeline, .. }: Contents,
         leaps: Leaps,
     ) -> Self {
         let by_creation = by_creation(catalogs);
@@ -309,6 +315,7 @@ impl Catalogs {
             quotas,
             revoked_tokens,
             leaps,
+            timeline: timeline.restored(origin.version, &self.timeline),
             ..Self::default()
         }
     }
@@ -391,14 +398,14 @@ impl Catalogs {
             });
         };
         let catalog = catalog?;
-        if let Some(earlier) = catalog.retracted.get(&record.batch.version) {
+        if let Some(earlier) = catalog.retraction_of(record.batch.version) {
             return Ok((earlier, Vec::new()));
         }
         if let Some(dropped) = catalog.dropped {
             return Err(dropped_first(name, key, dropped));
         }
         let (id, version) = (catalog.id(), self.next_version());
-        self.by_creation[&id].retract(&record, version);
+        self.by_creation[&id].retract([&record], version);
         Ok((version, Vec::new()))
     }
 
@@ -470,6 +477,7 @@ impl Catalogs {
 
     /// Forgets the versions before `horizon`, and gives the segments that only they needed.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+        self.timeline.expire(horizon);
         let mut freed = Vec::new();
         for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
             if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
@@ -484,6 +492,14 @@ impl Catalogs {
 
     pub(crate) fn next_version(&mut self) -> Version {
         self.version = self.leaps.after(self.version);
+        self.timeline.advance(Some(self.version));
+        self.version
+    }
+
+    /// The same for the version of a batch, whose record has its time.
+    pub(crate) fn next_version_of_batch(&mut self) -> Version {
+        self.version = self.leaps.after(self.version);
+        self.timeline.advance(None);
         self.version
     }
 }

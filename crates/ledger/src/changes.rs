@@ -1,5 +1,7 @@
 //! Changes that bring no rows, and what each does.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
@@ -41,6 +43,8 @@ pub enum Change {
     Quota(String, u64),
     /// Has every gateway refuse the token with this id, for good.
     Revoke(TokenId),
+    /// Has the batches of the catalog with this name retracted at this age, or no longer.
+    Retain(String, Option<Duration>),
 }
 
 /// A change that a user or an operator asks for, with all that its verdict depends on.
@@ -132,6 +136,7 @@ impl State {
             }
             Change::Rename(name, new) => return self.catalogs.rename(&name, new, as_of),
             Change::Quota(user, bytes) => return self.catalogs.set_quota(user, bytes, as_of),
+            Change::Retain(catalog, span) => return self.catalogs.retain(&catalog, span, as_of),
             Change::Revoke(token) => return Ok(self.catalogs.revoke(token)),
         };
         self.retire(freed);

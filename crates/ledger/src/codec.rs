@@ -32,8 +32,23 @@ pub(crate) fn check_whole(bytes: &[u8], what: impl Display) -> Result<(u8, &[u8]
 
 /// The value in `bytes`, which a message calls `what`.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], what: impl Display) -> Result<T> {
+    skyweave_encoding::from_bytes(body_of(bytes, what)?).map_err(Error::internal)
+}
+
+/// The same, with the value that follows it, if any does.
+pub(crate) fn decode_with_trailer<T: DeserializeOwned, U: DeserializeOwned>(
+    bytes: &[u8],
+    what: impl Display,
+) -> Result<(T, Option<U>)> {
+    let (value, rest) =
+        skyweave_encoding::take_from_bytes(body_of(bytes, what)?).map_err(Error::internal)?;
+    let trailer = (!rest.is_empty()).then(|| skyweave_encoding::from_bytes(rest));
+    Ok((value, trailer.transpose().map_err(Error::internal)?))
+}
+
+fn body_of(bytes: &[u8], what: impl Display) -> Result<&[u8]> {
     match check_whole(bytes, &what)? {
-        (FORMAT, body) => skyweave_encoding::from_bytes(body).map_err(Error::internal),
+        (FORMAT, body) => Ok(body),
         (..FORMAT, _) => Err(Error::internal(format!("{what} has not been upgraded"))),
         _ => Err(Error::unavailable(format!(
             "{what} was written by a newer Skyweave; upgrade this one"

@@ -111,7 +111,7 @@ impl Catalogs {
                     "batch '{old}' is newer than the one that is to replace it; send that again"
                 )));
             }
-            if let Some(at) = catalog.retracted.get(&batch.version) {
+            if let Some(at) = catalog.retraction_of(batch.version) {
                 let successor = catalog.records_at_hand().find(|of| of.batch.version == at);
                 return Err(Error::conflict(match successor {
                     _ if !named.is_empty() => format!(
@@ -233,6 +233,7 @@ impl Catalogs {
             shapes: load.parts.values().map(|&(.., shape)| renumbered(shape)).collect(),
             matches: matches.clone(),
             footprint: logged_in.map_or_else(|| footprint(&segments), |_| commit.footprint.clone()),
+            time: self.timeline.next(),
         };
         if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
             batch.shapes = Vec::new();
@@ -248,7 +249,7 @@ impl Catalogs {
         let id = catalog.id();
         self.by_creation.insert(id, catalog);
         let catalog = &mut self.by_creation[&id];
-        replaced.iter().flatten().for_each(|old| catalog.retract(old, version));
+        catalog.retract(replaced.iter().flatten(), version);
         if space_of(name).is_some() {
             catalog.sizes_mut().add(version, bytes, batch.fingerprint.rows);
         }
@@ -260,7 +261,7 @@ impl Catalogs {
         if part.is_some() {
             self.loads.remove(&(name.clone(), key.clone()));
         }
-        Ok(self.next_version())
+        Ok(self.next_version_of_batch())
     }
 
     fn check_columns(&self, name: &str, commit: &Commit, cut: &Layout) -> Result<()> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_store::ClusterId;
 
-use crate::{Catalog, Endings, Segment, State, TokenId, Version};
+use crate::{Catalog, Endings, Segment, State, Timeline, TokenId, Version};
 
 /// Which version of which store or cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub struct Contents {
     /// The tokens that have been revoked.
     #[serde(default)]
     pub revoked_tokens: OrdSet<TokenId>,
+    /// When the versions were made.
+    #[serde(default)]
+    pub timeline: Timeline,
 }
 
 impl Contents {
@@ -121,6 +124,7 @@ impl State {
         let has_lost_rows = |catalog: &Catalog| {
             catalog.dropped.is_some_and(|dropped| dropped > version)
                 || catalog.named_since() > version
+                || catalog.retention.first_after(version).is_some()
                 || catalog.retracted.range(..=version).any(|(_, retracted)| retracted > version)
         };
         let original = || self.catalogs.kept().filter(|catalog| catalog.created <= version);
@@ -209,6 +213,7 @@ mod tests {
             last_dropped,
             quotas,
             revoked_tokens,
+            timeline: Timeline::default(),
         };
         let (leaps, epoch, since) = Default::default();
         Entry::Restore { contents, leaps, epoch, since }

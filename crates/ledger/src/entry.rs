@@ -11,7 +11,7 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::key_files::Filing;
 use crate::{
-    Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News, NodeId,
+    Aged, Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News, NodeId,
     Nodes, OwnerId, Position, Publish, Queueing, Segment, SegmentKey, Term, Version,
 };
 
@@ -67,6 +67,10 @@ pub enum Entry {
     Turn(Queueing),
     /// Voids all further attempts of the call with this number, which was made as of this version.
     Close(u64, Version),
+    /// Retracts the batches of a catalog that are older than it keeps them.
+    Lapse(Aged),
+    /// Brings nothing but its [stamp](crate::Stamp), so that all further versions are later than that.
+    Tick,
 }
 
 impl Entry {

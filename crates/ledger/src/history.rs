@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
 use crate::digest::{hash_batch, hash_retraction};
-use crate::{Batch, Catalog, Numbers, PackedMap, Stretches, Version, not_looked_up};
+use crate::{Batch, Catalog, Numbers, PackedMap, Stretches, Time, Version, Versions, not_looked_up};
 
 /// What a record takes in memory, with its places in the indexes, besides its key and its parts.
 const BYTES_PER_RECORD: usize = 500;
@@ -34,6 +34,9 @@ pub struct Event {
     pub rows: u64,
     /// Whether this is its retraction.
     pub is_retraction: bool,
+    /// When the batch was stored, unless that was before times were kept.
+    #[serde(default)]
+    pub time: Option<Time>,
 }
 
 /// What a catalog's batches up to some version come to, the retracted ones included.
@@ -93,7 +96,7 @@ impl Record {
     /// Its arrival or, if `version` is not its own, its retraction.
     pub fn event_at(&self, version: Version) -> Event {
         let (key, rows) = (self.key.to_string(), self.batch.fingerprint.rows);
-        Event { version, key, rows, is_retraction: version != self.batch.version }
+        Event { version, key, rows, is_retraction: version != self.batch.version, time: self.batch.time }
     }
 
     pub(crate) fn withdrawn(&self) -> Withdrawn {
@@ -134,15 +137,24 @@ impl History {
         self.arrivals.insert(self.totals.last, record);
     }
 
-    pub(crate) fn add_retraction(
+    /// The `new` batches are in order, and are among the `withdrawn` already.
+    pub(crate) fn add_retractions(
         &mut self,
-        batch: Version,
+        new: &[(Version, Withdrawn)],
         at: Version,
         withdrawn: &PackedMap<Version, Withdrawn>,
     ) {
-        self.retractions.insert((at, batch), ());
-        self.stretches.add(batch, withdrawn);
-        self.count_retraction(batch, at, withdrawn);
+        self.retractions.insert_all(new.iter().map(|&(batch, _)| ((at, batch), ())));
+        new.iter().for_each(|&(batch, of)| self.count_retraction(batch, at, of.rows));
+        let runs = new.chunk_by(|earlier, later| later.1.previous == earlier.0);
+        if runs.clone().nth(1 + withdrawn.len() / READS_PER_REMOVAL).is_some() {
+            self.stretches = Stretches::of(withdrawn.iter().map(|(batch, _)| batch), withdrawn);
+            return;
+        }
+        for run in runs {
+            let run = Versions { oldest: run[0].0, newest: run[run.len() - 1].0 };
+            self.stretches.add(run, withdrawn);
+        }
     }
 
     /// Adds all of a catalog's retractions at once.
@@ -155,17 +167,13 @@ impl History {
         in_order.sort_unstable();
         self.retractions = in_order.into_iter().collect();
         self.stretches = Stretches::of(retracted.iter().map(|(batch, _)| batch), withdrawn);
-        retracted.iter().for_each(|(batch, at)| self.count_retraction(batch, at, withdrawn));
+        for (batch, at) in retracted.iter() {
+            self.count_retraction(batch, at, withdrawn.get(&batch).map_or(0, |batch| batch.rows));
+        }
     }
 
-    fn count_retraction(
-        &mut self,
-        batch: Version,
-        at: Version,
-        withdrawn: &PackedMap<Version, Withdrawn>,
-    ) {
+    fn count_retraction(&mut self, batch: Version, at: Version, rows: u64) {
         self.retracted_sum = self.retracted_sum.wrapping_add(hash_retraction(batch, at));
-        let rows = withdrawn.get(&batch).map_or(0, |batch| batch.rows);
         self.retracted_rows = self.retracted_rows.wrapping_add(rows);
     }
 }
@@ -205,10 +213,11 @@ impl Catalog {
     pub fn rows_shown(&self, totals: Totals, version: Version) -> u64 {
         let later = self.retracted_after(version).filter_map(|(_, of)| self.withdrawn.get(&of));
         let gone = later.fold(self.history.retracted_rows, |rows, of| rows.wrapping_sub(of.rows));
-        totals.rows.saturating_sub(gone)
+        totals.rows.saturating_sub(gone).saturating_sub(self.retention.lapsed_by(version).rows)
     }
 
     /// The version of each retraction after `version`, in order, with that of its batch.
+    /// Like all here that lists batches, this leaves out those that its [retention](crate::Retention) took.
     pub fn retracted_after(&self, version: Version) -> impl Iterator<Item = (Version, Version)> {
         let later = (Excluded((version, Version(u64::MAX))), Unbounded);
         self.history.retractions.range(later).map(|(retraction, ())| retraction)
@@ -217,7 +226,9 @@ impl Catalog {
     /// What its retractions up to `version` add to the digest.
     pub(crate) fn sum_of_retractions(&self, version: Version) -> u64 {
         let later = self.retracted_after(version).map(|(at, batch)| hash_retraction(batch, at));
-        later.fold(self.history.retracted_sum, u64::wrapping_sub)
+        let lapse = Some(self.retention.lapsed_by(version)).filter(|of| of.at > Version(0));
+        let lapsed = lapse.map_or(0, |lapse| !hash_retraction(lapse.through, lapse.at));
+        later.fold(self.history.retracted_sum.wrapping_add(lapsed), u64::wrapping_sub)
     }
 
     /// The version and the number of rows of each batch that had been retracted by `version`.
@@ -228,6 +239,11 @@ impl Catalog {
 
     /// The batches that had been retracted by `version`.
     pub(crate) fn stretches_retracted_by(&self, version: Version) -> Stretches {
+        self.stretches_named_by(version).and_all_through(self.retention.lapsed_by(version).through)
+    }
+
+    /// Those of them that were retracted or replaced by name.
+    fn stretches_named_by(&self, version: Version) -> Stretches {
         if self.retracted_after(version).nth(self.retracted.len() / READS_PER_REMOVAL).is_some() {
             let gone = self.retracted.iter().filter(|(_, at)| *at <= version);
             return Stretches::of(gone.map(|(batch, _)| batch), &self.withdrawn);
@@ -243,13 +259,13 @@ impl Catalog {
         if let Some(last) = self.history.stretches.around(version) {
             version = self.withdrawn.get(&last.oldest).map_or(last.oldest, |first| first.previous);
         }
-        version.max(self.created)
+        if version > self.retention.lapsed().through { version } else { self.created }
     }
 
     /// The version of its latest batch or retraction.
     pub fn last_changed(&self) -> Version {
         let retracted = self.history.retractions.last().map_or(self.created, |((at, _), ())| at);
-        retracted.max(self.totals().last)
+        retracted.max(self.totals().last).max(self.retention.lapsed().at)
     }
 
     /// The versions of the events after `version`, in order, each with the version of its batch.

@@ -27,7 +27,7 @@ const STRETCHES_OF_IDS: usize = 16;
 pub type NewFile = (KeyFile, RecordBatch);
 
 /// A record's key, the totals before it, its fingerprint, its parts' fingerprints, its shapes,
-/// its footprint, and the place of its matches in the heading.
+/// its footprint, and the place of its matches in the heading. Its time follows, if it has one.
 type Stored = (Arc<str>, Totals, Fingerprint, Vec<Fingerprint>, Vec<Shape>, Vec<Cell>, usize);
 
 impl FileKind {
@@ -68,11 +68,13 @@ impl Record {
         let Some((&Self::HEADING, heading)) = rows.next() else { return Err(misshapen()) };
         let lists: Vec<MatchList> = serde_json::from_slice(heading).map_err(Error::internal)?;
         let read = |(&version, bytes): (&u64, &[u8])| {
-            let (key, before, fingerprint, parts, shapes, footprint, list): Stored =
-                postcard::from_bytes(bytes).map_err(Error::internal)?;
+            let (stored, rest) = postcard::take_from_bytes(bytes).map_err(Error::internal)?;
+            let (key, before, fingerprint, parts, shapes, footprint, list): Stored = stored;
+            let time = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
+            let time = time.transpose().map_err(Error::internal)?.flatten();
             let matches = lists.get(list).ok_or_else(misshapen)?.clone();
             let version = Version(version);
-            let batch = Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint });
+            let batch = Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
             Ok(Self { key, batch, before })
         };
         rows.map(read).collect()
@@ -134,7 +136,7 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
     let (mut rows, mut lists, mut places) = (vec![Vec::new()], Vec::new(), HashMap::new());
     let mut last = None;
     for Record { key, batch, before } in records {
-        let Batch { fingerprint, parts, shapes, footprint, matches, .. } = Batch::clone(batch);
+        let Batch { fingerprint, parts, shapes, footprint, matches, time, .. } = Batch::clone(batch);
         let list = match last {
             Some((same, list)) if same == matches => list,
             _ => {
@@ -147,7 +149,7 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
         };
         last = Some((matches, list));
         let stored: Stored = (key.clone(), *before, fingerprint, parts, shapes, footprint, list);
-        rows.push(postcard::to_extend(&stored, Vec::new()).map_err(Error::internal)?);
+        rows.push(postcard::to_extend(&(stored, time), Vec::new()).map_err(Error::internal)?);
     }
     rows[0] = serde_json::to_vec(&lists).map_err(Error::internal)?;
 

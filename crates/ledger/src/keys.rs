@@ -105,8 +105,8 @@ impl Record {
         let Batch { version, fingerprint, ref parts, ref shapes, .. } = *self.batch;
         let (parts, shapes) =
             if needs_parts { (parts.clone(), shapes.clone()) } else { Default::default() };
-        let (matches, footprint) = Default::default();
-        let batch = Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint });
+        let (matches, footprint, time) = Default::default();
+        let batch = Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
         Self { batch, ..self.clone() }
     }
 }

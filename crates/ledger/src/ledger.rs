@@ -7,8 +7,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
 use skyweave_error::{Error, Result};
 
-use crate::codec::{decode, encode};
-use crate::{Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, State, WriteError};
+use crate::codec::{decode, decode_with_trailer, encode};
+use crate::{Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, Stamp, State, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -44,7 +44,7 @@ impl Ledger {
 
     /// Appends `entry`. Gives what it did, and a state that has it.
     pub async fn propose(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
-        self.propose_in(None, entry).await
+        self.propose_in(None, entry, None).await
     }
 
     /// As [`Log::run`].
@@ -52,14 +52,16 @@ impl Ledger {
         self.log.run()
     }
 
-    /// As [`Self::propose`], but in no other `run` than the one given.
+    /// As [`Self::propose`], but in no other `run` than the one given, and with a `stamp`.
     pub async fn propose_in(
         &self,
         run: Option<Run>,
         entry: &Entry,
+        stamp: Option<Stamp>,
     ) -> Result<(Outcome, State), WriteError> {
         let known = self.state.read().position;
-        let bytes = encode(entry).map_err(WriteError::Refused)?;
+        let bytes = stamp.map_or_else(|| encode(entry), |stamp| encode(&(entry, stamp)));
+        let bytes = bytes.map_err(WriteError::Refused)?;
         // Every follower would stop for good at an entry that it cannot read.
         decode::<Entry>(&bytes, "a new entry").map_err(WriteError::Refused)?;
         let position = self.log.append_in(run, bytes).await?;
@@ -178,7 +180,8 @@ impl Ledger {
                 Growth { checkpoint_bytes: checkpoint.state.len(), entry_bytes: 0 };
         }
         for &(position, ref bytes) in &stretch.entries {
-            let entry = Entry::decode(position, bytes)?;
+            let (entry, stamp) = Entry::decode_stamped(position, bytes)?;
+            stamp.into_iter().for_each(|stamp| state.hear_time(stamp));
             let verdict = state.judge(position, entry);
             state.level.check_known()?;
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
@@ -206,7 +209,12 @@ impl Entry {
 
     /// The entry whose `bytes` a log has at `position`.
     pub fn decode(position: Position, bytes: &[u8]) -> Result<Self> {
-        decode(bytes, format_args!("entry {position} of the ledger"))
+        Self::decode_stamped(position, bytes).map(|(entry, _)| entry)
+    }
+
+    /// The same, with its stamp if it has one.
+    pub fn decode_stamped(position: Position, bytes: &[u8]) -> Result<(Self, Option<Stamp>)> {
+        decode_with_trailer(bytes, format_args!("entry {position} of the ledger"))
     }
 }
 

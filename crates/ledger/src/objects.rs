@@ -189,7 +189,8 @@ impl Catalogs {
         let ids = Ids::only(earlier + 1).spanning(Ids::only(earlier + i64::from(count)));
         let fingerprint = Fingerprint { rows: count.into(), hash, ids };
         let (key, (parts, shapes, matches)) = (format!("from-{}", earlier + 1), Default::default());
-        objects.add(&key, Batch { version, fingerprint, parts, shapes, matches, footprint });
+        let time = self.timeline.began().map(|_| self.timeline.latest());
+        objects.add(&key, Batch { version, fingerprint, parts, shapes, matches, footprint, time });
         Ok(key)
     }
 }

@@ -139,6 +139,7 @@ impl Catalogs {
             Change::Drop(catalog)
             | Change::Transfer(catalog, _)
             | Change::Rename(catalog, _)
+            | Change::Retain(catalog, _)
             | Change::Share { catalog, .. } => self.check_manager(author, catalog),
             Change::Expire(_)
             | Change::Drain(_)

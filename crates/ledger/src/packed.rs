@@ -114,12 +114,33 @@ impl<K: Numbers + Ord, V: Numbers> PackedMap<K, V> {
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        let (mut items, place) = self.take_block_of(&key);
-        match place {
-            Ok(place) => items[place].1 = value,
-            Err(place) => items.insert(place, (key, value)),
+        self.insert_all([(key, value)]);
+    }
+
+    /// Inserts some `new` items, which are in order, and writes each block only once.
+    pub(crate) fn insert_all(&mut self, new: impl IntoIterator<Item = (K, V)>) {
+        let mut new = new.into_iter().peekable();
+        while let Some((first, _)) = new.peek() {
+            let ((mut items, _), first) = (self.take_block_of(first), *first);
+            let next_block = self.blocks.get_next(&first).map(|(key, _)| *key);
+            while let Some((key, value)) = new.next_if(|of| next_block.is_none_or(|next| of.0 < next)) {
+                match items.binary_search_by_key(&key, |(key, _)| *key) {
+                    Ok(place) => items[place].1 = value,
+                    Err(place) => items.insert(place, (key, value)),
+                }
+            }
+            self.add_blocks(&items);
         }
-        self.add_blocks(&items);
+    }
+
+    /// Removes its first items, for as long as `is_old` says so.
+    pub(crate) fn remove_first(&mut self, mut is_old: impl FnMut(K, V) -> bool) {
+        while let Some(&(first, _)) = self.blocks.get_min() {
+            let (items, _) = self.take_block_of(&first);
+            if let Some(kept) = items.iter().position(|&(key, value)| !is_old(key, value)) {
+                return self.add_blocks(&items[kept..]);
+            }
+        }
     }
 
     pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
@@ -261,6 +282,14 @@ mod tests {
             assert!(packed.range(keys).eq(plain.range(keys).map(copied)));
             if step % 5 < step / 1500 {
                 assert_eq!(packed.remove(&key), plain.remove(&key));
+            } else if step % 97 == 0 {
+                let many = (0..300).map(|of| (Version(near + 200 + of * (1 + step % 2) / 2), value));
+                packed.insert_all(many.clone());
+                plain.extend(many.clone());
+                all.extend(many);
+            } else if step % 501 == 0 {
+                packed.remove_first(|other, _| other < key);
+                plain = plain.split_off(&key);
             } else {
                 packed.insert(key, value);
                 plain.insert(key, value);

@@ -107,7 +107,7 @@ impl Catalog {
         let (all, mut sizes) = (Stored::of(self.segments.iter()), Sizes::default());
         for segment in self.segments.iter().filter(|of| !of.has_version_column()) {
             let batch = segment.versions.oldest;
-            if !self.retracted.contains_key(&batch) {
+            if !self.is_retracted(batch) {
                 sizes.add(batch, all.without_margins(segment.bytes), segment.home_rows.into());
             }
         }

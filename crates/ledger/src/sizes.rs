@@ -54,6 +54,20 @@ impl Sizes {
     /// Any of its `rows` that are pooled are taken to be as wide as the others there.
     pub(crate) fn retract(&mut self, batch: Version, rows: u64) {
         let own = self.listed.remove(&batch).unwrap_or_default();
+        self.free(own, rows);
+    }
+
+    /// The same for all the batches that are left up to the `last`.
+    pub(crate) fn retract_through(&mut self, last: Version, rows: u64) {
+        let mut own = Size::default();
+        for (_, size) in self.listed.range(..=last) {
+            own = Size { bytes: own.bytes + size.bytes, rows: own.rows + size.rows };
+        }
+        self.listed.remove_first(|batch, _| batch <= last);
+        self.free(own, rows);
+    }
+
+    fn free(&mut self, own: Size, rows: u64) {
         self.listed_bytes -= own.bytes;
         let pooled_rows = rows.saturating_sub(own.rows).min(self.pooled.rows);
         self.pooled.bytes -= share(self.pooled.bytes, pooled_rows, self.pooled.rows);

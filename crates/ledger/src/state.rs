@@ -18,7 +18,7 @@ use crate::tail::LatestLogs;
 use crate::{
     Calendar, Catalog, Catalogs, Contents, Decision, Entry, Holders, Leaps, Level, Lookup, Members,
     Move, NodeId, Origin, Outcome, Part, Placement, Position, Queueing, Replacement, Segment,
-    Status, Swap, Tonight, Turns, Version,
+    Stamp, Status, Swap, Tonight, Turns, Version,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -169,7 +169,12 @@ impl State {
         self.judge(position, entry).map(|outcome| outcome.version)
     }
 
-    /// The same, with the verdict on each batch that it brings.
+    /// Takes in the `stamp` of the entry that is about to be applied.
+    pub fn hear_time(&mut self, stamp: Stamp) {
+        self.catalogs.timeline.hear(stamp, self.catalogs.version);
+    }
+
+    /// As [`Self::apply`], with the verdict on each batch that it brings.
     pub fn judge(&mut self, position: Position, entry: Entry) -> Result<Outcome> {
         self.position = position;
         self.calls.begin_by(self.version());
@@ -179,6 +184,8 @@ impl State {
                 self.closed_calls.close(call, as_of, self.version(), self.calendar.now)?
             }
             Entry::Raise(level) => self.level = self.level.max(level),
+            Entry::Lapse(aged) => self.catalogs.retract_aged(&aged)?,
+            Entry::Tick => {}
             Entry::Nodes(news) => self.hear(news),
             Entry::Place(cells) => self.place(cells),
             Entry::Publish(entry) => return self.publish(&entry),
@@ -244,7 +251,7 @@ impl State {
             cut.for_each(|segment| self.tiling.refine_to(segment.cell));
             self.calendar.horizon = contents.horizon;
             self.restored_from = Some(origin);
-            self.catalogs = Catalogs::restored(contents, leaps);
+            self.catalogs = self.catalogs.restored(contents, leaps);
         }
         Ok(origin.version)
     }

@@ -13,7 +13,11 @@ type Retracted = PackedMap<Version, Withdrawn>;
 
 /// Stretches of versions in which a catalog has only retracted batches. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Stretches(PackedMap<Version, Version>);
+pub struct Stretches(
+    PackedMap<Version, Version>,
+    /// The end of one that begins at version 0, and takes the place of all that it covers.
+    Option<Version>,
+);
 
 impl Stretches {
     /// Those of some `batches`, which are in order.
@@ -31,17 +35,24 @@ impl Stretches {
             }
             Some((oldest, newest))
         };
-        Self(std::iter::from_fn(stretch).collect())
+        Self(std::iter::from_fn(stretch).collect(), None)
+    }
+
+    /// These, and every version up to the `last`, unless that is 0. They are then only to be read.
+    pub(crate) fn and_all_through(self, last: Version) -> Self {
+        let end = (last > Version(0)).then(|| self.around(last).map_or(last, |of| of.newest));
+        Self(self.0, end)
     }
 
     /// Those that have any of `versions`, in order.
     pub fn among(&self, versions: Versions) -> Vec<Versions> {
+        let first = self.around(versions.oldest);
         if self.0.is_empty() {
-            return Vec::new();
+            return Vec::from_iter(first);
         }
-        let first = self.around(versions.oldest).unwrap_or(versions).oldest;
-        let stretches = self.0.range(first..).map(|(oldest, newest)| Versions { oldest, newest });
-        stretches.take_while(|stretch| stretch.oldest <= versions.newest).collect()
+        let later = self.0.range((Excluded(first.map_or(versions.oldest, |of| of.newest)), Unbounded));
+        let later = later.map(|(oldest, newest)| Versions { oldest, newest });
+        first.into_iter().chain(later.take_while(|of| of.oldest <= versions.newest)).collect()
     }
 
     /// The one that has `version`.
@@ -51,7 +62,11 @@ impl Stretches {
 
     /// The last that begins no later than `version`.
     pub(crate) fn last_from(&self, version: Version) -> Option<Versions> {
-        self.0.get_prev(&version).map(|(oldest, newest)| Versions { oldest, newest })
+        self.or_first(self.0.get_prev(&version).map(|(oldest, newest)| Versions { oldest, newest }))
+    }
+
+    fn or_first(&self, listed: Option<Versions>) -> Option<Versions> {
+        listed.filter(|stretch| Some(stretch.oldest) > self.1).or(self.1.map(Versions::through))
     }
 
     /// [`Self::last_from`], for about so many `looks`. Each would unpack half a block, so unless they are
@@ -62,19 +77,19 @@ impl Stretches {
             Vec::from_iter(self.0.iter().map(|(oldest, newest)| Versions { oldest, newest }))
         });
         move |version| match &unpacked {
-            Some(all) => all[..all.partition_point(|of| of.oldest <= version)].last().copied(),
+            Some(all) => self.or_first(all[..all.partition_point(|of| of.oldest <= version)].last().copied()),
             None => self.last_from(version),
         }
     }
 
-    /// Adds `batch`, and joins it to the stretches of the catalog's batches on either side.
-    pub(crate) fn add(&mut self, batch: Version, retracted: &Retracted) {
+    /// Adds a `run` of batches that follow each other, and joins it to the stretches on either side.
+    pub(crate) fn add(&mut self, run: Versions, retracted: &Retracted) {
         let previous = |batch: Version| retracted.get(&batch).map(|batch| batch.previous);
-        let before = previous(batch).and_then(|previous| self.around(previous));
-        let next = self.0.range(batch..).next().map(|(oldest, _)| oldest);
-        let after = next.filter(|&next| previous(next) == Some(batch));
-        let newest = after.and_then(|next| self.0.remove(&next)).unwrap_or(batch);
-        self.0.insert(before.map_or(batch, |stretch| stretch.oldest), newest);
+        let before = previous(run.oldest).and_then(|previous| self.around(previous));
+        let next = self.0.range(run.newest..).next().map(|(oldest, _)| oldest);
+        let after = next.filter(|&next| previous(next) == Some(run.newest));
+        let newest = after.and_then(|next| self.0.remove(&next)).unwrap_or(run.newest);
+        self.0.insert(before.unwrap_or(run).oldest, newest);
     }
 
     /// Takes `batch` out again, for a version that still had it.
@@ -107,10 +122,10 @@ mod tests {
         for (first, later) in (0..64).flat_map(|first| (0..64).map(move |of| (first, of & !first)))
         {
             let mut stretches = Stretches::default();
-            batches_of(first).rev().for_each(|batch| stretches.add(batch, &retracted));
+            batches_of(first).rev().for_each(|batch| stretches.add(Versions::only(batch), &retracted));
             let before = stretches.clone();
             assert_eq!(before, Stretches::of(batches_of(first), &retracted));
-            batches_of(later).for_each(|batch| stretches.add(batch, &retracted));
+            batches_of(later).for_each(|batch| stretches.add(Versions::only(batch), &retracted));
 
             let is_hidden = |&batch: &Version| !stretches.among(Versions::only(batch)).is_empty();
             let both = first | later;
@@ -122,6 +137,16 @@ mod tests {
             assert!(batches_of(63).filter(is_hidden).eq(batches_of(both)));
             let all = stretches.among(Versions::through(Version(12)));
             assert_eq!(all.len() as u32, (both & !(both << 1)).count_ones());
+            for last in (2..14).step_by(2).map(Version) {
+                let more = stretches.clone().and_all_through(last);
+                for batch in batches_of(63) {
+                    let is_gone = batch <= last || is_hidden(&batch);
+                    assert_eq!(more.among(Versions::only(batch)).len(), usize::from(is_gone));
+                    assert_eq!(more.for_many_looks(1)(batch), more.last_from(batch));
+                }
+                let all = more.among(Versions::through(Version(12)));
+                assert!(all.is_sorted_by(|earlier, later| earlier.newest < later.oldest));
+            }
             batches_of(later).for_each(|batch| stretches.remove(batch, &retracted));
             assert_eq!(stretches, before);
         }

@@ -56,6 +56,7 @@ impl StorageNode {
                 usage,
                 condition,
                 swept,
+                time: Some(skyweave_protocol::machine_time()),
             })
         };
         let greeting = self.workers.blocking(greet).await?;

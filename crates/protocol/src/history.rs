@@ -54,6 +54,9 @@ pub struct Cursor {
     pub origin: Option<Origin>,
     /// What the catalogs held at that version, unless it has expired.
     pub digest: Option<Digest>,
+    /// The last batch whose retraction for its age has been passed. The ledger forgets just when old ones went.
+    #[serde(default)]
+    pub lapsed: Version,
 }
 
 /// All the events of some consecutive versions.

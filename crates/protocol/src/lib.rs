@@ -9,6 +9,7 @@ mod backoff;
 mod backup;
 mod chain;
 mod chores;
+mod clock;
 mod direct;
 mod expected;
 mod flushing;
@@ -37,6 +38,7 @@ pub use backoff::Backoff;
 pub use backup::{SegmentRows, Shipment};
 pub use chain::{Chain, Relay, Relayed, Stop};
 pub use chores::{Errand, Made, RowsDigest, SegmentList, Stock, Sweep, WRITES_AT_ONCE};
+pub use clock::machine_time;
 pub use direct::{
     Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Visit,
     Voucher,

@@ -231,6 +231,9 @@ pub struct Greeting {
     pub condition: DiskCondition,
     /// The fence of the last sweep that reached it or, if none has, the first that it was told of.
     pub swept: Epoch,
+    /// What its clock said as it answered.
+    #[serde(default)]
+    pub time: Option<skyweave_ledger::Time>,
 }
 
 /// Segments to store.

@@ -14,7 +14,7 @@ use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
     Author, CallOutcome, Change, Digest, Layout, Look, Mark, MatchList, Origin, Ownership, Part,
-    Position, Principal, Space, Version, schema_bytes,
+    Position, Principal, Space, Time, Version, schema_bytes,
 };
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key};
@@ -73,6 +73,9 @@ pub trait Service: Ping {
     /// A page of a catalog's batches and retractions. It is `NotFound` once all have been given
     /// of a catalog that has been dropped.
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page>;
+
+    /// The last version that had been made by `time`. It is `NotFound` if that has expired.
+    async fn version_at(self: Arc<Self>, time: Time) -> Result<Version>;
 
     /// What a sender may know of `catalog`, with up to so many keys, if the latest version has it.
     async fn recipient(
@@ -288,6 +291,9 @@ pub struct CatalogSummary {
     pub bytes: u64,
     /// Whose it is, and who else may use it.
     pub ownership: Arc<Ownership>,
+    /// For how many days it keeps its batches, unless that is for ever.
+    #[serde(default)]
+    pub retention_days: Option<f64>,
 }
 
 /// A query that is known to make sense.

@@ -71,6 +71,8 @@ impl Cluster {
                 let mut settings = Settings { name, ..world.setup.settings.clone() };
                 settings.accepts_weaker_promise |= world.bug == Some(Bug::AssumesWeakerPromise);
                 let gateway = Gateway::new(ledger, connect, scratch, Workers::inline(), settings);
+                let its_world = world.clone();
+                gateway.simulate_clock(move || its_world.clock_of(host));
                 world.gateways.lock().insert(number, gateway.clone());
                 gateway.keep_watch().boxed()
             }

@@ -94,11 +94,16 @@ pub(crate) struct History {
     pub(crate) object_ids: BTreeMap<Version, ObjectIds>,
     /// From version 1 on.
     versions: Vec<Catalogs>,
+    times: Vec<Option<skyweave_ledger::Time>>,
     loads: BTreeMap<(String, String), Batch>,
     last_dropped: BTreeMap<String, Version>,
 }
 
 impl History {
+    pub(crate) fn time_of(&self, version: Version) -> Option<skyweave_ledger::Time> {
+        *self.times.get((version.0 as usize).checked_sub(1)?)?
+    }
+
     pub(crate) fn at(&self, version: Version) -> Catalogs {
         let index = (version.0 as usize).checked_sub(1);
         index.and_then(|index| self.versions.get(index)).cloned().unwrap_or_default()
@@ -191,8 +196,16 @@ impl History {
                     catalogs.remove(&companion_name(name));
                 }
             }
+            (Entry::Lapse(aged), _) => {
+                let name = &step.after.catalogs.iter().find(|of| of.id() == aged.owner).expect("it is there").name;
+                for (key, batch) in catalogs[name].clone() {
+                    catalogs[name][&key].is_retracted |= batch.version <= aged.through;
+                }
+            }
             _ => {}
         }
+        let timeline = &self.state.catalogs.timeline;
+        self.times.push(timeline.began().map(|_| timeline.latest()));
         self.versions.push(catalogs);
     }
 }
@@ -226,9 +239,10 @@ impl Step {
 impl World {
     /// Applies the next entry of the true log, and has it checked.
     pub(crate) fn record(&self, position: Position, bytes: &[u8]) {
-        let entry = Entry::decode(position, bytes).expect("the truth can be read");
+        let (entry, stamp) = Entry::decode_stamped(position, bytes).expect("the truth can be read");
         self.trace.mix(bytes);
-        let start = self.history.lock().state.clone();
+        let mut start = self.history.lock().state.clone();
+        stamp.into_iter().for_each(|stamp| start.hear_time(stamp));
         let applied = |entry: Entry, number: Option<usize>| {
             let (mut after, before) = (start.clone(), self.history.lock().state.clone());
             let outcome = after.judge(position, entry.clone()).ok();

@@ -25,6 +25,9 @@ pub const SEEDS_WITH_TURNS: Range<u64> = 900_000..FIRST_LARGE_SEED;
 /// With these seeds, an entry is always held up, and filings and resent batches may overtake it.
 pub const SEEDS_WITH_OVERTAKING: Range<u64> = 498_000..SEEDS_SHORT_OF_RACKS.start;
 
+/// In these, catalogs keep their batches for some seconds only.
+pub const SEEDS_WITH_RETENTION: Range<u64> = 480_000..490_000;
+
 /// With these seeds, a cluster has fewer than five racks, and nobody has accepted that.
 pub const SEEDS_SHORT_OF_RACKS: Range<u64> = 499_000..SEEDS_WITH_OBJECTS.start;
 

@@ -18,7 +18,7 @@ use crate::network::Network;
 use crate::requests::Requests;
 use crate::setup::{
     FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_TURNS, Scenario, Setup,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, Scenario, Setup,
 };
 use crate::trace::Trace;
 use crate::{Bug, Night};
@@ -31,6 +31,10 @@ pub(crate) struct World {
     pub(crate) has_followers: bool,
     /// Whether clients change columns and replace batches. The other runs have fixed columns.
     pub(crate) has_revisions: bool,
+    /// Whether clients set retentions, and ask which version a time stands for.
+    pub(crate) has_retention: bool,
+    /// Whose clock is wrong, and whether it is ahead.
+    pub(crate) wrong_clock: Option<(Host, bool)>,
     /// Whether the batches of "night" and "scratch" ask for objects.
     has_objects: bool,
     /// Whether a visit's handover is sometimes late. It is not where visits' waits are measured.
@@ -89,6 +93,11 @@ impl World {
             has_revisions: bug.map_or(seed % 4 >= 2, |bug| of_revisions.contains(&bug)),
             has_objects: SEEDS_WITH_OBJECTS.contains(&seed)
                 || bug.is_some_and(|bug| of_objects.contains(&bug)),
+            has_retention: SEEDS_WITH_RETENTION.contains(&seed),
+            wrong_clock: Some((
+                [Host::Gateway(0), Host::Gateway(1), Host::Node(0)][(seed % 3) as usize],
+                seed % 5 < 3,
+            )),
             has_late_handovers: true,
             has_overtaking: SEEDS_WITH_OVERTAKING.contains(&seed),
             has_late_objects: SEEDS_WITH_TURNS.contains(&seed),
@@ -125,6 +134,8 @@ impl World {
             bug,
             has_followers: false,
             has_revisions: false,
+            has_retention: false,
+            wrong_clock: None,
             has_objects: false,
             has_late_handovers: false,
             has_overtaking: false,

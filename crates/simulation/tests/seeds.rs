@@ -8,7 +8,7 @@ use std::process::Command;
 
 use skyweave_simulation::{
     Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_TURNS, reach, run, run_all, run_peak,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, reach, run, run_all, run_peak,
 };
 
 #[global_allocator]
@@ -165,6 +165,13 @@ fn entries_that_are_overtaken_while_they_are_held_up_keep_every_promise_too() {
     let reached = [("filings that overtook", 15), ("resends that overtook", 6)];
     let first = SEEDS_WITH_OVERTAKING.start;
     assert_keep_promises_and_reach(first..first + 60, &reached);
+}
+
+#[test]
+fn catalogs_that_keep_their_batches_for_seconds_keep_every_promise_too() {
+    let reached = [("lapses", 20), ("lapses of filed batches", 10), ("times asked for", 30)];
+    let first = SEEDS_WITH_RETENTION.start;
+    assert_keep_promises_and_reach(first..first + 80, &reached);
 }
 
 #[test]

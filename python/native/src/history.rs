@@ -7,13 +7,13 @@ use skyweave_client::{self as client, BatchSummary};
 
 use crate::call::Waiter;
 
-/// The fields of a `skyweave.Batch`, in order.
-pub(crate) type BatchFields = (String, u64, u64, bool, Option<u64>);
+/// The fields of a `skyweave.Batch`, in order, with its time in microseconds.
+pub(crate) type BatchFields = (String, u64, u64, bool, Option<u64>, Option<u64>);
 
 pub(crate) fn batch_fields(
-    BatchSummary { key, version, rows, retracted }: BatchSummary,
+    BatchSummary { key, version, rows, retracted, time }: BatchSummary,
 ) -> BatchFields {
-    (key, version.0, rows, retracted.is_some(), retracted.map(|version| version.0))
+    (key, version.0, rows, retracted.is_some(), retracted.map(|version| version.0), time.map(|time| time.0))
 }
 
 /// A place in a catalog's history, and the store that it is in.

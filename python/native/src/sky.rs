@@ -273,6 +273,21 @@ impl Sky {
         client::Answer::of_partition(self.0.clone(), partition).map(Answer).map_err(raise)
     }
 
+    fn retain(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        days: Option<f64>,
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        Ok(waiter.wait_for_change(python, || self.0.retain(catalog, days, waiter.call()))?.0)
+    }
+
+    /// The `time` is in ISO 8601.
+    fn version_at(&self, python: Python<'_>, time: &str, waiter: Waiter) -> PyResult<u64> {
+        Ok(waiter.wait(python, || self.0.version_at(time.parse()?, waiter.call()))?.0)
+    }
+
     fn expire(&self, python: Python<'_>, oldest: u64, waiter: Waiter) -> PyResult<u64> {
         Ok(waiter.wait_for_change(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
     }
@@ -446,6 +461,7 @@ fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound
     fields.set_item("margin_rows", catalog.margin_rows)?;
     fields.set_item("cells", catalog.cells)?;
     fields.set_item("bytes", catalog.bytes)?;
+    fields.set_item("retention_days", catalog.retention_days)?;
     fields.set_item("owner", &catalog.ownership.owner)?;
     let grants = catalog.ownership.grants.iter().map(|(user, grant)| (user, grant.name()));
     fields.set_item("shared_with", std::collections::BTreeMap::from_iter(grants))?;

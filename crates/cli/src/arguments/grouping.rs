@@ -1,9 +1,9 @@
 //! What a grouping asks: all that decides which rows are in one group.
 
-use skyweave_client::{Answer, AtEpoch, Grouping, Question, Radius, Sky, Version};
+use skyweave_client::{Answer, AtEpoch, Grouping, Question, Radius, Sky};
 use skyweave_error::Result;
 
-use super::{StoreOptions, values};
+use super::{At, StoreOptions, values};
 use crate::watch::Watch;
 
 #[derive(clap::Args)]
@@ -17,9 +17,9 @@ pub(crate) struct GroupingOptions {
     /// Move the rows by their proper motions to this Julian year
     #[arg(long, value_name = "YEAR")]
     pub(crate) at_epoch: Option<AtEpoch>,
-    /// Ask the store as it was at this version
-    #[arg(long, value_name = "VERSION")]
-    at: Option<u64>,
+    /// Ask the store as it was at this version, or at a time such as 2027-01-10T06:30, which is UTC unless it has a zone
+    #[arg(long, value_name = "VERSION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     pub(crate) store: StoreOptions,
 }
@@ -28,7 +28,7 @@ impl GroupingOptions {
     pub(crate) fn ask(&self, sky: &Sky, watch: &Watch) -> Result<Answer> {
         let &Self { ref catalogs, radius, at_epoch, at, .. } = self;
         let grouping =
-            Grouping { catalogs: catalogs.clone(), radius, at_epoch, at: at.map(Version) };
+            Grouping { catalogs: catalogs.clone(), radius, at_epoch, at: At::if_given(at, sky, watch)? };
         sky.query(Question::Groups(grouping), Vec::new(), watch.call())
     }
 }

@@ -1,6 +1,7 @@
 //! The options that several commands share, each group with what it means.
 
 mod astrometry;
+mod at;
 mod columns;
 mod gateway;
 mod grouping;
@@ -14,6 +15,7 @@ mod sides;
 mod store;
 pub(crate) mod values;
 
+pub(crate) use at::At;
 pub(crate) use columns::ColumnOptions;
 pub(crate) use gateway::GatewayOptions;
 pub(crate) use grouping::GroupingOptions;

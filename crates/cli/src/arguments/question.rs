@@ -3,11 +3,12 @@
 use std::num::NonZeroU16;
 
 use skyweave_client::{
-    Answer, AtEpoch, Condition, Find, Join, Keep, Prior, Query, Radius, Side, Uncertainty, Version,
+    Answer, AtEpoch, Condition, Find, Join, Keep, Prior, Query, Radius, Side, Uncertainty,
 };
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
 
+use crate::arguments::At;
 use super::sides::{SideOptions, Sides};
 use super::{OutputOptions, RegionOptions, StoreOptions, values};
 use crate::watch::Watch;
@@ -53,9 +54,9 @@ pub(crate) struct QuestionOptions {
     /// Filter RIGHT before matching
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     right_where: Vec<String>,
-    /// Ask the store as it was at this version
-    #[arg(long, value_name = "VERSION")]
-    at: Option<u64>,
+    /// Ask the store as it was at this version, or at a time such as 2027-01-10T06:30, which is UTC unless it has a zone
+    #[arg(long, value_name = "VERSION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     sides: SideOptions,
     #[command(flatten)]
@@ -131,7 +132,7 @@ impl QuestionOptions {
         let [left, right] = sides.sources.clone();
         let keep = self.keep.into();
         let join = Join { right, radius, find, keep };
-        let (conditions, at) = (self.conditions(), self.at.map(Version));
+        let (conditions, at) = (self.conditions(), At::if_given(self.at, &sides.sky, watch)?);
         let query = Query {
             join: Some(join.clone()),
             at_epoch: self.at_epoch,

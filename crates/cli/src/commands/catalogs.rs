@@ -75,6 +75,7 @@ fn to_json(catalog: &CatalogSummary) -> Value {
         "bytes": catalog.bytes,
         "owner": catalog.ownership.owner,
         "shared_with": grants.collect::<Value>(),
+        "retention_days": catalog.retention_days,
         "margin_arcsec": catalog.layout.margin.angle().arcsec(),
         "margin_rows": catalog.margin_rows,
         "margin_percent": margin_percent(catalog),

@@ -1,10 +1,10 @@
-//! `skyweave retract`, `drop` and `expire`: taking data away.
+//! `skyweave retract`, `retain`, `drop` and `expire`: taking data away.
 
 use serde_json::json;
 use skyweave_client::Version;
 use skyweave_error::Result;
 
-use crate::arguments::StoreOptions;
+use crate::arguments::{At, StoreOptions};
 use crate::terminal;
 
 /// Take a batch out of a catalog. Older versions keep it, and its key stays used
@@ -15,6 +15,22 @@ pub(crate) struct Retract {
     catalog: String,
     /// The batch's key, or that of an unfinished bulk load
     key: String,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// Have each batch of a catalog retracted once it is so many days old. Its objects stay
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  skyweave retain detections --days 400 --store sky")]
+pub(crate) struct Retain {
+    /// The catalog
+    catalog: String,
+    /// For how long to keep each batch, which may be a fraction
+    #[arg(long, required_unless_present = "forever")]
+    days: Option<f64>,
+    /// Retract no more batches for their age
+    #[arg(long, conflicts_with = "days")]
+    forever: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -33,9 +49,9 @@ pub(crate) struct Drop {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  skyweave expire --before 1200 --store sky")]
 pub(crate) struct Expire {
-    /// The oldest version to keep
-    #[arg(long, value_name = "VERSION")]
-    before: u64,
+    /// The oldest version to keep, or a time such as 2027-01-10T06:30, whose version that is
+    #[arg(long, value_name = "VERSION|TIME")]
+    before: At,
     #[command(flatten)]
     options: Options,
 }
@@ -57,6 +73,15 @@ impl Retract {
     }
 }
 
+impl Retain {
+    pub(crate) fn run(self) -> Result<()> {
+        let (Self { catalog, days, options, .. }, store) = (&self, &self.options.store);
+        let version = store.open()?.retain(catalog, *days, store.watch().call())?;
+        let span = days.map_or("ever".into(), |days| format!("{days} days"));
+        options.report(&format!("'{catalog}' keeps its batches for {span}, from version"), version)
+    }
+}
+
 impl Drop {
     pub(crate) fn run(self) -> Result<()> {
         let (Self { catalog, options }, store) = (&self, &self.options.store);
@@ -67,8 +92,8 @@ impl Drop {
 
 impl Expire {
     pub(crate) fn run(self) -> Result<()> {
-        let store = &self.options.store;
-        let version = store.open()?.expire(Version(self.before), store.watch().call())?;
+        let (sky, watch) = (self.options.store.open()?, self.options.store.watch());
+        let version = sky.expire(self.before.version(&sky, &watch)?, watch.call())?;
         self.options.report("the oldest version is", version)
     }
 }

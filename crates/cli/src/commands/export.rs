@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use skyweave_client::{Radius, Version};
+use skyweave_client::{Radius};
 use skyweave_error::Result;
 
-use crate::arguments::{StoreOptions, values};
+use crate::arguments::{At, StoreOptions, values};
 use crate::{signals, terminal};
 
 const EXAMPLES: &str = "\
@@ -28,9 +28,9 @@ pub(crate) struct Export {
     #[arg(long, value_name = "ROWS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     rows_per_partition: Option<u64>,
-    /// Export the catalog as it was at this version
-    #[arg(long, value_name = "VERSION")]
-    at: Option<u64>,
+    /// Export the catalog as it was at this version, or at a time such as 2027-01-10T06:30, which is UTC unless it has a zone
+    #[arg(long, value_name = "VERSION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     store: StoreOptions,
 }
@@ -38,9 +38,9 @@ pub(crate) struct Export {
 impl Export {
     pub(crate) fn run(self) -> Result<()> {
         let Self { catalog, path, margin, rows_per_partition, at, store } = self;
-        let (watch, at) = (store.watch(), at.map(Version));
+        let (sky, watch) = (store.open()?, store.watch());
+        let at = At::if_given(at, &sky, &watch)?;
         let export = skyweave_client::Export { catalog, path, at, margin, rows_per_partition };
-        let sky = store.open()?;
         // An interrupted export must live to take away what it had written.
         signals::defer();
         let (version, rows) = sky.export(&export, watch.call_with_bar("exporting"))?;

@@ -55,13 +55,13 @@ impl Batches {
         if self.json {
             return terminal::print(batches.iter().map(to_json).collect::<Value>());
         }
-        let heading = ["VERSION", "ROWS", "RETRACTED", "KEY"].map(String::from);
+        let heading = ["VERSION", "ROWS", "RETRACTED", "TIME", "KEY"].map(String::from);
         let lines: Vec<_> = [heading].into_iter().chain(batches.iter().map(to_line)).collect();
-        let [a, b, c] = std::array::from_fn(|column| {
+        let [a, b, c, d] = std::array::from_fn(|column| {
             lines.iter().map(|line| line[column].len()).max().unwrap_or(0)
         });
-        let lines = lines.iter().map(|[version, rows, retracted, key]| {
-            format!("{version:>a$}  {rows:>b$}  {retracted:>c$}  {key}")
+        let lines = lines.iter().map(|[version, rows, retracted, time, key]| {
+            format!("{version:>a$}  {rows:>b$}  {retracted:>c$}  {time:d$}  {key}")
         });
         terminal::print(lines.collect::<Vec<_>>().join("\n"))
     }
@@ -92,7 +92,7 @@ impl Follow {
     }
 }
 
-fn to_line(BatchSummary { key, version, rows, retracted }: &BatchSummary) -> [String; 4] {
+fn to_line(BatchSummary { key, version, rows, retracted, time }: &BatchSummary) -> [String; 5] {
     let retracted = retracted.map_or("-".into(), |version| format!("at {version}"));
     // A key is any text, and must not be able to forge a line or to steer a terminal.
     let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
@@ -100,6 +100,7 @@ fn to_line(BatchSummary { key, version, rows, retracted }: &BatchSummary) -> [St
         version.to_string(),
         HumanCount(*rows).to_string(),
         retracted,
+        time.map_or("-".into(), |time| time.to_string()),
         key.chars().map(shown).collect(),
     ]
 }
@@ -110,6 +111,7 @@ fn to_json(batch: &BatchSummary) -> Value {
         "version": batch.version.0,
         "rows": batch.rows,
         "retracted": batch.retracted.is_some(),
+        "time": batch.time.map(|time| time.to_string()),
         "retracted_at": batch.retracted.map(|version| version.0),
     })
 }

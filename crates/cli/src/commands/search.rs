@@ -1,9 +1,9 @@
 //! `skyweave search`: the rows of one catalog.
 
-use skyweave_client::{Condition, Query, Source, Version};
+use skyweave_client::{Condition, Query, Source};
 use skyweave_error::Result;
 
-use crate::arguments::{OutputOptions, RegionOptions, StoreOptions};
+use crate::arguments::{At, OutputOptions, RegionOptions, StoreOptions};
 
 const EXAMPLES: &str = "\
 Example:
@@ -24,9 +24,9 @@ pub(crate) struct Search {
     /// Only the rows of the batch that has this key, even if it has been retracted since
     #[arg(long, value_name = "KEY")]
     batch: Option<String>,
-    /// Ask the store as it was at this version
-    #[arg(long, value_name = "VERSION")]
-    at: Option<u64>,
+    /// Ask the store as it was at this version, or at a time such as 2027-01-10T06:30, which is UTC unless it has a zone
+    #[arg(long, value_name = "VERSION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     region: RegionOptions,
     #[command(flatten)]
@@ -44,10 +44,11 @@ impl Search {
             columns: self.columns,
             conditions: conditions.collect(),
             batch: self.batch,
-            at: self.at.map(Version),
             ..Query::search(Source::Catalog(self.catalog))
         };
-        let answer = self.store.open()?.query(query, Vec::new(), watch.call())?;
+        let sky = self.store.open()?;
+        let query = Query { at: At::if_given(self.at, &sky, &watch)?, ..query };
+        let answer = sky.query(query, Vec::new(), watch.call())?;
         let version = answer.version();
         let done = self.output.deliver(answer, "searching", &watch)?;
         watch.summarize(format_args!("{done} at version {version}"));

@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use skyweave_client::{ColumnNames, Input, Statement, Version, on_own_thread, open_table};
+use skyweave_client::{ColumnNames, Input, Statement, on_own_thread, open_table};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
-use crate::arguments::{OutputOptions, ReadingOptions, StoreOptions, temporary_store};
+use crate::arguments::{At, OutputOptions, ReadingOptions, StoreOptions, temporary_store};
 
 const EXAMPLES: &str = "\
 Files alone need no store, except to --save. Their temporary one is in TMPDIR, or else beside the output.
@@ -29,9 +29,9 @@ pub(crate) struct Sql {
     tables: Vec<(String, PathBuf)>,
     #[command(flatten)]
     reading: ReadingOptions,
-    /// Ask the store as it was at this version
-    #[arg(long, value_name = "VERSION")]
-    at: Option<u64>,
+    /// Ask the store as it was at this version, or at a time such as 2027-01-10T06:30, which is UTC unless it has a zone
+    #[arg(long, value_name = "VERSION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     store: StoreOptions,
     #[command(flatten)]
@@ -60,7 +60,7 @@ impl Sql {
         } else {
             temporary_store(output).map(|(sky, folder)| (Some(folder), sky))?
         };
-        let statement = Statement { uploads, at: self.at.map(Version), ..Statement::new(text) };
+        let statement = Statement { uploads, at: At::if_given(self.at, &sky, &watch)?, ..Statement::new(text) };
         let answer = sky.query(statement, inputs, watch.call())?;
         let version = answer.version();
         let done = self.output.deliver(answer, "querying", &watch)?;

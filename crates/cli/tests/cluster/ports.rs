@@ -219,6 +219,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
     let (catalogs, last_dropped, quotas) = Default::default();
     let contents = Contents {
+        timeline: Default::default(),
         origin,
         horizon: as_of,
         catalogs,

@@ -96,6 +96,15 @@ impl Reader {
             for (batch, rows) in catalog.rows_retracted_by(version) {
                 chains.add_retracted(number, batch, rows);
             }
+            let mut after = Version(0);
+            loop {
+                let lapsed = self.view.keys.lapsed(&state, catalog, (after, version), 1 << 16).await?;
+                let Some((_, last)) = lapsed.last() else { break };
+                after = last.batch.version;
+                for (_, record) in lapsed {
+                    chains.add_retracted(number, record.batch.version, record.batch.fingerprint.rows);
+                }
+            }
         }
         let pairs =
             (0..layouts.len()).flat_map(|left| (0..layouts.len()).map(move |right| [left, right]));

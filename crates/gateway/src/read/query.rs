@@ -218,7 +218,7 @@ impl Reader {
         let catalog = state.catalogs.at(name, version)?;
         let own = batch_in(catalog, key)?.version;
         if query.join.is_none() {
-            let retraction = catalog.retracted.get(&own);
+            let retraction = catalog.retraction_of(own);
             let version = version_to_search(&state, key, (own, retraction), query.at)?;
             return Ok((self.view.keys.recall_totals(state, version).await?, version));
         }

@@ -205,7 +205,7 @@ impl Receipts {
         let (version, mut tasks) = (batch.version, Vec::new());
         let mut receipt = bare(key, version, batch.fingerprint.rows);
         receipt.has_expired = version < state.calendar.horizon;
-        receipt.retracted = catalog.retracted.get(&version);
+        receipt.retracted = catalog.retraction_of(version);
         let companion = state.catalogs.companion(&catalog.name, version);
         receipt.objects = companion.map(|_| Objects::unread(&catalog.layout));
         if receipt.has_expired || matches.is_empty() {

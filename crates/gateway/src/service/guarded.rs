@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Use, Version,
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Time, Use, Version,
     split_name, without_suggestions,
 };
 use skyweave_protocol::{
@@ -197,6 +197,7 @@ impl Guarded {
             Change::Retract { catalog, .. } => vec![(catalog, Use::Write)],
             Change::Drop(catalog)
             | Change::Transfer(catalog, _)
+            | Change::Retain(catalog, _)
             | Change::Share { catalog, .. } => {
                 vec![(catalog, Use::Manage)]
             }
@@ -438,6 +439,10 @@ impl Service for Guarded {
             }
             _ => Ok(page),
         }
+    }
+
+    async fn version_at(self: Arc<Self>, time: Time) -> Result<Version> {
+        self.once_checked(Right::Read).await?.version_at(time).await
     }
 
     async fn recipient(

@@ -64,15 +64,31 @@ impl Gateway {
         }
         let (named, after) = locate(&state, &poll.catalog, poll.start)?;
         let (mut events, mut is_last) = (Vec::new(), true);
+        let mut lapsed = if let Start::After(cursor) = poll.start { cursor.lapsed } else { Version(0) };
         if let Some(Named { catalog, until, .. }) = named {
             let most = poll.most_events.clamp(1, Poll::MOST_EVENTS);
-            let filed =
+            let mut read =
                 self.view.keys.records_after(&state, catalog, after, usize::from(most) + 1).await?;
-            let versions;
+            let mut versions;
             let has_name = |(version, _): &(Version, _)| until.is_none_or(|until| *version < until);
             (versions, is_last) =
-                whole_versions(catalog.events_after(after, &filed).take_while(has_name), most);
-            events = self.view.keys.events(&state, catalog, &versions, filed).await?;
+                whole_versions(catalog.events_after(after, &read).take_while(has_name), most);
+
+            // The ledger does not list what a retention has retracted, so those events are added here.
+            lapsed = lapsed.max(catalog.retention.lapsed_by(after).through);
+            let by = versions.last().filter(|_| !is_last).map_or(state.version(), |last| last.0);
+            let aged = self.view.keys.lapsed(&state, catalog, (lapsed, by), most.into()).await?;
+            if !aged.is_empty() {
+                // If there are more of them, these are over `most`, and so the page ends among them.
+                let are_all = aged.len() <= usize::from(most);
+                versions.extend(aged.iter().map(|(at, record)| (*at, record.batch.version)));
+                versions.sort_unstable();
+                read.extend(aged.into_iter().map(|(_, record)| record));
+                let is_whole;
+                (versions, is_whole) = whole_versions(versions.into_iter(), most);
+                is_last &= is_whole && are_all;
+            }
+            events = self.view.keys.events(&state, catalog, &versions, read).await?;
         }
         let version = match (events.last(), named.filter(|named| named.until.is_some())) {
             (None, Some(ended)) => return Err(end_of(&poll.catalog, ended)),
@@ -90,6 +106,7 @@ impl Gateway {
             created: named.map(|named| named.from),
             origin: state.origin_at(version),
             digest,
+            lapsed: lapsed.max(named.map_or(lapsed, |of| of.catalog.retention.lapsed_by(version).through)),
         };
         Ok(Page { events, cursor, is_last })
     }

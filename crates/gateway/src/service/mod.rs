@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, ChangeRequest, Entry, Ledger, Mark, Position, Space, Version,
+    CallOutcome, Change, ChangeRequest, Entry, Ledger, Mark, Position, Space, Time, Version,
 };
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Hints, Ingest,
@@ -105,6 +105,11 @@ impl Gateway {
         })
     }
 
+    /// Has it read `clock` instead of this machine's, as a simulation needs.
+    pub fn simulate_clock(&self, clock: impl Fn() -> Time + Send + Sync + 'static) {
+        self.view.roster.clock.simulate(clock);
+    }
+
     /// Follows the ledger, greets the nodes, flushes and stands by to be the steward, while the process lives.
     pub async fn keep_watch(self: Arc<Self>) {
         tokio::join!(
@@ -142,6 +147,7 @@ impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
         let rows = rows_unless_stalled(rows, self.view.settings.limits.idle);
         if let Some(host) = self.host.get() {
+            self.view.retract_old_batches_if_embedded().await;
             host.before_batch(&ingest).await;
         }
         self.writer.take_batch(&ingest, rows).await
@@ -165,6 +171,10 @@ impl Service for Gateway {
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
         self.read_history(poll).await
+    }
+
+    async fn version_at(self: Arc<Self>, time: Time) -> Result<Version> {
+        self.view.version_at(time).await
     }
 
     async fn recipient(

@@ -11,15 +11,20 @@ pub(crate) mod flushing;
 pub(crate) mod steward;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use skyweave_ledger::Position;
+use tokio::time::sleep;
 
 use self::flushing::Flushing;
 use self::steward::Steward;
 use crate::Settings;
 use crate::replication::Stager;
 use crate::view::View;
+
+/// Each round makes a version. A batch must go within a minute of its time, even if the steward dies then.
+const BETWEEN_RETRACTIONS: Duration = Duration::from_secs(10);
 
 /// The part of a gateway that keeps its store tidy.
 pub struct Keeper {
@@ -41,9 +46,19 @@ impl Keeper {
         tokio::join!(
             self.keep_flushing(&is_steward),
             self.keep_filing(&is_steward),
+            self.keep_retracting(&is_steward),
             steward.keep_sweeping_the_neglected(&is_steward),
             steward.stand_by(|| self.view.is_enrolled(), &is_steward)
         );
+    }
+
+    async fn keep_retracting(&self, is_steward: &AtomicBool) {
+        loop {
+            sleep(BETWEEN_RETRACTIONS).await;
+            if is_steward.load(Relaxed) {
+                self.view.retract_old_batches().await;
+            }
+        }
     }
 
     fn steward(&self) -> Steward {

@@ -42,6 +42,8 @@ impl View {
     /// Until it has greeted the nodes, a gateway can't tell a ledger that has lost entries.
     pub(crate) async fn latest(&self) -> Result<Latest> {
         self.enrol().await?;
-        self.roster.latest().await.map(Latest)
+        let state = self.roster.latest().await?;
+        let may_be_behind = self.retract_old_batches_if_embedded().await;
+        Ok(Latest(if may_be_behind { self.roster.ledger.known() } else { state }))
     }
 }

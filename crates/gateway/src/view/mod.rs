@@ -14,20 +14,23 @@ pub(crate) mod latest;
 pub(crate) mod leases;
 pub(crate) mod listing;
 pub(crate) mod names;
+mod retention;
 pub(crate) mod room;
 pub(crate) mod roster;
 pub(crate) mod speed;
+mod times;
 
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Digest, Layout, Ledger, Members, Placement, Segment, State, Version};
+use skyweave_ledger::{Digest, Layout, Ledger, Members, Placement, Segment, State, Time, Version};
 use skyweave_protocol::Connect;
 use skyweave_runtime::Workers;
 use skyweave_runtime::peers::read_from;
 use skyweave_sky::TilingPolicy;
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::Instant;
 
 pub use self::eras::Opening;
 use self::keys::Keys;
@@ -45,6 +48,8 @@ pub(crate) struct View {
     enrolled: OnceCell<()>,
     /// Only an embedded store has this.
     opening: OnceLock<Opening>,
+    /// When that last looked for batches that have come of age. This is held meanwhile.
+    last_retracted: Mutex<Option<(Instant, Time)>>,
 }
 
 impl View {
@@ -63,6 +68,7 @@ impl View {
             settings,
             enrolled: OnceCell::new(),
             opening: OnceLock::new(),
+            last_retracted: Mutex::default(),
         }
     }
 

@@ -82,7 +82,7 @@ impl Writer {
 
 /// Succeeds if `batch`, which has the rows that are being sent, is no longer in `catalog`.
 fn check_retracted(catalog: &Catalog, key: &str, batch: &Batch) -> Result<()> {
-    if catalog.retracted.contains_key(&batch.version) {
+    if catalog.is_retracted(batch.version) {
         return Ok(());
     }
     Err(Error::conflict(format!(

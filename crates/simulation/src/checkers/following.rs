@@ -76,7 +76,8 @@ impl Follower {
                 // The rows of a saved result are for its own checker to count.
                 let given = self.given.get(events.len()).filter(|_| batch.saved.is_some());
                 let rows = given.map_or(batch.rows().count() as u64, |event| event.rows);
-                events.push(Event { version, key, rows, is_retraction: batch.is_retracted });
+                let time = history.time_of(batch.version);
+                events.push(Event { version, key, rows, is_retraction: batch.is_retracted, time });
             }
         }
         (events, None)

@@ -19,6 +19,7 @@ pub(crate) mod racks;
 pub(crate) mod rollback;
 pub(crate) mod saving;
 pub(crate) mod tails;
+pub(crate) mod times;
 
 use crate::history::Step;
 use crate::world::World;
@@ -44,6 +45,8 @@ pub enum Promise {
     Saving,
     /// A follower is given every batch and retraction, once each and in order.
     Following,
+    /// Times rise and are about right, and nothing is retracted before its time.
+    Times,
     /// Nothing is collected that the ledger or a connected query needs.
     Collection,
     /// Once the faults stop, the cluster heals, tidies up and comes to rest.
@@ -67,6 +70,7 @@ pub(crate) fn on_step(world: &World, step: &Step) {
     objects::on_step(world, step);
     saving::on_step(world, step);
     tails::on_step(world, step);
+    times::on_step(world, step);
     durability::on_step(world, step);
     patience::on_step(world, step);
     racks::on_step(world, step);

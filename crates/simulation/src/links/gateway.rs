@@ -273,6 +273,10 @@ impl Service for Link {
         unreachable!("no simulated client restores")
     }
 
+    async fn version_at(self: Arc<Self>, time: skyweave_ledger::Time) -> Result<Version> {
+        self.call(move |gateway| gateway.version_at(time)).await
+    }
+
     async fn position(self: Arc<Self>) -> Result<Position> {
         self.call(Service::position).await
     }

@@ -124,8 +124,11 @@ impl Ping for Link {
 #[async_trait]
 impl Node for Link {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
-        let mut greeting =
-            self.call("greet", hello, |node, hello| async move { node.greet(hello).await }).await?;
+        let greet = |node: Arc<StorageNode>, (hello, link): (Hello, Self)| async move {
+            let greeting = node.greet(hello).await?;
+            Ok(Greeting { time: Some(link.world.clock_of(Host::Node(link.number))), ..greeting })
+        };
+        let mut greeting = self.call("greet", (hello, self.clone()), greet).await?;
         if self.world.bug == Some(Bug::ForgetsHighestPosition) {
             greeting.highest_position = Position(0);
         }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use skyweave_client::Doubt;
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{Change, Time, Version};
 use skyweave_protocol::Health;
 
 use super::saves::SAVED;
 use super::{Client, within};
 use crate::checkers::candour::Enquiry;
-use crate::checkers::{atomicity, freshness};
+use crate::checkers::{atomicity, freshness, times};
 use crate::setup::Host;
 
 impl Client {
@@ -25,6 +25,22 @@ impl Client {
             _ => Change::Drop(dice.pick(&["stars", "scratch", dice.pick(&SAVED)]).into()),
         };
         self.change(change).await;
+    }
+
+    pub(crate) async fn retain_or_ask_the_time(&self) {
+        let (world, dice) = (&self.world, &self.world.dice);
+        if dice.one_in(3) {
+            let span = (!dice.one_in(5)).then(|| Duration::from_millis(dice.of_any_scale(100..40_000)));
+            return self.change(Change::Retain(self.catalog(), span)).await;
+        }
+        let known = Version(dice.within(0..world.history.lock().acknowledged.0 + 1));
+        let lately = Time(world.true_time().0 - dice.of_any_scale(1..30_000_000));
+        let time = world.history.lock().time_of(known).filter(|_| dice.one_in(2)).unwrap_or(lately);
+        let asking = self.session.ask(|gateway| gateway.far.clone().version_at(time));
+        let answer = within(self.patience(), asking).await;
+        times::on_answer(world, time, &answer);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        times::on_answer(world, time, &answer);
     }
 
     pub(super) async fn change_nodes(&self) {

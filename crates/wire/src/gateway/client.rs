@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{CallOutcome, Change, Mark, Position, Version};
+use skyweave_ledger::{CallOutcome, Change, Mark, Position, Time, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
     Outline, Page, Ping, Poll, Prepared, Receipt, Recipient, Remainder, Reply, Route, Rows, Run,
@@ -131,6 +131,10 @@ impl Service for RemoteGateway {
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
         self.ask(Request::History(poll), Vec::new()).await?.note().await
+    }
+
+    async fn version_at(self: Arc<Self>, time: Time) -> Result<Version> {
+        self.ask(Request::VersionAt(time), Vec::new()).await?.note().await
     }
 
     async fn recipient(

@@ -15,7 +15,7 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Contents, Leaps, Mark, Position};
+use skyweave_ledger::{Change, Contents, Leaps, Mark, Position, Time};
 use skyweave_protocol::{
     Acknowledgement, Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Receipt, Run,
     Sequel, Shipment,
@@ -60,6 +60,7 @@ pub(crate) enum Request {
     Recipient(String, u16),
     Position,
     Drain(String, Position),
+    VersionAt(Time),
 }
 
 impl Request {

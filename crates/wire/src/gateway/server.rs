@@ -147,6 +147,7 @@ impl Port {
             Request::Recipient(catalog, most_keys) => {
                 single(&gateway.recipient(catalog, most_keys).await?, &[])
             }
+            Request::VersionAt(time) => single(&gateway.version_at(time).await?, &[]),
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
             Request::Space(user) => single(&gateway.space(user).await?, &[]),
             Request::Version => single(&gateway.now().await?, &[]),

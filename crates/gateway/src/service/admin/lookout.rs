@@ -118,7 +118,7 @@ fn overview(
     let is_withdrawn = |arrival: &&Arrival| {
         let catalog = state.catalogs.get(&arrival.catalog);
         catalog.is_none_or(|of| {
-            !of.is_in(arrival.version) || of.retracted.contains_key(&arrival.version)
+            !of.is_in(arrival.version) || of.is_retracted(arrival.version)
         })
     };
     Overview {
@@ -164,7 +164,7 @@ fn catalog_overview(catalog: &Catalog, lost: &HashSet<SegmentId>) -> Option<Cata
 /// The segments that may have rows of the latest version at home.
 fn homes(catalog: &Catalog) -> impl Iterator<Item = &Segment> {
     let is_retracted = |segment: &Segment| {
-        !segment.versions.is_mixed() && catalog.retracted.contains_key(&segment.versions.oldest)
+        !segment.versions.is_mixed() && catalog.is_retracted(segment.versions.oldest)
     };
     catalog.segments.iter().filter(move |segment| segment.home_rows > 0 && !is_retracted(segment))
 }

@@ -11,12 +11,13 @@ pub(crate) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
         layout: catalog.layout.clone(),
         created: catalog.created,
         version: catalog.newest_shown(),
-        batches: catalog.totals().batches.saturating_sub(catalog.retracted.len() as u64),
+        batches: catalog.totals().batches.saturating_sub(catalog.retracted.len() as u64 + catalog.retention.lapsed().batches),
         rows: shown_rows(catalog),
         margin_rows: catalog.segments.iter().map(|segment| u64::from(segment.margin_rows)).sum(),
         cells: cells.len() as u64,
         bytes: catalog.as_owner().counted_bytes().0,
         ownership: all.ownership(&catalog.name).unwrap_or_default(),
+        retention_days: catalog.retention.days(),
     }
 }
 
@@ -26,7 +27,7 @@ pub(crate) fn shown_rows(catalog: &Catalog) -> u64 {
 
 pub(crate) fn as_recipient(catalog: &Catalog, version: Version, most_keys: u16) -> Recipient {
     let latest = catalog.unfiled_records().rev();
-    let shown = latest.filter(|record| !catalog.retracted.contains_key(&record.batch.version));
+    let shown = latest.filter(|record| !catalog.is_retracted(record.batch.version));
     let latest_keys = shown.take(most_keys.into()).map(|record| record.key.to_string()).collect();
     Recipient { version, created: catalog.created, layout: catalog.layout.clone(), latest_keys }
 }

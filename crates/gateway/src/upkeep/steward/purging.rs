@@ -3,6 +3,8 @@
 //! Every rewrite leaves such rows out. The name of its staging is marked with the oldest version that
 //! could then be read, so any later steward can tell which retractions a segment is already rid of.
 //! Only segments near a batch are rewritten for it, which its record tells.
+//!
+//! A retention takes all the batches up to some version, so a segment's own versions say whether it has any.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +12,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Catalog, OwnerId, Segment, State, Version};
 use skyweave_sky::Cell;
 use skyweave_store::StagingId;
+use tokio::time::Instant;
 
 use super::Steward;
 use super::plan::ToPurge;
@@ -17,6 +20,13 @@ use super::plan::ToPurge;
 /// So many of a catalog's retractions are taken up in a round, and none while so many are pending.
 const BATCHES_PER_ROUND: usize = 1024;
 const MOST_PENDING: usize = 16 * BATCHES_PER_ROUND;
+
+/// A retention takes a few more batches all the time, so a cluster rewrites a segment only once this
+/// part of its versions has gone.
+const LAPSED_PART: u64 = 4;
+
+/// To find those takes a look at every segment, so it gets only this part of the steward's time.
+const REST_PER_LOOK: u32 = 50;
 
 /// A staging for rewrites that leave out all that has expired in `state`.
 pub(super) fn staging_for(state: &State) -> StagingId {
@@ -32,6 +42,9 @@ pub(super) struct Purging {
     taken_up: BTreeSet<(OwnerId, Version)>,
     /// Those that had been retracted by this version are known to have left nothing.
     done_through: Version,
+    /// The segments that are due for what a retention has taken, and when to look for those again.
+    lapsed: ToPurge,
+    next_look: Option<Instant>,
 }
 
 impl Purging {
@@ -41,8 +54,9 @@ impl Purging {
 
     /// As [`Self::due`], for a store that has no later round. It looks on until it finds some.
     pub(super) async fn next_due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
+        self.lapsed = lapsed_segments(state, u64::MAX);
         loop {
-            let (before, due) = (self.taken_up.len(), self.due(steward, state).await?);
+            let (before, due) = (self.taken_up.len(), self.found_due(steward, state).await?);
             if !due.is_empty() || self.taken_up.len() == before {
                 return Ok(due);
             }
@@ -52,11 +66,24 @@ impl Purging {
     /// Whether the last look found that no expired retraction of `state` has left anything.
     pub(super) fn is_done(&self, state: &State) -> bool {
         self.pending.is_empty()
+            && self.lapsed.is_empty()
             && state.catalogs.kept().all(|catalog| self.waiting(state, catalog).is_empty())
     }
 
     /// The segments to rewrite.
     pub(super) async fn due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
+        if state.catalogs.kept().any(|catalog| catalog.retention.lapsed().batches > 0)
+            && self.next_look.is_none_or(|next| next <= Instant::now())
+        {
+            let state = state.clone();
+            let look = move || lapsed_segments(&state, LAPSED_PART);
+            let (lapsed, took) = steward.workers.costed_in_background(look).await?;
+            (self.lapsed, self.next_look) = (lapsed, Some(Instant::now() + took * REST_PER_LOOK));
+        }
+        self.found_due(steward, state).await
+    }
+
+    async fn found_due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
         for catalog in state.catalogs.kept() {
             // A key file that cannot be read must not stop merging.
             if let Err(error) = self.take_up(steward, state, catalog).await {
@@ -64,12 +91,11 @@ impl Purging {
             }
         }
         if self.pending.is_empty() {
-            return Ok(ToPurge::new());
+            return Ok(self.lapsed.clone());
         }
-        let (mut pending, state) = (self.pending.clone(), state.clone());
+        let (mut pending, mut due, state) = (self.pending.clone(), self.lapsed.clone(), state.clone());
         let find = move || {
             let catalogs = BTreeMap::from_iter(state.catalogs.kept().map(|kept| (kept.id(), kept)));
-            let mut due = ToPurge::new();
             pending.retain(|(owner, batch), footprint| {
                 let Some(catalog) = catalogs.get(owner) else { return false };
                 let found = remnants(catalog, *batch, footprint);
@@ -110,6 +136,20 @@ impl Purging {
         }
         Ok(())
     }
+}
+
+/// Some segments in which at least this `part` of the versions has lapsed, and can no longer be asked for.
+fn lapsed_segments(state: &State, part: u64) -> ToPurge {
+    let each = state.catalogs.kept().flat_map(|catalog| {
+        let last = catalog.retention.lapsed_by(state.calendar.horizon).through;
+        let is_due = move |Segment { versions, .. }: &&Segment| {
+            let gone = (last.0 + 1).saturating_sub(versions.oldest.0);
+            gone.saturating_mul(part) > versions.newest.0 - versions.oldest.0
+        };
+        let segments = catalog.segments.cut().take_while(move |_| last > Version(0));
+        segments.filter(is_due).map(|segment| (segment.id, (catalog.id(), segment.cell)))
+    });
+    each.take(MOST_PENDING).collect()
 }
 
 /// The segments that may have rows of a retracted `batch`, at home or in their margins.

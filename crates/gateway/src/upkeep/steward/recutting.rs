@@ -219,7 +219,7 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
     let rows_after: u64 = first.iter().map(|new| u64::from(new.home_rows)).sum();
     let shape = |made: &Made| (made.id, made.home_rows, made.margin_rows, made.checksum);
     if made.iter().any(|other| !other.iter().map(shape).eq(first.iter().map(shape)))
-        || (recipe.purged.is_empty() && rows_after != rows_before)
+        || (!recipe.purges() && rows_after != rows_before)
     {
         metrics::counter!("skyweave_merges_disagreed_total").increment(1);
         tracing::error!(cell = ?recipe.old[0].cell, "rewritten segments do not tally, and are not used");
@@ -274,7 +274,7 @@ mod tests {
             vec![Segment::saved(id, cell, &rows)],
         );
         let (shape, places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
+        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged, purged_through: None };
         let rewrite = Rewrite {
             owner: skyweave_ledger::OwnerId(1),
             recipe,

@@ -4,6 +4,7 @@
 //! then goes on as if the ledger had kept it. [`reading`] reads the files, and [`probing`] lets
 //! concurrent batches share a look-up. The gateway's upkeep writes and merges the files.
 
+mod lapsed;
 mod probing;
 mod reading;
 
@@ -227,7 +228,7 @@ impl Keys {
     ) -> Result<Vec<Record>> {
         let hashes = fingerprints.iter().map(|fingerprint| fingerprint.hash).collect();
         let mut versions = self.probe(state, catalog, hashes).await?;
-        versions.retain(|version| !catalog.retracted.contains_key(version));
+        versions.retain(|version| !catalog.is_retracted(*version));
         versions.truncate(MOST_LOOKALIKES);
         self.records_of(state, catalog, versions, Vec::new()).await
     }

@@ -1,6 +1,7 @@
 //! A process's view of its cluster: the ledger, and which nodes answer as whom.
 
 mod claims;
+mod clock;
 mod doubts;
 mod roll;
 mod rounds;
@@ -26,6 +27,7 @@ use skyweave_runtime::workers::start_at;
 use skyweave_store::{ClusterId, DiskCondition};
 use tokio::time::{Instant, sleep};
 
+use self::clock::Clock;
 pub(crate) use self::rounds::{NODES_PER_ROUND, ROUND};
 use super::inventory::Inventory;
 use super::leases::{Lease, Leases};
@@ -51,6 +53,7 @@ pub(crate) type Sightings = BTreeMap<String, Sighting>;
 
 pub(crate) struct Roster {
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) clock: Clock,
     peers: Peers,
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
@@ -83,6 +86,7 @@ impl Roster {
         let (peers, (last_answered, last_return)) = (Peers::new(connect), Default::default());
         Self {
             ledger: Arc::new(ledger),
+            clock: Clock::default(),
             peers,
             founders,
             leases,
@@ -224,12 +228,12 @@ impl Roster {
         if self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
-        let (entry, silence) = (entry.clone(), self.silence());
+        let (entry, stamp, silence) = (entry.clone(), self.clock.stamp(), self.silence());
         self.with_ledger(|ledger| async move {
             tokio::select! {
                 biased;
                 cause = silence => Ok(Err(WriteError::InDoubt(cause))),
-                proposed = ledger.propose_in(Some(run), &entry) => Ok(proposed),
+                proposed = ledger.propose_in(Some(run), &entry, stamp) => Ok(proposed),
             }
         })
         .await?
@@ -390,6 +394,7 @@ impl Roster {
                 return Err(Error::Unavailable("its disk changed while it was greeted".into()));
             }
             peer.note_disk(&greeting.condition);
+            greeting.time.into_iter().for_each(|time| self.clock.hear(address, time, began));
             Ok(greeting)
         };
         let answer = greeted.await;

@@ -223,8 +223,11 @@ fn recipe(
         old: old.iter().copied().cloned().collect(),
         new,
         purged: Vec::new(),
+        purged_through: None,
     };
     if let Some(catalog) = owner.catalog {
+        let lapsed = catalog.retention.lapsed_by(state.calendar.horizon).through;
+        recipe.purged_through = Some(lapsed).filter(|&last| recipe.versions().oldest <= last);
         recipe.purged = catalog.retracted_by(state.calendar.horizon, recipe.versions());
     }
     (recipe, Share { rewrites: 1, bytes, overhead_bytes })
