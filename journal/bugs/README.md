@@ -13,7 +13,6 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
-- [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [Some declared units are compared without a check](some_units_are_compared_unchecked.md)
 
 ## Checked independently

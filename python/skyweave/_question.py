@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from skyweave import _times, _arguments, _motion, _native
+from skyweave import _arguments, _motion, _native, _times
 from skyweave._arguments import wrong
 from skyweave.priors import Prior
 from skyweave.records import Catalog

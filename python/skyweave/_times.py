@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from contextlib import suppress
+import re
 from datetime import date, datetime, timedelta, timezone
 from typing import Any
 
@@ -21,14 +21,19 @@ def checked(at: Any, name: str = "at") -> int | str | None:
     if is_instance(at, "astropy.time", "Time") and at.isscalar:
         at = at.utc.to_datetime(leap_second_strict="silent")
     if isinstance(at, str):
-        # What this Python cannot read, such as nanoseconds, is left to the engine.
-        with suppress(ValueError):
-            at = datetime.fromisoformat(at)
+        at = _parsed(at, name)
     if isinstance(at, date):
         return at.isoformat()
-    if isinstance(at, str) and not (at.isascii() and at.isprintable()):
-        raise wrong(name, at, "write a time as 2027-01-10T06:30:00Z")
-    return at if at is None or isinstance(at, str) else integer(name, at, 0, 2**64 - 1)
+    return None if at is None else integer(name, at, 0, 2**64 - 1)
+
+
+def _parsed(text: str, name: str) -> datetime:
+    # Python 3.10 reads neither a Z nor a fraction of other than three or six digits.
+    plain = re.sub(r"\.(\d+)", lambda digits: f".{digits[1]:0<6.6}", re.sub("Z$", "+00:00", text))
+    try:
+        return datetime.fromisoformat(plain)
+    except ValueError:
+        raise wrong(name, text, "give a version, or a time such as 2027-01-10T06:30:00Z") from None
 
 
 def version_at(at: int | str | None, native: _native.Sky, call: Call) -> int | None:

@@ -2,8 +2,8 @@
 
 import textwrap
 from collections.abc import Mapping
-from datetime import datetime
 from dataclasses import dataclass, field
+from datetime import datetime
 
 import pyarrow as pa
 

@@ -6,11 +6,13 @@ import ssl
 import subprocess
 import threading
 import time
+import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import numpy as np
+import pytest
 
 import skyweave
 from tests.local_cluster import BINARY, Cluster, eventually
@@ -154,3 +156,15 @@ def test_a_revoked_token_stops_on_every_gateway_and_stays_so_after_a_restore(tmp
     with Cluster(tmp_path / "second", "--gateways=1") as restored:
         restored.operate("restore", tmp_path / "backup")
         check(restored)
+
+
+def test_a_gateway_that_has_not_read_the_ledger_shows_a_revoked_token_nothing(tmp_path):
+    with Cluster(tmp_path, "--gateways=1") as cluster:
+        leaked, [gateway] = cluster.token("vera"), cluster.processes(role="gateway")
+        cluster.operate("token", "revoke", leaked)
+        cluster.send([gateway, *cluster.processes(role="ledger")])
+        cluster.start([gateway])
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for page in ["metrics?cluster=false", "tap/async"]:
+            with pytest.raises(urllib.error.HTTPError, match="503"):
+                opener.open(f"{gateway['http']}/token/{leaked}/{page}")

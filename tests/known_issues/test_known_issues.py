@@ -25,7 +25,6 @@ BUGS = sorted(
 HEAVY = {
     "paused_reader_on_a_slow_line_keeps_its_place",
     "queries_time_out_under_a_flood",
-    "replacing_many_batches_holds_up_all_visits",
 }
 
 

@@ -132,7 +132,13 @@ async fn has_other_digest(theirs: &Contents, source: Source<'_>) -> Result<bool>
     let nobody = format!("absent_{}", fresh_id().simple());
     let follows = async |digest| {
         let version = theirs.origin.version;
-        let start = Start::After(Cursor { version, created: None, origin: None, digest, lapsed: Version(0) });
+        let start = Start::After(Cursor {
+            version,
+            created: None,
+            origin: None,
+            digest,
+            lapsed: Version(0),
+        });
         let poll = Poll { most_events: 1, ..Poll::new(&nobody, start) };
         match source.gateway.clone().history(poll).await {
             Err(Error::NotFound(_)) => Ok(false),

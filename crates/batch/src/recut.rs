@@ -102,7 +102,8 @@ impl Recipe {
     pub fn versions(&self) -> Versions {
         let all = self.old.iter().map(|old| old.versions).reduce(Versions::spanning);
         let Versions { oldest, newest } = all.unwrap_or_default();
-        let first_kept = self.purged_through.map_or(oldest, |last| Version(last.0.saturating_add(1)));
+        let first_kept =
+            self.purged_through.map_or(oldest, |last| Version(last.0.saturating_add(1)));
         Versions { oldest: oldest.max(first_kept.min(newest)), newest }
     }
 
@@ -252,7 +253,15 @@ mod tests {
         let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
         let old = vec![Segment::saved(id, cell, &nameless(columns.clone()).unwrap()); 2];
         let (shape, places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged, purged_through: None };
+        let recipe = Recipe {
+            layout,
+            shape,
+            places,
+            old,
+            new: vec![(cell, id)],
+            purged,
+            purged_through: None,
+        };
         let old = Alike(columns, 0.into());
         (recipe.follow(&old).unwrap().remove(0), old.1.get())
     }
@@ -301,7 +310,15 @@ mod tests {
         let segment = Segment::saved(id, cell, &nameless(columns.clone()).unwrap());
         let old = vec![Segment { bytes: 16 * ROWS as u64, ..segment }];
         let (shape, places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged, purged_through: None };
+        let recipe = Recipe {
+            layout,
+            shape,
+            places,
+            old,
+            new: vec![(cell, id)],
+            purged,
+            purged_through: None,
+        };
         assert!(recipe.follow(&Alike(columns, 0.into())).is_err());
     }
 }

@@ -2,6 +2,7 @@
 
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Grant, Retention, Space, TokenId, Version};
+use skyweave_protocol::Upgrade;
 
 use crate::{Call, Doubt, Sky};
 
@@ -74,6 +75,17 @@ impl Sky {
     pub fn join(&self, address: &str, mut call: Call) -> Result<String> {
         let joining = self.0.session.join(address, call.time_left());
         self.0.runtime.wait(&mut call, joining)
+    }
+
+    /// The ledger's level, and which build each server runs.
+    pub fn upgrade_status(&self, mut call: Call) -> Result<Upgrade> {
+        self.ask(&mut call, |gateway| gateway.far.clone().upgrade(false))
+    }
+
+    /// Gives the ledger the level of the newest server, after which no older build can serve.
+    /// It is a `Conflict` while any server is too old for that, or does not answer.
+    pub fn finish_upgrade(&self, mut call: Call) -> Result<Upgrade> {
+        self.ask(&mut call, |gateway| gateway.far.clone().upgrade(true))
     }
 
     fn change(&self, change: &Change, mut call: Call) -> Result<Version> {

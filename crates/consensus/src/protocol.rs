@@ -181,6 +181,15 @@ pub(crate) enum Wanted {
 pub struct Answer(pub(crate) Said);
 
 impl Answer {
+    /// The same answer which, if it is a status, says what `build` its member is.
+    #[must_use]
+    pub fn with_build(mut self, build: impl FnOnce() -> Vec<u8>) -> Self {
+        if let Said::Status(status) = &mut self.0 {
+            status.build = build();
+        }
+        self
+    }
+
     /// The status that this is, if it is one.
     pub fn into_status(self) -> Option<Status> {
         if let Said::Status(status) = self.0 { Some(*status) } else { None }
@@ -289,6 +298,13 @@ pub struct Status {
     /// Whether a later turn than `tenancy` shows its folder to be old. It does not once the member
     /// has asked for one on a folder that was sound.
     pub(crate) is_last_turn: bool,
+    /// Which build it is. Nothing here looks inside. It ends the message, and release 0.5 sends none.
+    #[serde(deserialize_with = "unless_absent")]
+    pub(crate) build: Vec<u8>,
+}
+
+fn unless_absent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 impl Status {

@@ -15,7 +15,9 @@ use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
-use crate::{FileKind, Filed, KeyFile, Ownership, PackedMap, Record, Retention, SegmentKey, Stretches, Time};
+use crate::{
+    FileKind, Filed, KeyFile, Ownership, PackedMap, Record, Retention, SegmentKey, Stretches, Time,
+};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
@@ -170,8 +172,13 @@ impl Catalog {
         self.unfiled.insert(key, batch);
     }
 
-    pub(crate) fn retract<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>, at: Version) {
-        let mut new = Vec::from_iter(records.into_iter().map(|of| (of.batch.version, of.withdrawn())));
+    pub(crate) fn retract<'a>(
+        &mut self,
+        records: impl IntoIterator<Item = &'a Record>,
+        at: Version,
+    ) {
+        let mut new =
+            Vec::from_iter(records.into_iter().map(|of| (of.batch.version, of.withdrawn())));
         new.sort_unstable_by_key(|(batch, _)| *batch);
         if let Some(sizes) = &mut self.sizes {
             new.iter().for_each(|&(batch, withdrawn)| sizes.retract(batch, withdrawn.rows));

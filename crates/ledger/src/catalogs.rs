@@ -10,7 +10,8 @@ use skyweave_store::ClusterId;
 
 use crate::{
     Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
-    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Timeline, TokenId, Version,
+    Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Timeline,
+    TokenId, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.

@@ -11,8 +11,8 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::key_files::Filing;
 use crate::{
-    Aged, Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News, NodeId,
-    Nodes, OwnerId, Position, Publish, Queueing, Segment, SegmentKey, Term, Version,
+    Aged, Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News,
+    NodeId, Nodes, OwnerId, Position, Publish, Queueing, Segment, SegmentKey, Term, Version,
 };
 
 /// Something that is proposed.
@@ -76,7 +76,7 @@ pub enum Entry {
 impl Entry {
     /// The entry that names the cluster.
     pub fn found(cluster: ClusterId) -> Self {
-        Self::Nodes(News { cluster: Some(cluster), ..News::default() })
+        Self::Nodes(News { cluster: Some(cluster), level: Some(Level::own()), ..News::default() })
     }
 
     /// The entry that adds these `members`, if the ledger has none of their names.

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
 use crate::digest::{hash_batch, hash_retraction};
-use crate::{Batch, Catalog, Numbers, PackedMap, Stretches, Time, Version, Versions, not_looked_up};
+use crate::{
+    Batch, Catalog, Numbers, PackedMap, Stretches, Time, Version, Versions, not_looked_up,
+};
 
 /// What a record takes in memory, with its places in the indexes, besides its key and its parts.
 const BYTES_PER_RECORD: usize = 500;
@@ -96,7 +98,13 @@ impl Record {
     /// Its arrival or, if `version` is not its own, its retraction.
     pub fn event_at(&self, version: Version) -> Event {
         let (key, rows) = (self.key.to_string(), self.batch.fingerprint.rows);
-        Event { version, key, rows, is_retraction: version != self.batch.version, time: self.batch.time }
+        Event {
+            version,
+            key,
+            rows,
+            is_retraction: version != self.batch.version,
+            time: self.batch.time,
+        }
     }
 
     pub(crate) fn withdrawn(&self) -> Withdrawn {

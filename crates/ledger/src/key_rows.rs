@@ -74,7 +74,8 @@ impl Record {
             let time = time.transpose().map_err(Error::internal)?.flatten();
             let matches = lists.get(list).ok_or_else(misshapen)?.clone();
             let version = Version(version);
-            let batch = Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
+            let batch =
+                Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
             Ok(Self { key, batch, before })
         };
         rows.map(read).collect()
@@ -136,7 +137,8 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
     let (mut rows, mut lists, mut places) = (vec![Vec::new()], Vec::new(), HashMap::new());
     let mut last = None;
     for Record { key, batch, before } in records {
-        let Batch { fingerprint, parts, shapes, footprint, matches, time, .. } = Batch::clone(batch);
+        let Batch { fingerprint, parts, shapes, footprint, matches, time, .. } =
+            Batch::clone(batch);
         let list = match last {
             Some((same, list)) if same == matches => list,
             _ => {

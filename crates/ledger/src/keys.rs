@@ -106,7 +106,8 @@ impl Record {
         let (parts, shapes) =
             if needs_parts { (parts.clone(), shapes.clone()) } else { Default::default() };
         let (matches, footprint, time) = Default::default();
-        let batch = Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
+        let batch =
+            Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
         Self { batch, ..self.clone() }
     }
 }

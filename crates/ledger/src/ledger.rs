@@ -8,7 +8,9 @@ use serde::Deserialize;
 use skyweave_error::{Error, Result};
 
 use crate::codec::{decode, decode_with_trailer, encode};
-use crate::{Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, Stamp, State, WriteError};
+use crate::{
+    Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, Stamp, State, WriteError,
+};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -107,6 +109,11 @@ impl Ledger {
     /// The log's members that are not serving it just now.
     pub async fn absent_members(&self) -> Vec<String> {
         self.log.absent_members().await
+    }
+
+    /// As [`Log::builds_of_members`].
+    pub async fn builds_of_members(&self) -> Vec<(String, Option<Vec<u8>>)> {
+        self.log.builds_of_members().await
     }
 
     /// As [`Log::members`].

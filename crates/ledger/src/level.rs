@@ -5,6 +5,7 @@
 //! Until then, the release that brings it can serve beside the one before. CONTRIBUTING.md has the steps.
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
@@ -14,15 +15,23 @@ use skyweave_error::{Error, Result};
 pub struct Level(pub u32);
 
 impl Level {
-    /// That of a ledger which has never been raised.
+    /// That of a ledger which release 0.6 has founded or converted.
     pub const FIRST: Self = Self(1);
 
     /// The highest whose rules this build has. It has those of the one before too, and no others.
     pub const NEWEST: Self = Self(1);
 
-    /// Refuses a ledger of this level, unless this build has its rules.
-    pub(crate) fn check_known(self) -> Result<()> {
-        self.check_known_to(Self::NEWEST)
+    /// The highest that this process takes part in. That is [`Self::NEWEST`], but for a rehearsal of an
+    /// upgrade, in which `SKYWEAVE_ACT_OLDER=1` has it go no further than the release before would.
+    pub fn own() -> Self {
+        static OWN: OnceLock<Level> = OnceLock::new();
+        let acts_older = || std::env::var_os("SKYWEAVE_ACT_OLDER").is_some_and(|set| set == "1");
+        *OWN.get_or_init(|| Self(Self::NEWEST.0 - u32::from(acts_older())))
+    }
+
+    /// Refuses a ledger of this level, unless this process has its rules.
+    pub fn check_known(self) -> Result<()> {
+        self.check_known_to(Self::own())
     }
 
     fn check_known_to(self, newest: Self) -> Result<()> {

@@ -76,6 +76,11 @@ pub trait Log: Send + Sync {
         Vec::new()
     }
 
+    /// The address of each of those, and what it says of its build if it answers.
+    async fn builds_of_members(&self) -> Vec<(String, Option<Vec<u8>>)> {
+        Vec::new()
+    }
+
     /// The last entry that did more than tidy, if this log can tell its entries from those of a copy.
     async fn last_mark(&self) -> Result<Option<Mark>> {
         Ok(None)

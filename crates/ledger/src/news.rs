@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_store::ClusterId;
 
-use crate::{Doubt, Member, State};
+use crate::{Doubt, Level, Member, State};
 
 /// News of the nodes. Its parts are taken in this order, and none is ever void.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,10 +18,14 @@ pub struct News {
     pub greeted: Vec<(Option<Member>, Member)>,
     /// Nodes that may have lost what they confirmed before now.
     pub doubts: Vec<Doubt>,
+    /// The level that the cluster begins with, if this names it.
+    #[serde(default)]
+    pub level: Option<Level>,
 }
 
 impl State {
-    pub(crate) fn hear(&mut self, News { cluster, greeted, doubts }: News) {
+    pub(crate) fn hear(&mut self, News { cluster, greeted, doubts, level }: News) {
+        self.level = level.filter(|_| self.cluster.is_none()).unwrap_or(self.level);
         self.cluster = self.cluster.or(cluster);
         if !greeted.is_empty() {
             Arc::make_mut(&mut self.members).join_unless_overtaken(greeted);

@@ -123,7 +123,9 @@ impl<K: Numbers + Ord, V: Numbers> PackedMap<K, V> {
         while let Some((first, _)) = new.peek() {
             let ((mut items, _), first) = (self.take_block_of(first), *first);
             let next_block = self.blocks.get_next(&first).map(|(key, _)| *key);
-            while let Some((key, value)) = new.next_if(|of| next_block.is_none_or(|next| of.0 < next)) {
+            while let Some((key, value)) =
+                new.next_if(|of| next_block.is_none_or(|next| of.0 < next))
+            {
                 match items.binary_search_by_key(&key, |(key, _)| *key) {
                     Ok(place) => items[place].1 = value,
                     Err(place) => items.insert(place, (key, value)),
@@ -283,7 +285,8 @@ mod tests {
             if step % 5 < step / 1500 {
                 assert_eq!(packed.remove(&key), plain.remove(&key));
             } else if step % 97 == 0 {
-                let many = (0..300).map(|of| (Version(near + 200 + of * (1 + step % 2) / 2), value));
+                let many =
+                    (0..300).map(|of| (Version(near + 200 + of * (1 + step % 2) / 2), value));
                 packed.insert_all(many.clone());
                 plain.extend(many.clone());
                 all.extend(many);

@@ -59,6 +59,10 @@ impl Log for ReplicatedLog {
         self.0.absent_members().await
     }
 
+    async fn builds_of_members(&self) -> Vec<(String, Option<Vec<u8>>)> {
+        self.0.builds().await
+    }
+
     fn members(&self) -> Vec<String> {
         self.0.members()
     }

@@ -76,7 +76,9 @@ impl Retention {
     /// The span of so many `days`.
     pub fn span_of(days: f64) -> Result<Duration> {
         let span = Duration::try_from_secs_f64(days * 86_400.0).ok().filter(|of| !of.is_zero());
-        span.ok_or_else(|| invalid!("batches cannot be kept for {days} days; give a number above 0"))
+        span.ok_or_else(|| {
+            invalid!("batches cannot be kept for {days} days; give a number above 0")
+        })
     }
 
     /// The span in days.
@@ -118,8 +120,9 @@ impl Retention {
         let (mut kept, mut passed) = (Vector::new(), 0);
         let mut lapses = self.lapses.iter().copied().peekable();
         while let Some(lapse) = lapses.next() {
-            let takes_it_in =
-                |next: &Lapse| next.at <= horizon && next.passed - passed <= Aged::MOST_BATCHES as u64;
+            let takes_it_in = |next: &Lapse| {
+                next.at <= horizon && next.passed - passed <= Aged::MOST_BATCHES as u64
+            };
             if !lapses.peek().is_some_and(takes_it_in) {
                 passed = lapse.passed;
                 kept.push_back(lapse);
@@ -179,7 +182,9 @@ impl Catalogs {
         check_not_companion(name)?;
         let catalog = self.at(name, as_of)?;
         if catalog.layout.is_saved() {
-            return Err(invalid!("'{name}' is a saved result, which has no batches to retract; drop it instead"));
+            return Err(invalid!(
+                "'{name}' is a saved result, which has no batches to retract; drop it instead"
+            ));
         }
         let (id, changed) = (catalog.id(), catalog.retention.changed);
         if changed > as_of && span == catalog.retention.span {
@@ -196,9 +201,12 @@ impl Catalogs {
 
     pub(crate) fn retract_aged(&mut self, aged: &Aged) -> Result<()> {
         let catalog = self.with_id(aged.owner).filter(|catalog| catalog.dropped.is_none());
-        let Some(Catalog { retention, .. }) = catalog.filter(|of| of.retention.changed == aged.as_of)
+        let Some(Catalog { retention, .. }) =
+            catalog.filter(|of| of.retention.changed == aged.as_of)
         else {
-            return Err(Error::conflict("the catalog has been dropped, or given another retention"));
+            return Err(Error::conflict(
+                "the catalog has been dropped, or given another retention",
+            ));
         };
         if aged.through > retention.lapsed().through {
             let at = self.next_version();

@@ -50,7 +50,8 @@ impl Stretches {
         if self.0.is_empty() {
             return Vec::from_iter(first);
         }
-        let later = self.0.range((Excluded(first.map_or(versions.oldest, |of| of.newest)), Unbounded));
+        let later =
+            self.0.range((Excluded(first.map_or(versions.oldest, |of| of.newest)), Unbounded));
         let later = later.map(|(oldest, newest)| Versions { oldest, newest });
         first.into_iter().chain(later.take_while(|of| of.oldest <= versions.newest)).collect()
     }
@@ -77,7 +78,9 @@ impl Stretches {
             Vec::from_iter(self.0.iter().map(|(oldest, newest)| Versions { oldest, newest }))
         });
         move |version| match &unpacked {
-            Some(all) => self.or_first(all[..all.partition_point(|of| of.oldest <= version)].last().copied()),
+            Some(all) => {
+                self.or_first(all[..all.partition_point(|of| of.oldest <= version)].last().copied())
+            }
             None => self.last_from(version),
         }
     }
@@ -122,7 +125,9 @@ mod tests {
         for (first, later) in (0..64).flat_map(|first| (0..64).map(move |of| (first, of & !first)))
         {
             let mut stretches = Stretches::default();
-            batches_of(first).rev().for_each(|batch| stretches.add(Versions::only(batch), &retracted));
+            batches_of(first)
+                .rev()
+                .for_each(|batch| stretches.add(Versions::only(batch), &retracted));
             let before = stretches.clone();
             assert_eq!(before, Stretches::of(batches_of(first), &retracted));
             batches_of(later).for_each(|batch| stretches.add(Versions::only(batch), &retracted));

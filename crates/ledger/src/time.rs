@@ -148,7 +148,8 @@ mod tests {
 
     #[test]
     fn a_time_is_read_in_the_usual_spellings_and_written_in_one() {
-        let texts = ["2027-01-10", "2027-01-10T00:00", "2027-01-09 21:00-03:00", "2027-01-10T00:00:00Z"];
+        let texts =
+            ["2027-01-10", "2027-01-10T00:00", "2027-01-09 21:00-03:00", "2027-01-10T00:00:00Z"];
         for text in texts {
             assert_eq!(text.parse::<Time>().unwrap().to_string(), "2027-01-10T00:00:00.000000Z");
         }

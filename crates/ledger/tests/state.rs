@@ -373,6 +373,49 @@ fn batches_that_are_retracted_in_a_row_are_one_stretch_but_only_from_then_on() {
     assert_eq!([stretches(10, 4, 5), stretches(10, 5, 5)], [vec![(2, 4)], vec![]]);
 }
 
+fn replace(cluster: &mut Cluster, key: &str, old: impl Iterator<Item = u64>) {
+    let mut replaces = Vec::from_iter(old.map(|number| number.to_string()));
+    replaces.sort_unstable();
+    cluster.apply(alone(Sent { replaces, ..cluster.staged(key) })).unwrap();
+}
+
+#[test]
+fn batches_that_are_replaced_together_give_the_stretches_that_a_checkpoint_does() {
+    let mut cluster = Cluster::new();
+    (1..=1000).for_each(|number| drop(cluster.commit(&number.to_string())));
+    replace(&mut cluster, "scattered", (1..=600).step_by(2));
+    replace(&mut cluster, "between", (2..=4).step_by(2));
+    replace(&mut cluster, "in a row", 600..=900);
+    let read = Checkpoint::of(&cluster.0).unwrap().read().unwrap();
+    let [ours, theirs] =
+        [&cluster.0, &read].map(|state| state.catalogs.get("stars").unwrap().at(state.version()));
+    assert_eq!((&ours.retracted, ours.most_rows), (&theirs.retracted, Some(400)));
+    assert_eq!(ours.retracted_among(Versions::through(Version(1000))).len(), 298);
+}
+
+#[test]
+fn a_retention_that_runs_for_long_takes_no_more_room_in_the_ledger() {
+    let (mut cluster, mut lapses) = (Cluster::new(), Vec::new());
+    cluster.commit("first");
+    let retain = Change::Retain("stars".into(), Some(std::time::Duration::from_secs(1)));
+    cluster.apply(Entry::change(retain, Version(1))).unwrap();
+    for number in 0..3000 {
+        cluster.commit(&number.to_string());
+        let catalog = cluster.0.catalogs.get("stars").unwrap();
+        let aged =
+            skyweave_ledger::Aged::new(catalog, catalog.unfiled_records().nth_back(1).unwrap());
+        lapses.push(cluster.apply(Entry::Lapse(aged)).unwrap());
+        let horizon = lapses[lapses.len().saturating_sub(10)];
+        let digest = cluster.0.digest_at(horizon);
+        cluster.apply(Entry::change(Change::Expire(horizon), horizon)).unwrap();
+        assert_eq!(cluster.0.digest_at(horizon), digest);
+    }
+    let catalog = cluster.0.catalogs.get("stars").unwrap();
+    assert_eq!(catalog.at(cluster.0.version()).most_rows, Some(1));
+    assert!(catalog.retracted.is_empty() && catalog.segments.count() <= 11);
+    assert!(skyweave_encoding::to_bytes(&catalog.retention).unwrap().len() < 200);
+}
+
 #[test]
 fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
     let mut cluster = Cluster::new();

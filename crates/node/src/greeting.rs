@@ -24,6 +24,8 @@ impl StorageNode {
     /// A greeting must not wait behind writes, for a node that is only busy has not failed.
     pub(super) async fn answer_greeting(&self, mut hello: Hello) -> Result<Greeting> {
         let neighbours = std::mem::take(&mut hello.neighbours);
+        let gateway = hello.gateway.take();
+        let gateways = if hello.asks_for_gateways { self.builds.gateways() } else { Vec::new() };
         let condition = self.store.condition().unless_dead()?;
         let (name, rack, incarnation) =
             (self.name.clone(), self.rack.clone(), self.incarnation.number());
@@ -57,11 +59,14 @@ impl StorageNode {
                 condition,
                 swept,
                 time: Some(skyweave_protocol::machine_time()),
+                build: Some(skyweave_protocol::Build::own()),
+                gateways,
             })
         };
         let greeting = self.workers.blocking(greet).await?;
         if greeting.is_claimed {
             self.is_disk_own.store(true, Relaxed);
+            self.builds.hear(hello.level, gateway);
             self.fence.fetch_max(hello.fence.0, Relaxed);
             self.swept.fetch_max(swept.0, Relaxed);
             // Otherwise a cluster's first visits would wait for TLS handshakes.
@@ -95,7 +100,7 @@ mod tests {
                 (Scratch::in_memory(), Arc::new(|_| unreachable!()));
             let node =
                 StorageNode::new(name, "1", store.clone(), spill, Workers::inline(), nobody, None);
-            let hello = Hello { cluster, claims: None, position, fence, neighbours: Vec::new() };
+            let hello = Hello::new(cluster, position, fence);
             assert_eq!(node.greet(hello).await.is_ok(), is_owner);
             node.settle(staging, Some(Position(7)));
             node.settle(staging, None);
@@ -110,13 +115,7 @@ mod tests {
         let (store, spill) = (Store::on(Arc::new(disk.clone())).unwrap(), Scratch::in_memory());
         let node = StorageNode::new("a", "1", store.into(), spill, Workers::inline(), nobody, None);
         let (position, fence) = Default::default();
-        let hello = Hello {
-            cluster: ClusterId::fresh(),
-            claims: None,
-            position,
-            fence,
-            neighbours: Vec::new(),
-        };
+        let hello = Hello::new(ClusterId::fresh(), position, fence);
         let free_bytes =
             async || node.answer_greeting(hello.clone()).await.unwrap().usage.free_bytes;
         let before = free_bytes().await;

@@ -1,5 +1,6 @@
 //! A node: it stores segments and answers units from them.
 
+mod builds;
 mod caches;
 mod chores;
 mod compiling;
@@ -115,6 +116,7 @@ pub struct StorageNode {
     saving: Yielding,
     recutting: Yielding,
     greetings: Greetings,
+    builds: builds::Builds,
     stocktaking: Stocktaking,
     lists: lists::Lists,
     /// Turns at copying, for each priority.
@@ -163,6 +165,7 @@ impl StorageNode {
             saving: Yielding::default(),
             recutting: Yielding::default(),
             greetings: Greetings::default(),
+            builds: builds::Builds::default(),
             stocktaking: Stocktaking::default(),
             lists: lists::Lists::default(),
             copies: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),

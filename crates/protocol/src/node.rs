@@ -207,6 +207,23 @@ pub struct Hello {
     pub fence: Epoch,
     /// The addresses of the nodes that it is likely to pass rows on to.
     pub neighbours: Vec<String>,
+    /// Its ledger's level.
+    #[serde(default)]
+    pub level: Option<skyweave_ledger::Level>,
+    /// Its name and its build. The ledger does not list the gateways, so the nodes remember them.
+    #[serde(default)]
+    pub gateway: Option<(String, crate::Build)>,
+    /// Whether it wants to know which gateways have lately greeted the node.
+    #[serde(default)]
+    pub asks_for_gateways: bool,
+}
+
+impl Hello {
+    /// One that says nothing but how far the ledger of `cluster` has come.
+    pub fn new(cluster: ClusterId, position: Position, fence: Epoch) -> Self {
+        let (claims, neighbours, level, gateway, asks_for_gateways) = Default::default();
+        Self { cluster, claims, position, fence, neighbours, level, gateway, asks_for_gateways }
+    }
 }
 
 /// Who a node is.
@@ -234,6 +251,12 @@ pub struct Greeting {
     /// What its clock said as it answered.
     #[serde(default)]
     pub time: Option<skyweave_ledger::Time>,
+    /// What it runs.
+    #[serde(default)]
+    pub build: Option<crate::Build>,
+    /// If they were asked for, the gateways that have lately greeted it, and how long ago each last did.
+    #[serde(default)]
+    pub gateways: Vec<(String, crate::Build, std::time::Duration)>,
 }
 
 /// Segments to store.

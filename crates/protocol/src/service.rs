@@ -154,6 +154,10 @@ pub trait Service: Ping {
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     async fn health(self: Arc<Self>) -> Result<Health>;
 
+    /// Which build each server runs. If this `finishes` an upgrade, the ledger is given the newest
+    /// one's level, unless another is too old for that.
+    async fn upgrade(self: Arc<Self>, finishes: bool) -> Result<crate::Upgrade>;
+
     /// The gateway's own metrics and, if asked, those of every node that answers.
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>>;
 

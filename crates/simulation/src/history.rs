@@ -197,7 +197,13 @@ impl History {
                 }
             }
             (Entry::Lapse(aged), _) => {
-                let name = &step.after.catalogs.iter().find(|of| of.id() == aged.owner).expect("it is there").name;
+                let name = &step
+                    .after
+                    .catalogs
+                    .iter()
+                    .find(|of| of.id() == aged.owner)
+                    .expect("it is there")
+                    .name;
                 for (key, batch) in catalogs[name].clone() {
                     catalogs[name][&key].is_retracted |= batch.version <= aged.through;
                 }

@@ -87,7 +87,8 @@ impl Story {
                 dice.pick(&self.clients).begin(&mut self.cluster, follow);
             }
             if world.has_retention && dice.one_in(3) {
-                let act = |client: Arc<Client>| async move { client.retain_or_ask_the_time().await };
+                let act =
+                    |client: Arc<Client>| async move { client.retain_or_ask_the_time().await };
                 dice.pick(&self.clients).begin(&mut self.cluster, act);
             }
             if world.has_revisions && dice.one_in(12) {

@@ -82,6 +82,8 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
         }
         Entry::Close(..) => trace.note("calls closed", position),
         Entry::Hold(_) => trace.count("holds", 1),
+        Entry::Lapse(_) => trace.note("lapses", version),
+        Entry::Tick => trace.count("ticks", 1),
         Entry::Nodes(News { greeted, doubts, .. }) => {
             if !greeted.is_empty() {
                 trace.note("joins", format_args!("{greeted:?}"));

@@ -145,6 +145,10 @@ impl Log for UpgradingLog {
         self.log.absent_members().await
     }
 
+    async fn builds_of_members(&self) -> Vec<(String, Option<Vec<u8>>)> {
+        self.log.builds_of_members().await
+    }
+
     fn members(&self) -> Vec<String> {
         self.log.members()
     }

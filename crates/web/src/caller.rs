@@ -126,6 +126,10 @@ pub(crate) async fn admit(
         place.admit_user(&holder.user.as_str().into())?;
     }
     let (user, guarded) = (User::from(&*holder.account()), Guarded::new(gateway, holder));
+    match guarded.check_token_again().await {
+        Err(Error::Denied(reason)) => return Ok(challenge(&reason)),
+        checked => checked?,
+    }
     let span = tracing::info_span!("request", %user);
     request.extensions_mut().insert(Caller { user, root, site, guarded });
     let response = page.run(request).instrument(span).await;

@@ -8,7 +8,7 @@ use skyweave_error::Error;
 use skyweave_ledger::Space;
 use skyweave_protocol::{
     Brief, CatalogSummary, Chart, Delivered, Greeting, Health, Made, Moment, Order, Page, Prepared,
-    Receipt, Recipient, Relay, Reply, Route, Sequel, Stock, Voucher,
+    Receipt, Recipient, Relay, Reply, Route, Sequel, Stock, Upgrade, Voucher,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 
@@ -37,7 +37,7 @@ fn problem_with(sample: Sample<'_>) -> Option<String> {
         GatewayRequest, NodeRequest, Error, Brief, Vec<CatalogSummary>, Option<Chart>, Delivered,
         DiskCondition, Greeting, Health, Moment, Order, Page, PieceNote, Pieces, Prepared, Receipt,
         Option<Receipt>, Option<Recipient>, Recut, Relay, Option<Reply>, Route, Option<Sequel>, Space,
-        Stock, Voucher, Vec<Flushed>, Digests
+        Stock, Upgrade, Voucher, Vec<Flushed>, Digests
     }
 }
 

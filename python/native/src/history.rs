@@ -13,7 +13,14 @@ pub(crate) type BatchFields = (String, u64, u64, bool, Option<u64>, Option<u64>)
 pub(crate) fn batch_fields(
     BatchSummary { key, version, rows, retracted, time }: BatchSummary,
 ) -> BatchFields {
-    (key, version.0, rows, retracted.is_some(), retracted.map(|version| version.0), time.map(|time| time.0))
+    (
+        key,
+        version.0,
+        rows,
+        retracted.is_some(),
+        retracted.map(|version| version.0),
+        time.map(|time| time.0),
+    )
 }
 
 /// A place in a catalog's history, and the store that it is in.

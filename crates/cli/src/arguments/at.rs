@@ -17,7 +17,9 @@ impl FromStr for At {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        text.parse().map(|number| Self::Version(Version(number))).or_else(|_| text.parse().map(Self::Time))
+        text.parse()
+            .map(|number| Self::Version(Version(number)))
+            .or_else(|_| text.parse().map(Self::Time))
     }
 }
 

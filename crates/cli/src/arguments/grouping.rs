@@ -27,8 +27,12 @@ pub(crate) struct GroupingOptions {
 impl GroupingOptions {
     pub(crate) fn ask(&self, sky: &Sky, watch: &Watch) -> Result<Answer> {
         let &Self { ref catalogs, radius, at_epoch, at, .. } = self;
-        let grouping =
-            Grouping { catalogs: catalogs.clone(), radius, at_epoch, at: At::if_given(at, sky, watch)? };
+        let grouping = Grouping {
+            catalogs: catalogs.clone(),
+            radius,
+            at_epoch,
+            at: At::if_given(at, sky, watch)?,
+        };
         sky.query(Question::Groups(grouping), Vec::new(), watch.call())
     }
 }

@@ -8,9 +8,9 @@ use skyweave_client::{
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
 
-use crate::arguments::At;
 use super::sides::{SideOptions, Sides};
 use super::{OutputOptions, RegionOptions, StoreOptions, values};
+use crate::arguments::At;
 use crate::watch::Watch;
 
 #[derive(clap::Args)]

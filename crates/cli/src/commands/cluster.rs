@@ -61,6 +61,14 @@ pub(crate) enum Cluster {
         /// The process, such as node-3
         name: String,
     },
+    /// Stop the processes of one rack, and start them again on this build, as an upgrade does
+    Restart {
+        #[command(flatten)]
+        place: Place,
+        /// The rack, such as rack-0
+        #[arg(long)]
+        rack: String,
+    },
     /// Start one more node, and put it in service
     Add {
         #[command(flatten)]
@@ -121,6 +129,7 @@ impl Cluster {
                 show(&cluster, Some(cluster.assess()), json)
             }
             Self::Start { place, name } => LocalCluster::open(&place.dir)?.start(&name),
+            Self::Restart { place, rack } => LocalCluster::open(&place.dir)?.restart(&rack),
             Self::Add { place, rack } => terminal::print(LocalCluster::add(&place.dir, rack)?),
             Self::Down { place } => LocalCluster::down(&place.dir),
         }

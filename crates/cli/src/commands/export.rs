@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use skyweave_client::{Radius};
+use skyweave_client::Radius;
 use skyweave_error::Result;
 
 use crate::arguments::{At, StoreOptions, values};

@@ -18,6 +18,7 @@ mod secrets;
 mod servers;
 mod sql;
 mod synth;
+mod upgrade;
 mod verify;
 
 use std::process::ExitCode;
@@ -57,6 +58,8 @@ pub(crate) enum Command {
     Health(nodes::Health),
     Join(nodes::Join),
     Drain(nodes::Drain),
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     Node(servers::Node),
     Gateway(servers::Gateway),
     Ledger(servers::Ledger),
@@ -98,6 +101,7 @@ impl Command {
             Self::Health(command) => return command.run(),
             Self::Join(command) => command.run()?,
             Self::Drain(command) => command.run()?,
+            Self::Upgrade(command) => command.run()?,
             Self::Node(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Ledger(command) => command.run()?,

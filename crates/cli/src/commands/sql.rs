@@ -60,7 +60,8 @@ impl Sql {
         } else {
             temporary_store(output).map(|(sky, folder)| (Some(folder), sky))?
         };
-        let statement = Statement { uploads, at: At::if_given(self.at, &sky, &watch)?, ..Statement::new(text) };
+        let statement =
+            Statement { uploads, at: At::if_given(self.at, &sky, &watch)?, ..Statement::new(text) };
         let answer = sky.query(statement, inputs, watch.call())?;
         let version = answer.version();
         let done = self.output.deliver(answer, "querying", &watch)?;

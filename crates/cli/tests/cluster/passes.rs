@@ -132,13 +132,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
     let connect = connect_as_sender(&Access { authority_pem: authority_pem.into(), pass });
     let (node, forged) = (connect(address).unwrap(), Forgery::new());
     let (disk, epoch, staging) = (DiskId(fresh_id()), Epoch(0), StagingId::fresh());
-    let hello = Hello {
-        cluster: ClusterId::fresh(),
-        claims: None,
-        position: Position(0),
-        fence: epoch,
-        neighbours: Vec::new(),
-    };
+    let hello = Hello::new(ClusterId::fresh(), Position(0), epoch);
     fn errand<Item>(disk: DiskId) -> Errand<Item> {
         Errand {
             packings: Vec::new(),

@@ -38,6 +38,19 @@ impl Client {
         absent
     }
 
+    /// The name of each member, and what it says of its build if it answers.
+    pub async fn builds(&self) -> Vec<(String, Option<Vec<u8>>)> {
+        let links = self.reads.links();
+        let asks = links.iter().map(|link| async move {
+            let answer = timeout(ROLL_CALL, link.call(&Request::status())).await.ok();
+            (
+                link.name().to_owned(),
+                answer.and_then(|answer| Some(answer.ok()?.into_status()?.build)),
+            )
+        });
+        join_all(Vec::from_iter(asks)).await
+    }
+
     /// A member that is only between two leaders is asked again.
     async fn status_if_serving(&self, link: &dyn Link) -> Option<Status> {
         let read = Request(Ask::Read { seen: self.last_seen(), wanted: Wanted::Nothing });

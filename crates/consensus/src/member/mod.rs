@@ -228,6 +228,7 @@ impl Member {
             digests: core.disk.offered_heritage().map_or(Vec::new(), |old| old.digests.clone()),
             save_time: core.disk.save_time(),
             is_last_turn: core.disk.is_last_turn,
+            build: Vec::new(),
         })
     }
 

@@ -460,13 +460,7 @@ fn an_order_is_void_once_the_fence_has_passed_it() {
         let delivery = deliveries(racks, "a").await.remove(0);
         let state = racks.ledger.latest().await.unwrap();
         let fence = Epoch(delivery.brief.read().unwrap().epoch.0 + 1);
-        let hello = Hello {
-            neighbours: Vec::new(),
-            cluster: state.cluster.unwrap(),
-            claims: None,
-            position: state.position,
-            fence,
-        };
+        let hello = Hello::new(state.cluster.unwrap(), state.position, fence);
         let connect = connect_to_nodes(racks.secrets.to_nodes());
         connect(&stops(&delivery)[0].address).unwrap().greet(hello).await.unwrap();
         assert_refused(racks.deliver(&delivery, 0).await, "expired");

@@ -98,11 +98,16 @@ impl Reader {
             }
             let mut after = Version(0);
             loop {
-                let lapsed = self.view.keys.lapsed(&state, catalog, (after, version), 1 << 16).await?;
+                let lapsed =
+                    self.view.keys.lapsed(&state, catalog, (after, version), 1 << 16).await?;
                 let Some((_, last)) = lapsed.last() else { break };
                 after = last.batch.version;
                 for (_, record) in lapsed {
-                    chains.add_retracted(number, record.batch.version, record.batch.fingerprint.rows);
+                    chains.add_retracted(
+                        number,
+                        record.batch.version,
+                        record.batch.fingerprint.rows,
+                    );
                 }
             }
         }

@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Time, Use, Version,
-    split_name, without_suggestions,
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Time, Use,
+    Version, split_name, without_suggestions,
 };
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
@@ -105,9 +105,10 @@ impl Guarded {
     }
 
     /// The port has checked the token, but a gateway that has only just started knew of no revoked ones.
-    async fn check_token_again(&self) -> Result<()> {
-        if self.who.token.is_some() && !self.gateway.view.is_enrolled() {
-            Box::pin(self.gateway.view.roster.latest()).await?;
+    pub async fn check_token_again(&self) -> Result<()> {
+        let view = &self.gateway.view;
+        if self.who.token.is_some() && !(view.is_enrolled() || view.roster.has_followed()) {
+            Box::pin(view.roster.latest()).await?;
         }
         self.gateway.check_token(&self.who)
     }
@@ -563,7 +564,13 @@ impl Service for Guarded {
         self.unless_revoked(health)
     }
 
+    async fn upgrade(self: Arc<Self>, finishes: bool) -> Result<skyweave_protocol::Upgrade> {
+        let right = if finishes { Right::Admin } else { Right::Monitor };
+        self.once_checked(right).await?.upgrade(finishes).await
+    }
+
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
+        self.check_token_again().await?;
         self.with_either(Right::Monitor, Right::Read)?.metrics(with_nodes).await
     }
 
@@ -593,11 +600,11 @@ impl Service for Guarded {
     }
 
     async fn running(self: Arc<Self>, _: Option<User>) -> Result<Vec<Running>> {
-        self.with(Right::Read)?.running(self.whose()).await
+        self.once_checked(Right::Read).await?.running(self.whose()).await
     }
 
     async fn cancel(self: Arc<Self>, id: String, _: Option<User>) -> Result<bool> {
-        self.with(Right::Read)?.cancel(id, self.whose()).await
+        self.once_checked(Right::Read).await?.cancel(id, self.whose()).await
     }
 
     async fn note_reading(self: Arc<Self>, id: u64, _: Option<User>) -> Result<()> {

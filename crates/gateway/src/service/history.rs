@@ -64,7 +64,8 @@ impl Gateway {
         }
         let (named, after) = locate(&state, &poll.catalog, poll.start)?;
         let (mut events, mut is_last) = (Vec::new(), true);
-        let mut lapsed = if let Start::After(cursor) = poll.start { cursor.lapsed } else { Version(0) };
+        let mut lapsed =
+            if let Start::After(cursor) = poll.start { cursor.lapsed } else { Version(0) };
         if let Some(Named { catalog, until, .. }) = named {
             let most = poll.most_events.clamp(1, Poll::MOST_EVENTS);
             let mut read =
@@ -106,7 +107,8 @@ impl Gateway {
             created: named.map(|named| named.from),
             origin: state.origin_at(version),
             digest,
-            lapsed: lapsed.max(named.map_or(lapsed, |of| of.catalog.retention.lapsed_by(version).through)),
+            lapsed: lapsed
+                .max(named.map_or(lapsed, |of| of.catalog.retention.lapsed_by(version).through)),
         };
         Ok(Page { events, cursor, is_last })
     }

@@ -286,6 +286,10 @@ impl Service for Gateway {
         }
     }
 
+    async fn upgrade(self: Arc<Self>, finishes: bool) -> Result<skyweave_protocol::Upgrade> {
+        self.look_at_upgrade(finishes).await
+    }
+
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
         let mut metrics = if with_nodes { self.node_metrics().await } else { Vec::new() };
         self.desk.measure();

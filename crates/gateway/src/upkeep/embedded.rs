@@ -52,8 +52,10 @@ impl Keeper {
             // The rows of an expired retraction leave a log segment only by a flush.
             let has_expired_rows = catalog.segments.tail().any(|log| {
                 let mut later = catalog.retracted_after(log.versions.oldest);
-                log.versions.oldest <= catalog.retention.lapsed_by(state.calendar.horizon).through || later
-                    .any(|(at, batch)| at <= state.calendar.horizon && log.versions.contains(batch))
+                log.versions.oldest <= catalog.retention.lapsed_by(state.calendar.horizon).through
+                    || later.any(|(at, batch)| {
+                        at <= state.calendar.horizon && log.versions.contains(batch)
+                    })
             });
             let enough =
                 if has_garbage || has_expired_rows { 1 } else { ENOUGH_SEGMENTS_IF_EMBEDDED };

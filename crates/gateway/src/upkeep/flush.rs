@@ -85,7 +85,8 @@ impl Keeper {
         };
         let (new, sources) = (0..).zip(shares).map(named).unzip();
         let (places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old: logs.clone(), new, purged, purged_through: None };
+        let recipe =
+            Recipe { layout, shape, places, old: logs.clone(), new, purged, purged_through: None };
 
         // Each step keeps what the last has done, and only its priority may differ.
         let priority = || self.flushing.priority(due.is_pressing);

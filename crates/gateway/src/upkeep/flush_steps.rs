@@ -131,7 +131,15 @@ impl Steps {
             let peers = peers.collect::<Result<_>>()?;
             let Recipe { layout, shape, .. } = &self.recipe;
             let (layout, places, purged) = (layout.clone(), Vec::new(), Vec::new());
-            let flush = &self.addressed(Recipe { layout, shape: *shape, places, old, new, purged, purged_through: None });
+            let flush = &self.addressed(Recipe {
+                layout,
+                shape: *shape,
+                places,
+                old,
+                new,
+                purged,
+                purged_through: None,
+            });
             race(
                 peers,
                 Patience::LONG,

@@ -59,7 +59,8 @@ impl View {
         workers: Workers,
         settings: Settings,
     ) -> Self {
-        let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
+        let roster =
+            Arc::new(Roster::new(ledger, connect, settings.nodes.clone()).named(&settings.name));
         let keys = Arc::new(Keys::new(roster.clone()));
         Self {
             roster,

@@ -35,7 +35,9 @@ impl View {
         let mut last = self.last_retracted.lock().await;
         // The machine's clock goes on while it sleeps.
         let now = (Instant::now(), self.roster.clock.own());
-        if last.is_none_or(|(at, time)| (now.0 - at).max(now.1.since(time)) >= BETWEEN_LOOKS_IF_EMBEDDED) {
+        if last.is_none_or(|(at, time)| {
+            (now.0 - at).max(now.1.since(time)) >= BETWEEN_LOOKS_IF_EMBEDDED
+        }) {
             Box::pin(self.retract_old_batches()).await;
             *last = Some(now);
         }
@@ -46,15 +48,17 @@ impl View {
         let Some(now) = self.roster.clock.surely_past() else { return Ok(()) };
         loop {
             let state = self.roster.ledger.known();
-            let Some(catalog) = state.catalogs.iter().find(|other| other.id() == catalog.id()) else {
+            let Some(catalog) = state.catalogs.iter().find(|other| other.id() == catalog.id())
+            else {
                 return Ok(());
             };
             let is_old = |record: &Record| {
                 let stored = record.batch.time.or(state.catalogs.timeline.began());
-                stored.zip(catalog.retention.span).is_some_and(|(time, span)| time.plus(span) <= now)
+                stored
+                    .zip(catalog.retention.span)
+                    .is_some_and(|(time, span)| time.plus(span) <= now)
             };
-            if !self.oldest_left(&state, catalog, 1).await?.iter().any(is_old)
-            {
+            if !self.oldest_left(&state, catalog, 1).await?.iter().any(is_old) {
                 return Ok(());
             }
             let oldest = self.oldest_left(&state, catalog, Aged::MOST_BATCHES).await?;
@@ -62,11 +66,20 @@ impl View {
                 return Ok(());
             };
             self.roster.record(&Entry::Lapse(Aged::new(catalog, last))).await?;
-            tracing::debug!(catalog = catalog.name, through = last.batch.version.0, "retracted old batches");
+            tracing::debug!(
+                catalog = catalog.name,
+                through = last.batch.version.0,
+                "retracted old batches"
+            );
         }
     }
 
-    async fn oldest_left(&self, state: &State, catalog: &Catalog, count: usize) -> Result<Vec<Record>> {
+    async fn oldest_left(
+        &self,
+        state: &State,
+        catalog: &Catalog,
+        count: usize,
+    ) -> Result<Vec<Record>> {
         self.keys.next_records(state, catalog, catalog.retention.lapsed().through, count).await
     }
 }

@@ -20,7 +20,9 @@ impl View {
         let state = self.state_after(time).await?;
         let (timeline, horizon) = (&state.catalogs.timeline, state.calendar.horizon);
         let mut found = match timeline.began().or(self.roster.clock.alone_since()) {
-            Some(began) if time < began && timeline.last_without_record(began) != Some(Version(0)) => {
+            Some(began)
+                if time < began && timeline.last_without_record(began) != Some(Version(0)) =>
+            {
                 return Err(Error::NotFound(format!(
                     "nothing had been stored by {time}; all that earlier releases stored counts as of {began}"
                 )));
@@ -50,7 +52,9 @@ impl View {
             Error::unavailable("no node has lately said what time it is; try again")
         })?;
         if time.since(now) > LONGEST_WAIT {
-            return Err(invalid!("{time} is in the future, for it is {now}; ask for an earlier time"));
+            return Err(invalid!(
+                "{time} is in the future, for it is {now}; ask for an earlier time"
+            ));
         }
         if now.since(time) > LONGEST_COMMIT || state.catalogs.timeline.began().is_none() {
             return Ok(state);

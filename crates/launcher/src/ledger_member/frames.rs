@@ -15,7 +15,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::budget::Share;
 
-/// Its last byte rises with any change to requests or replies.
+/// Its last byte rises with any change to requests or replies that the build before cannot read.
+/// Two builds that differ in it cannot serve together, so that takes a full stop.
 pub(super) const GREETING: [u8; 8] = *b"skyledg1";
 
 /// Large values travel in pieces, so no honest frame comes near this.

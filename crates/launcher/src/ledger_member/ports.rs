@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use postcard::ser_flavors::Size;
 use skyweave_consensus::{Failure, Member, Reply, Request};
+use skyweave_protocol::Build;
 use skyweave_security::{Accepted, Gate, ServerTls, is_ledger_member};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -145,7 +146,9 @@ async fn keep_receiving(
         }
         let (budget, member, outbox) = (budget.clone(), member.clone(), outbox.clone());
         tokio::spawn(async move {
-            let (reply, further) = fit(member.answer(request).await, &budget);
+            let reply = member.answer(request).await;
+            let reply = reply.map(|answer| answer.with_build(|| Build::own().to_bytes()));
+            let (reply, further) = fit(reply, &budget);
             outbox.push(number, &reply, share.into_iter().chain(further))
         });
     }

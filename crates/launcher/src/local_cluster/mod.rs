@@ -133,6 +133,22 @@ impl LocalCluster {
         self.await_one(process)
     }
 
+    /// Ends the processes of `rack`, and starts them again as this program.
+    pub fn restart(&self, rack: &str) -> Result<()> {
+        let processes =
+            Vec::from_iter(self.processes().iter().filter(|of| of.rack == rack).cloned());
+        if processes.is_empty() {
+            return Err(Error::NotFound(format!(
+                "no rack is called '{rack}'; see `skyweave cluster status`"
+            )));
+        }
+        let lock = self.folder.lock()?;
+        self.stop(&processes)?;
+        processes.iter().try_for_each(|process| self.spawn(process))?;
+        drop(lock);
+        processes.iter().try_for_each(|process| self.await_one(process))
+    }
+
     /// Starts one more node, in `rack` or else the rack with fewest, and gives its name.
     pub fn add(dir: &Path, rack: Option<String>) -> Result<String> {
         let (mut cluster, mut ports) = (Self::open(dir)?, Ports::new());

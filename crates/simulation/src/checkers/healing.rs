@@ -27,7 +27,10 @@ pub(crate) fn unfinished(world: &World) -> Option<String> {
     if !durability::is_whole(world, &state) {
         return Some("copies are lacking".into());
     }
-    super::times::unfinished(&state).or_else(|| misplaced(&state)).or_else(|| garbage(world, &state)).or_else(|| unfolded(world, &state))
+    super::times::unfinished(&state)
+        .or_else(|| misplaced(&state))
+        .or_else(|| garbage(world, &state))
+        .or_else(|| unfolded(world, &state))
 }
 
 fn misplaced(state: &State) -> Option<String> {

@@ -29,7 +29,9 @@ impl World {
     pub(crate) fn clock_of(&self, host: Host) -> Time {
         match self.wrong_clock {
             Some((wrong, true)) if wrong == host => self.true_time().plus(SKEW),
-            Some((wrong, false)) if wrong == host => Time(self.true_time().0 - SKEW.as_micros() as u64),
+            Some((wrong, false)) if wrong == host => {
+                Time(self.true_time().0 - SKEW.as_micros() as u64)
+            }
             _ => self.true_time(),
         }
     }
@@ -40,18 +42,24 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     if after.version() == before.version() || world.bug.is_some() {
         return;
     }
-    let ([last, time], now) = ([before, after].map(|of| of.catalogs.timeline.latest()), world.true_time());
+    let ([last, time], now) =
+        ([before, after].map(|of| of.catalogs.timeline.latest()), world.true_time());
     if time <= last || time.since(now) > MOST_AHEAD || now.since(time) > MOST_BEHIND {
-        let how = format!("version {} has the time {time}, after {last}, at {now}", after.version());
+        let how =
+            format!("version {} has the time {time}, after {last}, at {now}", after.version());
         world.trace.violate(Promise::Times, how);
     }
     let Entry::Lapse(aged) = entry else { return };
-    world.trace.count("lapses", 1);
     let catalog = before.catalogs.iter().find(|catalog| catalog.id() == aged.owner);
-    let (span, stored) = (catalog.and_then(|of| of.retention.span), world.history.lock().time_of(aged.through));
-    world.trace.count("lapses of filed batches", catalog.is_some_and(|of| aged.through <= of.filed.through()).into());
+    let (span, stored) =
+        (catalog.and_then(|of| of.retention.span), world.history.lock().time_of(aged.through));
+    world.trace.count(
+        "lapses of filed batches",
+        catalog.is_some_and(|of| aged.through <= of.filed.through()).into(),
+    );
     if span.zip(stored).is_none_or(|(span, stored)| stored.plus(span) > now) {
-        let how = format!("a batch of {stored:?} was retracted at {now}, though it is kept for {span:?}");
+        let how =
+            format!("a batch of {stored:?} was retracted at {now}, though it is kept for {span:?}");
         world.trace.violate(Promise::Times, how);
     }
 }
@@ -71,7 +79,9 @@ pub(crate) fn on_answer(world: &World, time: Time, answer: &Result<Version>) {
     };
     world.trace.count("times asked for", answer.is_ok().into());
     if !is_true {
-        world.trace.violate(Promise::Times, format_args!("{time} is version {owed}, and not {answer:?}"));
+        world
+            .trace
+            .violate(Promise::Times, format_args!("{time} is version {owed}, and not {answer:?}"));
     }
 }
 

@@ -277,6 +277,10 @@ impl Service for Link {
         self.call(move |gateway| gateway.version_at(time)).await
     }
 
+    async fn upgrade(self: Arc<Self>, finishes: bool) -> Result<skyweave_protocol::Upgrade> {
+        self.call(move |gateway| gateway.upgrade(finishes)).await
+    }
+
     async fn position(self: Arc<Self>) -> Result<Position> {
         self.call(Service::position).await
     }

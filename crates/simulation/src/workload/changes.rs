@@ -30,7 +30,8 @@ impl Client {
     pub(crate) async fn retain_or_ask_the_time(&self) {
         let (world, dice) = (&self.world, &self.world.dice);
         if dice.one_in(3) {
-            let span = (!dice.one_in(5)).then(|| Duration::from_millis(dice.of_any_scale(100..40_000)));
+            let span =
+                (!dice.one_in(5)).then(|| Duration::from_millis(dice.of_any_scale(100..40_000)));
             return self.change(Change::Retain(self.catalog(), span)).await;
         }
         let known = Version(dice.within(0..world.history.lock().acknowledged.0 + 1));

@@ -195,6 +195,10 @@ impl Service for RemoteGateway {
         self.ask_with(Request::Restore, send_shipment(shipment)).await?.note().await
     }
 
+    async fn upgrade(self: Arc<Self>, finishes: bool) -> Result<skyweave_protocol::Upgrade> {
+        self.ask(Request::Upgrade { finishes }, Vec::new()).await?.note().await
+    }
+
     async fn position(self: Arc<Self>) -> Result<Position> {
         self.ask(Request::Position, Vec::new()).await?.note().await
     }

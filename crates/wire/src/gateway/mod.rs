@@ -61,6 +61,7 @@ pub(crate) enum Request {
     Position,
     Drain(String, Position),
     VersionAt(Time),
+    Upgrade { finishes: bool },
 }
 
 impl Request {
@@ -100,6 +101,7 @@ impl Request {
             | Self::Cancel(_)
             | Self::Reading(_)
             | Self::Position
+            | Self::Upgrade { .. }
             | Self::Drain(..)
             | Self::Join(..) => Priority::High,
             _ => Priority::Low,

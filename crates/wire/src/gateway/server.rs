@@ -169,6 +169,7 @@ impl Port {
             Request::Restore => {
                 single(&gateway.restore(receive_shipment(inbox).await?).await?, &[])
             }
+            Request::Upgrade { finishes } => single(&gateway.upgrade(finishes).await?, &[]),
             Request::Health => single(&gateway.health().await?, &[]),
             Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
             Request::Prepare(run, headings) => single(&gateway.prepare(run, headings).await?, &[]),

@@ -27,7 +27,7 @@ Example:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Gateway {
-    /// What to call it when it is the steward [default: where it listens]
+    /// A name that no other gateway has [default: its host and its port]
     #[arg(long)]
     name: Option<String>,
     /// Where to listen for clients. Anywhere but loopback needs --tls
@@ -86,12 +86,22 @@ impl Gateway {
         served.map(drop)
     }
 
+    /// Gateways that listen on every address would otherwise all be called the same.
+    fn usual_name(&self) -> String {
+        match std::fs::read_to_string("/proc/sys/kernel/hostname") {
+            Ok(host) if self.listen.ip().is_unspecified() => {
+                format!("{}:{}", host.trim(), self.listen.port())
+            }
+            _ => self.listen.to_string(),
+        }
+    }
+
     fn settings(&self, secrets: &GatewaySecrets) -> Settings {
         let (usual, upkeep) = (TilingPolicy::default(), Upkeep::default());
         let GatewayOptions { repair_after, collect_after, keep_versions, traffic_per_cell, .. } =
             self.options;
         Settings {
-            name: self.name.clone().unwrap_or_else(|| self.listen.to_string()),
+            name: self.name.clone().unwrap_or_else(|| self.usual_name()),
             nodes: self.nodes.clone(),
             tiling: TilingPolicy {
                 rows_per_cell: self.options.rows_per_cell.unwrap_or(usual.rows_per_cell),

@@ -2,6 +2,7 @@
 
 mod gateway;
 mod ledger;
+mod level;
 mod log;
 mod node;
 mod serve;

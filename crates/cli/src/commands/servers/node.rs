@@ -10,7 +10,7 @@ use skyweave_security::NodeSecrets;
 use skyweave_store::{Scratch, Store, budget, watch_own_disk};
 use skyweave_wire::{connect_to_nodes, listen, serve_node};
 
-use super::ServerOptions;
+use super::{ServerOptions, level};
 
 const EXAMPLES: &str = "\
 Example:
@@ -38,6 +38,7 @@ impl Node {
         let Self { name, rack, listen: address, server } = &self;
         let secrets = NodeSecrets::load(&server.secrets)?;
         server.serve(async {
+            let noted = level::check_noted(&server.dir)?;
             let (folder, peers) =
                 (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
             let (store, spill) =
@@ -50,7 +51,8 @@ impl Node {
             let listener = listen(*address).await?;
             tracing::info!(name, rack, %address, "node listening");
             tokio::spawn(node.clone().keep_house());
-            serve_node(listener, node, &secrets).await
+            let noting = level::keep_noting(&node, &server.dir, noted);
+            tokio::try_join!(serve_node(listener, node.clone(), &secrets), noting).map(drop)
         })
     }
 }

@@ -117,9 +117,7 @@ fn overview(
     let saved = BTreeSet::from_iter(saved.map(|result| result.name.clone()));
     let is_withdrawn = |arrival: &&Arrival| {
         let catalog = state.catalogs.get(&arrival.catalog);
-        catalog.is_none_or(|of| {
-            !of.is_in(arrival.version) || of.is_retracted(arrival.version)
-        })
+        catalog.is_none_or(|of| !of.is_in(arrival.version) || of.is_retracted(arrival.version))
     };
     Overview {
         version: state.version(),

@@ -6,4 +6,5 @@ pub(super) mod lookout;
 pub(crate) mod membership;
 pub(super) mod summary;
 pub(super) mod tally;
+mod upgrading;
 pub(super) mod vitals;

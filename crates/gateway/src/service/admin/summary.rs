@@ -11,7 +11,10 @@ pub(crate) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
         layout: catalog.layout.clone(),
         created: catalog.created,
         version: catalog.newest_shown(),
-        batches: catalog.totals().batches.saturating_sub(catalog.retracted.len() as u64 + catalog.retention.lapsed().batches),
+        batches: catalog
+            .totals()
+            .batches
+            .saturating_sub(catalog.retracted.len() as u64 + catalog.retention.lapsed().batches),
         rows: shown_rows(catalog),
         margin_rows: catalog.segments.iter().map(|segment| u64::from(segment.margin_rows)).sum(),
         cells: cells.len() as u64,

@@ -93,7 +93,8 @@ impl Purging {
         if self.pending.is_empty() {
             return Ok(self.lapsed.clone());
         }
-        let (mut pending, mut due, state) = (self.pending.clone(), self.lapsed.clone(), state.clone());
+        let (mut pending, mut due, state) =
+            (self.pending.clone(), self.lapsed.clone(), state.clone());
         let find = move || {
             let catalogs = BTreeMap::from_iter(state.catalogs.kept().map(|kept| (kept.id(), kept)));
             pending.retain(|(owner, batch), footprint| {

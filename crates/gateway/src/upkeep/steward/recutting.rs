@@ -274,7 +274,15 @@ mod tests {
             vec![Segment::saved(id, cell, &rows)],
         );
         let (shape, places, purged) = Default::default();
-        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged, purged_through: None };
+        let recipe = Recipe {
+            layout,
+            shape,
+            places,
+            old,
+            new: vec![(cell, id)],
+            purged,
+            purged_through: None,
+        };
         let rewrite = Rewrite {
             owner: skyweave_ledger::OwnerId(1),
             recipe,

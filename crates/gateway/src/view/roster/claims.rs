@@ -25,7 +25,7 @@ impl Roster {
             return Ok(());
         }
         let (position, fence) = (state.position, state.calendar.fence);
-        let hello = Hello { cluster, claims: None, position, fence, neighbours: Vec::new() };
+        let hello = Hello::new(cluster, position, fence);
         let (sightings, mut answers) = (self.sightings(), FuturesUnordered::new());
         for other in self.addresses(state) {
             // One that has failed is greeted in every round, and counts once it has answered.

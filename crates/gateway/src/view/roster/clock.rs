@@ -61,7 +61,12 @@ impl Clock {
     pub(crate) fn hear(&self, address: &str, time: Time, asked: Instant) {
         let mut votes = self.votes.lock();
         votes.retain(|vote| vote.address != address);
-        votes.push_back(Vote { address: address.to_owned(), time, asked, answered: Instant::now() });
+        votes.push_back(Vote {
+            address: address.to_owned(),
+            time,
+            asked,
+            answered: Instant::now(),
+        });
         if votes.len() > MOST_VOTES {
             votes.pop_front();
         }

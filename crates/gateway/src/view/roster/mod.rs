@@ -20,7 +20,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Entry, Ledger, Member, Members, NodeId, Outcome, Position, Run, State, Status, WriteError,
 };
-use skyweave_protocol::{Connect, Greeting, Hello, Priority};
+use skyweave_protocol::{Build, Connect, Greeting, Hello, Priority};
 use skyweave_runtime::peers::{NodePeer, Peers};
 use skyweave_runtime::stagger::staggered;
 use skyweave_runtime::workers::start_at;
@@ -53,6 +53,8 @@ pub(crate) type Sightings = BTreeMap<String, Sighting>;
 
 pub(crate) struct Roster {
     pub(crate) ledger: Arc<Ledger>,
+    /// What the nodes are to call this process, if it is a gateway.
+    name: Option<String>,
     pub(crate) clock: Clock,
     peers: Peers,
     /// The nodes to enter in the ledger when they first answer.
@@ -86,6 +88,7 @@ impl Roster {
         let (peers, (last_answered, last_return)) = (Peers::new(connect), Default::default());
         Self {
             ledger: Arc::new(ledger),
+            name: None,
             clock: Clock::default(),
             peers,
             founders,
@@ -101,6 +104,10 @@ impl Roster {
             last_answered,
             last_return,
         }
+    }
+
+    pub(crate) fn named(self, name: &str) -> Self {
+        Self { name: Some(name.to_owned()), ..self }
     }
 
     pub(crate) fn peer(&self, members: &Members, node: NodeId) -> Result<NodePeer> {
@@ -376,7 +383,15 @@ impl Roster {
             let peer = self.peers.get(address)?;
             let greet = |claims| {
                 let (far, neighbours) = (&peer.far, self.neighbours_of(address, state));
-                let hello = Hello { cluster, claims, position, fence, neighbours };
+                let (level, gateway) =
+                    (Some(state.level), self.name.clone().zip(Some(Build::own())));
+                let hello = Hello {
+                    claims,
+                    neighbours,
+                    level,
+                    gateway,
+                    ..Hello::new(cluster, position, fence)
+                };
                 // A link may first report a failure from before its node came back.
                 peer.check(far.greet(hello.clone()).or_else(move |_| far.greet(hello)))
             };
