@@ -3,6 +3,7 @@
 import re
 
 import astropy.units as u
+import pyarrow as pa
 import pytest
 from astropy.table import QTable
 
@@ -201,3 +202,90 @@ def test_lengths_and_masses_in_different_units_do_not_meet(sky, condition):
 )
 def test_the_usual_formulas_for_them_pass(sky, condition):
     assert among_lengths(sky, condition) == 1
+
+
+DECLARED = {"a": "AU", "d": "pc", "mj": "MJup", "mj2": "M_jupiter", "ms": "Msun", "lm": "[solMass]"}
+DECLARED |= {
+    "rj": "RJup",
+    "rs": "solRad",
+    "drift": "pc/Myr",
+    "v": "km/s",
+    "ev": "keV",
+    "erg": "erg",
+}
+DECLARED |= {"foo": "furlong", "bar": "cubit", "odd": "m(1/2)", "jy": "Jy", "ujy": "uJy", "t": "s"}
+DECLARED |= {"nmgy": "nanomaggy", "peak": "Jy/beam", "cgs": "erg/s/cm2/Angstrom", "lum": "erg/s"}
+DECLARED |= {"g": "mag", "r": "mag(AB)", "k": "Magnitude[mag]", "mu": "mag/arcsec2", "plx": "mas"}
+DECLARED |= {"e": "e-/s", "e_err": "'electron'.s**-1", "n": "ct", "noise": "ct", "w": "pix"}
+DECLARED |= {"pm": "mas/yr", "fx": "erg/s/cm2", "feh": "dex", "flag": "---", "scaled": "1e-17"}
+DECLARED |= {"nu": "Hz", "days": "d", "far": "lyr", "size": "arcsec", "kev": "10+3eV", "bare": ""}
+
+
+@pytest.fixture(scope="module", params=["statement", "where"])
+def among_many(request, sky, stored):
+    fields = [pa.field(name, pa.float64(), metadata={"unit": it}) for name, it in DECLARED.items()]
+    table = pa.table([[2.0]] * len(fields), schema=pa.schema(fields))
+    for name in "id", "ra", "dec":
+        table = table.append_column(name, [[1]])
+    name = stored(table)
+    if request.param == "where":
+        return lambda condition: sky.search(name, where=condition).count()
+    return lambda condition: sky.sql(f"SELECT id FROM {name} WHERE {condition}").count()
+
+
+MIXED = """a * a > d * d; power(a, 3) > power(d, 3); sqrt(a) > sqrt(d); log10(a) > log10(d)
+    ln(a) - ln(d) > 0.5; log10(a) > log10(d) + 0.5; 1 / a > 1 / d; exp(a) > exp(d); far / d > 1
+    power(a, bare) > power(d, bare); mj > ms; mj2 > 3 * ms; rj > rs; lm > mj; lm > log10(mj)
+    power(10, lm) > mj; drift > v; ev > erg; foo > bar; foo > 3 * a; foo / bar > 5; odd > a
+    log10(foo) > log10(a); foo * foo < bar * bar; nmgy > 5 * ujy; jy > cgs; g > jy; w > size
+    -2.5 * log10(jy / ujy) > 1; 2.5 * log10(jy) - 2.5 * log10(ujy) > 1; peak > ujy; nu > 1 / days
+    days % t > 1
+    2 * log10(a) > log10(d * d)
+    atan2(a, d) > 1; foo BETWEEN a AND bar; foo IN (1, bar); abs(-foo) > round(bar)"""
+
+SOUND = """g - r > 0.5; g - k > 2 * (r - k) + 0.1; mu - g < 1; jy / peak > 0.8; e / e_err > 5
+    g + 5 * log10(plx) - 10 < r; g < 3 + 2 * (g - r) + (g - r) * (g - r); g < 20 - 2 * size
+    -2.5 * log10(ujy) + 23.9 < r; 22.5 - 2.5 * log10(nmgy) < 23.9 - 2.5 * log10(ujy) + 0.3
+    8.9 - 2.5 * log10(jy) - (23.9 - 2.5 * log10(ujy)) > 1; g + 2.5 * log10(e) < 25.7
+    n / sqrt(n + noise * noise) > 5; n > 3 * sqrt(n); n / t > 5; n / (w * w) > 5; 0.2 * w > size
+    log10(n) - log10(t) > 1; 4.74 * pm / plx < v; d < 1000 / plx; size < pm * bare; feh + g > flag
+    mj * 0.001 < ms; mj = mj2; lm > log10(ms); power(10, lm) > ms; lm + 3.02 > log10(mj); ev = kev
+    log10(a) - 5.3144 > log10(d); a * a > power(206265 * d, 2); drift * 0.978 > v; scaled > 5
+    1 * foo > bar; foo * 440 > bar; foo > 3 * foo; 1 * foo / bar > 5; lum > 1.2e38 * fx * d * d
+    log10(lum) > 1.5 * log10(ms) + 30; 9.3 * rs / d > 1; power(10, -0.4 * (g - 8.9)) > jy
+    1.0857 * e_err / e < g; sin(radians(ra)) > cos(radians(size / 3600)); nmgy * 3.631 > ujy"""
+
+
+def test_no_operation_and_no_spelling_lets_two_units_meet(among_many):
+    for condition in re.split(r";|\n", MIXED):
+        with pytest.raises(skyweave.InvalidInput, match="convert it"):
+            among_many(condition)
+            pytest.fail(condition)
+
+
+def test_the_formulas_of_photometry_and_motion_pass(among_many):
+    for condition in re.split(r";|\n", SOUND):
+        assert among_many(condition) + among_many(f"NOT ({condition})") == 1, condition
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT coalesce(a, d) FROM t",
+        "SELECT CASE WHEN a > 0 THEN a ELSE d END FROM t",
+        "SELECT 1 FROM t HAVING var(a) > var(d)",
+        "SELECT max(x) FROM (SELECT a AS x FROM t UNION ALL SELECT d FROM t)",
+        "SELECT a FROM t INTERSECT SELECT d FROM t",
+        "SELECT 1 FROM (SELECT a AS x FROM t) JOIN (SELECT d AS x FROM t) USING (x)",
+        "SELECT 1 FROM (SELECT log10(a) AS x, log10(d) AS y FROM t) WHERE x > y",
+    ],
+)
+def test_nor_does_a_clause(sky, text):
+    with pytest.raises(skyweave.InvalidInput, match="convert it"):
+        sky.sql(text, tables={"t": QTable({"a": [2] * u.AU, "d": [1] * u.pc})}).count()
+
+
+def test_a_rounded_or_averaged_column_of_an_answer_keeps_its_unit(sky):
+    text = "SELECT round(a, 1) AS x, avg(d) OVER () AS y, a * 2 AS z FROM t"
+    answer = sky.sql(text, tables={"t": QTable({"a": [2] * u.AU, "d": [1] * u.pc})})
+    assert [column.unit for column in answer.to_astropy().itercols()] == [u.AU, u.pc, None]

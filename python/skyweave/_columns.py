@@ -19,7 +19,15 @@ from skyweave.errors import InvalidInput
 if TYPE_CHECKING:
     from skyweave._tables import Names
 
-_KEPT_META = ("ucd", "utype", "xtype", "other_frame", "stated_frame", "other_half_in")
+_KEPT_META = (
+    "ucd",
+    "utype",
+    "xtype",
+    "other_frame",
+    "stated_frame",
+    "other_half_in",
+    "values_allow",
+)
 
 _FROM_ASTROPY = {"table_meta_yaml": "datatype: []"}
 """The header of astropy's Parquet files, with nothing to declare. The table is then read as one."""

@@ -8,6 +8,8 @@ of its own file along, in a column that the extension module hides as it does fo
 import json
 import re
 from collections.abc import Iterable, Iterator
+from functools import partial
+from itertools import groupby
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -33,7 +35,8 @@ def stream_of_dataset(dataset: Any, names: "Names") -> pa.RecordBatchReader:
     """Its rows, once all its files have been compared."""
     agreement = _Agreement(dataset.schema, dataset.schema.names, names)
     declared = [_epochs_in(dataset.schema)]
-    for file in _files(dataset):
+    _check_lakes(files := list(_files(dataset)))
+    for file in files:
         if agreement.check(file.path, file.physical_schema):
             declared.append(_epochs_in(file.physical_schema))
     if all(each == declared[0] for each in declared):
@@ -128,8 +131,10 @@ def _checked_batches(scanner: Any, names: "Names") -> Iterator[_Tagged]:
     is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
     unproven = {name for name, kind, *_ in _meaning_of(scanner.projected_schema) if kind == "unit"}
     unproven &= {*read} & {*whole.names}
+    files = {}
     for batch, file in scanner.scan_batches():
         if is_instance(file, "pyarrow.dataset", "FileFragment"):
+            files[file.path] = file
             if is_labelled:
                 # A filter may leave out the file that the schema came from.
                 agreement.check("the first file", whole)
@@ -137,6 +142,29 @@ def _checked_batches(scanner: Any, names: "Names") -> Iterator[_Tagged]:
             agreement.check(file.path, file.physical_schema)
             unproven -= {name for name in unproven if _is_as_stored(name, batch[name], file)}
         yield batch, file
+    _check_lakes(files.values())
+
+
+def _check_lakes(files: Iterable[Any]) -> None:
+    """Refuses the files of a lake, if they may hold rows that it has deleted."""
+    from pyarrow import fs
+
+    # A fragment of a buffer has no file system.
+    for system, alike in groupby(files, lambda file: file.filesystem):
+        paths = [file.path for file in alike]
+        while isinstance(system, fs.SubTreeFileSystem):
+            paths, system = [system.base_path + path for path in paths], system.base_fs
+        if system is None or "delta" in system.type_name.lower():
+            continue  # Delta Lake's own library has chosen these files by their log.
+        is_local = isinstance(system, fs.LocalFileSystem)
+        _native.check_lakes(paths, None if is_local else partial(_names_in, system))
+
+
+def _names_in(system: Any, folder: str) -> list[str]:
+    from pyarrow.fs import FileSelector
+
+    files = system.get_file_info(FileSelector(folder, allow_not_found=True))
+    return [file.base_name for file in files]
 
 
 def _is_as_stored(name: str, values: pa.Array, file: Any) -> bool:

@@ -41,7 +41,7 @@ def _has_nanoseconds_in_a_structure(kind: pa.DataType, is_member: bool = False) 
 
 
 # What says that a position is, or may be, in another frame or unit than ICRS degrees.
-_FRAME_MARKS = ("other_frame", "may_be_in")
+_FRAME_MARKS = ("other_frame", "may_be_in", "values_allow")
 
 
 def to_astropy(table: pa.Table) -> astropy.table.Table:

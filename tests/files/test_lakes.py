@@ -6,8 +6,10 @@ import shutil
 from urllib.parse import quote
 
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
+from pyarrow import fs
 
 from skyweave import InvalidInput
 
@@ -184,3 +186,20 @@ def test_so_is_a_streams_output_in_csv(ids_in, tmp_path):
     (tmp_path / "stars/part-0.csv").write_text("id\n1\n")
     with pytest.raises(InvalidInput, match="table of Spark"):
         ids_in("stars")
+
+
+@pytest.mark.parametrize("system", [None, "subtree", "mock"])
+def test_a_pyarrow_dataset_does_not_bring_back_deleted_rows(table, select, system):
+    place, files = str(table), None
+    if system == "subtree":
+        place, files = "stars", fs.SubTreeFileSystem(str(table.parent), fs.LocalFileSystem())
+    elif system == "mock":
+        place, files = "stars", fs._MockFileSystem()
+        files.create_dir("stars")
+        fs.copy_files(str(table), "stars", destination_filesystem=files, use_threads=False)
+    dataset = ds.dataset(place, filesystem=files)
+    for given in dataset, dataset.scanner():
+        with pytest.raises(InvalidInput, match="deleted or never committed"):
+            select(given).count()
+    live = ds.dataset([str(table / f"band=g/part {number}.parquet") for number in (2, 3)])
+    assert select(live).count() == 2

@@ -1,5 +1,7 @@
 """A doubt follows a table's rows into its copies, and a mere number casts none."""
 
+import re
+
 import pytest
 from astropy.io import fits
 from astropy.table import Table
@@ -152,3 +154,116 @@ def test_an_astropy_table_keeps_a_doubt(sky, tmp_path, remark):
     with pytest.raises(skyweave.InvalidInput, match=r"set (unit|frame)"):
         skyweave.match(table, STAR, 1).count()
     assert skyweave.match(table, STAR, 1, unit="deg", frame="icrs").count() == 1
+
+
+def matches_of(table, **names):
+    """How many stars it has at RA 1.5 or 22.5, or None if it is refused for its unit or frame."""
+    stars = {"id": [1, 2], "ra": [1.5, 22.5], "dec": [0.5, 0.5]}
+    try:
+        found = skyweave.match(table, stars, 1, **names).to_arrow()
+    except skyweave.InvalidInput as refusal:
+        assert re.search("set (unit|frame)", str(refusal))
+        return None
+    return found["right_id"].to_pylist()
+
+
+def marked(folder, kind, ra="ra", dec="dec"):
+    """A file with a star at (1.5, 0.5) that is not, or may not be, in ICRS degrees."""
+    table = Table({"id": [1], ra: [1.5], dec: [0.5], "w": [2.0]})
+    if kind == "FK4":
+        table.meta["RADESYS"] = kind
+    elif kind in REMARKS:
+        table.meta["comments"] = [kind]
+    table.write(path := folder / "marked.fits", overwrite=True)
+    return path
+
+
+@pytest.mark.parametrize("ending", ["csv", "fits", "ecsv", "vot"])
+@pytest.mark.parametrize("kind", ["FK4", "RA in hours"])
+def test_a_copy_keeps_a_doubt_under_any_names(sky, tmp_path, kind, ending):
+    for ra, dec in ("TARGET_RA", "TARGET_DEC"), ("raStack", "decStack"), ("X_WORLD", "Y_WORLD"):
+        selected(sky, marked(tmp_path, kind, ra, dec)).write(copy := tmp_path / f"copy.{ending}")
+        assert matches_of(copy) is None
+    selected(sky, marked(tmp_path, kind, "p", "q")).write(copy)
+    assert matches_of(copy, ra="p", dec="q") is None
+
+
+def test_so_it_does_about_a_second_position(sky, tmp_path):
+    table = Table(STAR | {"host_ra": [1.5], "host_dec": [0.5]}, units={"host_ra": "hourangle"})
+    selected(sky, table).write(copy := tmp_path / "copy.csv")
+    assert matches_of(copy, ra="host_ra", dec="host_dec") is None
+
+
+UNCONVERTED = [
+    "SELECT round(ra, 5) AS ra, round(dec, 5) AS dec FROM t",
+    "SELECT avg(ra) AS ra, median(dec) AS dec FROM t GROUP BY id ORDER BY min(w)",
+    "SELECT sum(w * ra) / sum(w) AS ra, min(dec) + 0 AS dec FROM t",
+    "SELECT (ra + ra) / 2 AS ra, -(-dec) AS dec FROM t",
+    "SELECT sqrt(ra * ra) AS ra, power(dec, 1) AS dec FROM t",
+    "SELECT ra % 360 AS ra, CAST(dec * 2 / 2 AS REAL) AS dec FROM t",
+    "SELECT CASE WHEN ra < 0 THEN ra + 24 ELSE ra END AS ra, coalesce(dec, 0) AS dec FROM t",
+    "SELECT (SELECT max(ra) FROM t) AS ra, first_value(dec) OVER () AS dec FROM t",
+    "SELECT ra, dec FROM t UNION ALL SELECT w * 75 + id, id / 2.0 FROM u",
+]
+
+
+@pytest.mark.parametrize("text", UNCONVERTED)
+@pytest.mark.parametrize("kind", ["FK4", "RA in hours", "Equinox B1950", "name"])
+def test_a_computed_position_keeps_its_marks(sky, name, tmp_path, kind, text):
+    tables = {"t": marked(tmp_path, kind), "u": {"id": [1], "w": [2.0]}}
+    if kind == "name":
+        tables["named"] = marked(tmp_path, kind, ra="RA_hours")
+        text = f'WITH t AS (SELECT id, w, "RA_hours" AS ra, dec FROM named) {text}'
+        del tables["t"]
+    (answer := sky.sql(f"SELECT 1 AS id, * FROM ({text})", tables=tables)).save(name)
+    answer.write(copy := tmp_path / "copy.parquet")
+    assert matches_of(answer) is matches_of(copy) is matches_of(answer.to_astropy()) is None
+    with pytest.raises(skyweave.InvalidInput, match=r"set (unit|frame)"):
+        sky.match(STAR, name, 1).count()
+    with pytest.raises(skyweave.InvalidInput, match="in a statement, use"):
+        sky.sql(f"SELECT distance(ra + 0, dec + 0, 0, 0) FROM ({text})", tables=tables).count()
+
+
+@pytest.mark.parametrize(
+    ("kind", "ra", "dec", "found"),
+    [
+        ("RA in hours", "15 * ra", "dec", [2]),
+        ("RA in hours", "round(ra * 360 / 24, 5)", "dec", [2]),
+        ("RA in hours", "15 * ra + 0.0 * w", "dec", [2]),
+        ("RA in hours", "1 * ra", "dec", [1]),
+        ("RA in hours", "2 * ra", "dec", None),
+        ("FK4", "15 * ra", "dec + 0", None),
+        ("FK4", "degrees(atan2(sin(radians(ra)), cos(radians(ra))))", "1 * dec", None),
+        ("FK4", "1 * ra", "1 * dec", [1]),
+        ("plain", "round(ra, 3) + w - w", "avg(dec) OVER ()", [1]),
+    ],
+)
+def test_only_a_conversion_or_the_authors_word_ends_a_mark(sky, tmp_path, kind, ra, dec, found):
+    tables = {"t": marked(tmp_path, kind)}
+    assert matches_of(sky.sql(f"SELECT {ra} AS ra, {dec} AS dec FROM t", tables=tables)) == found
+
+
+@pytest.mark.parametrize("names", [("glon", "glat"), ("ra_b1950", "dec_b1950"), ("ra_rad", "d")])
+def test_a_new_name_does_not_hide_what_the_old_one_said(sky, tmp_path, names):
+    text = "SELECT {} AS ra, {} AS dec FROM t".format(*names)
+    answer = sky.sql(text, tables={"t": marked(tmp_path, "name", *names)})
+    answer.write(copy := tmp_path / "copy.csv")
+    assert matches_of(answer) is matches_of(copy) is None
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("</VOTABLE>", "</VOTABLE><!-- RA in hours -->"),
+        ("<VOTABLE", "<!-- RA in hours --><VOTABLE"),
+        ("</TABLE>", '</TABLE><COOSYS ID="c" system="eq_FK4" equinox="B1950"/>'),
+        ("</RESOURCE>", '</RESOURCE><COOSYS ID="c" system="ecl_FK5"/>'),
+        ("<TABLE", '<COOSYS ID="a" system="ICRS"/><COOSYS ID="b" system="galactic"/><TABLE'),
+    ],
+)
+def test_a_votable_is_heard_from_its_first_byte_to_its_last(tmp_path, old, new):
+    Table(STAR).write(path := tmp_path / "a.vot", format="votable")
+    assert matches_of(path) == [1]
+    path.write_text(path.read_text().replace(old, new))
+    assert matches_of(path) is None
+    assert matches_of(path, unit="deg", frame="icrs") == [1]

@@ -310,7 +310,7 @@ def test_a_mean_of_positions_is_doubted_as_they_are(sky, text):
 def test_an_answer_in_hours_is_doubted_until_it_is_converted(sky):
     hours = sky.sql("SELECT * FROM t", tables={"t": spread(0, 24, -90, 90, 2000)}).to_arrow()
     text = "SELECT distance(ra, dec, 0, 0) FROM t"
-    with pytest.raises(InvalidInput, match="the sky in hours"):
+    with pytest.raises(InvalidInput, match="x for hours"):
         sky.sql(text, tables={"t": hours}).count()
     place = hours.column_names.index("ra")
     degrees = hours.set_column(place, hours.field("ra"), [hours["ra"].to_numpy() * 15])

@@ -396,7 +396,7 @@ def test_a_comment_inside_the_yaml_of_ecsv_is_heard(tmp_path):
         count(path, 12.5)
 
 
-@pytest.mark.parametrize("comment", ["the second night", "RA in hours"])
+@pytest.mark.parametrize("comment", ["the second night", "seeing in mas", "RA in hours"])
 def test_a_remark_far_down_a_large_ecsv_file_is_met_while_it_is_read(tmp_path, comment):
     Table({"ra": [12.5], "dec": [0.5], "note": ["n"]}).write(path := tmp_path / "a.ecsv")
     head, rows = path.read_text(), f"12.5 60.0 {'n' * 4000}\n" * 3000

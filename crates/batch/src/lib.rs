@@ -24,6 +24,7 @@ mod keyless;
 mod labels;
 mod layout;
 mod log;
+mod marks;
 mod measures;
 mod mixtures;
 mod motion_units;
@@ -53,7 +54,9 @@ pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{
     Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
 };
-pub use dimensions::{DEGREE, HOUR_SECONDS, METRE, SECOND, dimension_of};
+pub use dimensions::{
+    DEGREE, Dimension, HOUR_SECONDS, MAGNITUDE, METRE, SECOND, dimension_of, is_known_base,
+};
 pub use doubts::{
     FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
     needs_latest_columns, unit_by_range,
@@ -69,6 +72,7 @@ pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
 pub use layout::Joining;
 pub use log::{committed_rows, log_of};
+pub use marks::Marks;
 pub use measures::{Measures, scale_of};
 pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
 pub use names::{ColumnNames, has_twin_names};

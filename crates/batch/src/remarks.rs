@@ -171,13 +171,17 @@ impl Remarks {
     }
 }
 
-/// Refuses half of a position if its table's remarks speak of another frame. No value rules that out.
-pub fn check_remarked_frame(half: &Field) -> Result<()> {
+/// The other frame that its table's remarks speak of, unless something settles that for this column.
+pub(crate) fn remarked_frame(half: &Field) -> Option<Topic> {
     let is_equatorial = crate::labels::declared_axis(half).is_some();
     let is_open = |topic: &Topic| topic.is_frame() && (*topic == Topic::Equinox || !is_equatorial);
     let frame = Remarks::marked_on(half).topics.into_iter().find(is_open);
-    let is_settled = || half.metadata().contains_key(STATED_FRAME) || implied_frame(half).is_some();
-    let Some(frame) = frame.filter(|_| !is_settled()) else { return Ok(()) };
+    frame.filter(|_| !half.metadata().contains_key(STATED_FRAME) && implied_frame(half).is_none())
+}
+
+/// Refuses half of a position if its table's remarks speak of another frame. No value rules that out.
+pub fn check_remarked_frame(half: &Field) -> Result<()> {
+    let Some(frame) = remarked_frame(half) else { return Ok(()) };
     Err(invalid!(
         "column '{}' declares no frame, and a remark or a column of its table speaks of {}; if the \
          positions are ICRS or J2000, set frame to 'icrs', and otherwise convert them with \
@@ -188,8 +192,8 @@ pub fn check_remarked_frame(half: &Field) -> Result<()> {
 }
 
 /// Puts the doubts that are left on a column into its description, for a file that has no other place
-/// for them. Any float that is not half of the position may be an error or a motion.
-pub fn describe_doubts(field: &mut Field, is_position: bool) {
+/// for them. It may be half of a position, or be something else, such as an error or a motion.
+pub fn describe_doubts(field: &mut Field, is_position: bool, may_be_other: bool) {
     use Topic::*;
     let is_open = |topic: &Topic| match topic {
         Equinox | Galactic | Ecliptic => {
@@ -197,7 +201,7 @@ pub fn describe_doubts(field: &mut Field, is_position: bool) {
         }
         _ if unit_of(field).is_some() => false,
         Hours | Radians | RaInDegrees => is_position,
-        SmallAngles | ErrorsInDegrees | Rates => !is_position && field.data_type().is_floating(),
+        SmallAngles | ErrorsInDegrees | Rates => may_be_other && field.data_type().is_floating(),
     };
     let open = Remarks::marked_on(field).topics.into_iter().filter(is_open);
     let open = Vec::from_iter(open.map(Topic::name)).join(", ");
@@ -250,9 +254,12 @@ impl RemarkedUnits {
 
     /// The same for a copy that declares nothing, so that a declared unit is only a remark there.
     pub fn of_bare(position: [&Field; 2]) -> Self {
-        match degrees_per_unit(position[0]).filter(|_| position[0].data_type().is_numeric()) {
-            Some(degrees) => Self { hours: degrees == 15.0, radians: degrees == 180.0 / PI },
-            None => Self::of(position),
+        let [ra, dec] =
+            position.map(|half| degrees_per_unit(half).filter(|_| half.data_type().is_numeric()));
+        let Self { hours, radians } = Self::of(position);
+        Self {
+            hours: hours || ra == Some(15.0),
+            radians: radians || [ra, dec].contains(&Some(180.0 / PI)),
         }
     }
 
@@ -267,6 +274,11 @@ impl RemarkedUnits {
             self.hours &= ra.abs() <= 24.0;
             self.radians &= ra.abs() <= TAU + ROUNDING && dec.abs() <= FRAC_PI_2 + ROUNDING;
         }
+    }
+
+    /// Whether `unit` is one of them.
+    pub(crate) fn has(self, unit: PositionUnit) -> bool {
+        [false, self.hours, self.radians][unit as usize]
     }
 
     /// One that is not ruled out.
@@ -295,8 +307,8 @@ pub(crate) fn check_noted_unit(ra: &Field) -> Result<()> {
 
 fn may_be_in(ra: &str, unit: PositionUnit) -> Error {
     invalid!(
-        "column '{ra}' has no unit, and a remark or a description speaks of {}, which its values \
-         do not rule out; {}",
+        "column '{ra}' has no unit, and may be in {0}: a remark, a description \
+         or its source speaks of {0}, which its values do not rule out; {1}",
         unit.plural(),
         unit.remedy()
     )

@@ -124,9 +124,9 @@ impl Answer {
         // A statement's table is not checked as a match's is, but its sky functions heed this mark.
         let mut has_doubts = false;
         for Input { table, names } in uploads.iter_mut().filter(|_| !is_match) {
-            let (given, position) = (table.clone(), names.positions(&table.schema()));
+            let (given, names) = (table.clone(), names.clone());
             if let Some(marked) =
-                sky.wait_for_copy(move || given.with_range_in_doubt(&position), &mut call)?
+                sky.wait_for_copy(move || given.with_range_in_doubt(&names), &mut call)?
             {
                 (*table, has_doubts) = (marked, true);
             }

@@ -3,24 +3,25 @@
 //! Parquet keeps every mark of a column. The other formats get its doubts as free text: in its
 //! description, or in a comment if the format has no descriptions.
 
+use std::collections::{BTreeSet, HashSet};
+use std::iter::repeat;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use skyweave_batch::{ColumnNames, RemarkedUnits, VALUES_ALLOW, bare_doubts, describe_doubts};
 use skyweave_error::{Result, invalid};
 
-use crate::positions::see_positions;
+use crate::positions::{position_in, possible_positions, see_positions};
 
 pub(crate) fn with_doubts_described(schema: &Schema) -> SchemaRef {
     let mut fields = Vec::from_iter(schema.fields().iter().map(|field| Field::clone(field)));
-    let position = ColumnNames::default().positions(schema);
+    let halves = HashSet::<_>::from_iter(possible_positions(schema).into_iter().flatten());
+    let position = position_in(schema, &ColumnNames::default());
     for (column, field) in fields.iter_mut().enumerate() {
-        describe_doubts(field, position.contains(&column));
+        let is_surely_half = position.is_some_and(|position| position.contains(&column));
+        describe_doubts(field, halves.contains(&column), !is_surely_half);
     }
     Schema::new_with_metadata(fields, schema.metadata().clone()).into()
-}
-
-fn position_in(schema: &Schema) -> Option<[usize; 2]> {
-    ColumnNames::default().positions(schema).try_into().ok()
 }
 
 /// The comments for a CSV, and the first of its `batches` if that had to be read. Not every reader
@@ -29,15 +30,23 @@ pub(crate) fn doubts_in_comments(
     schema: &Schema,
     batches: &mut impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<(String, Option<RecordBatch>)> {
-    let Some(position) = position_in(schema) else { return Ok(Default::default()) };
-    let halves = position.map(|column| schema.field(column));
-    let (mut units, mut first) = (RemarkedUnits::of_bare(halves), None);
-    if units.first().is_some() {
-        first = batches.find(|batch| !matches!(batch, Ok(it) if it.num_rows() == 0)).transpose()?;
-        first.iter().try_for_each(|batch| see_positions(&mut units, batch, position).map(drop))?;
+    let (mut doubts, mut first) = (BTreeSet::new(), None);
+    for position in possible_positions(schema) {
+        let halves = position.map(|column| schema.field(column));
+        let mut units = RemarkedUnits::of_bare(halves);
+        if units.first().is_some() {
+            if first.is_none() {
+                first =
+                    batches.find(|it| !matches!(it, Ok(it) if it.num_rows() == 0)).transpose()?;
+            }
+            first
+                .iter()
+                .try_for_each(|batch| see_positions(&mut units, batch, position).map(drop))?;
+        }
+        doubts.extend(bare_doubts(halves, units));
     }
     let comment = |doubt| format!("# The source of these positions speaks of {doubt}.\n");
-    Ok((bare_doubts(halves, units).into_iter().map(comment).collect(), first))
+    Ok((doubts.into_iter().map(comment).collect(), first))
 }
 
 /// Fails once `batches` rule out a unit that some of their source's files may be in. In one file,
@@ -46,16 +55,16 @@ pub(crate) fn unmixed<Batches: Iterator<Item = Result<RecordBatch>>>(
     schema: Option<&Schema>,
     batches: Batches,
 ) -> impl Iterator<Item = Result<RecordBatch>> + use<Batches> {
-    let mut doubted = schema.and_then(|schema| {
-        let position = position_in(schema)?;
+    let mut doubted = Vec::new();
+    for (schema, position) in schema.iter().flat_map(|it| repeat(it).zip(possible_positions(it))) {
         let halves = position.map(|column| schema.field(column));
         let units = RemarkedUnits::of(halves);
         let is_judged = halves[0].metadata().contains_key(VALUES_ALLOW) && units.first().is_some();
-        is_judged.then(|| (position, units, halves[0].name().clone()))
-    });
+        doubted.extend(is_judged.then(|| (position, units, halves[0].name().clone())));
+    }
     batches.map(move |batch| {
         let batch = batch?;
-        if let Some((position, units, ra)) = &mut doubted {
+        for (position, units, ra) in &mut doubted {
             see_positions(units, &batch, *position)?;
             if units.first().is_none() {
                 return Err(invalid!(

@@ -196,7 +196,7 @@ impl<'a> Walk<'a> {
 }
 
 /// The files that lie directly in `folder`, if there is one.
-fn on_disk_in(folder: &Path) -> Result<Vec<InputFile>> {
+pub(crate) fn on_disk_in(folder: &Path) -> Result<Vec<InputFile>> {
     let (mut files, failed) = (Vec::new(), |cause| unreadable(folder, &cause));
     if look_at(folder)?.is_some_and(|found| found.is_dir()) {
         for entry in fs::read_dir(folder).map_err(failed)? {

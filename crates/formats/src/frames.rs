@@ -57,6 +57,15 @@ impl OtherFrame {
         system(&self.0) == system(implied) && equinoxes.is_none_or(|(ours, theirs)| ours == theirs)
     }
 
+    /// What a remark about it speaks of.
+    pub(crate) fn topic(&self) -> Topic {
+        match self.0.to_uppercase() {
+            name if name.contains("GAL") => Topic::Galactic,
+            name if name.contains("ECL") => Topic::Ecliptic,
+            _ => Topic::Equinox,
+        }
+    }
+
     /// Marks a column for which this frame was declared.
     pub(crate) fn mark(&self, field: &mut Field) {
         field.metadata_mut().insert(OTHER_FRAME.into(), self.0.clone());

@@ -62,6 +62,7 @@ pub use format::Format;
 pub use frames::{left_open_by_keywords, mark_frame};
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
 pub use kind::is_named_as_table;
+pub use lakes::{check_files_are_live, check_files_have_no_log};
 pub use lent::copy_of_lent;
 pub use notes::noted_columns;
 pub use opening::{NullValue, Opening};

@@ -105,5 +105,5 @@ pub use task::{Binding, Output, Task};
 pub use task_cache::TaskCache;
 pub use times::is_whole_day;
 pub use unit::{Piece, Segments, Shown, Slice, Unit, Usage, slices_of, units_in_a_turn};
-pub use units::{Units, keeps_unit};
+pub use units::{Units, is_unitless, keeps_unit, operator_of};
 pub use whole::{is_long, round_exactly};

@@ -4,8 +4,7 @@ use std::collections::HashSet;
 
 use arrow::datatypes::Field;
 use datafusion::common::Column;
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, TableScan};
-use skyweave_query::keeps_unit;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
 
 use crate::cells::Scan;
 
@@ -65,55 +64,10 @@ fn labelled(plan: &LogicalPlan, column: &Column) -> Option<Field> {
     Some(field)
 }
 
-/// The labels of the column whose unit `value` has, if `operator` gets it from that column by way of
-/// functions such as `avg`. Of several columns, this follows the first.
-pub(crate) fn labels_behind(value: &Expr, operator: &LogicalPlan) -> Option<Field> {
-    let is_variable = |value: &&Expr| value.as_literal().is_none();
-    let argument = match value {
-        Expr::Cast(cast) => return labels_behind(&cast.expr, operator),
-        Expr::Alias(alias) => return labels_behind(&alias.expr, operator),
-        Expr::ScalarSubquery(inner) => {
-            let column = Column::from(inner.subquery.schema().qualified_field(0));
-            return labels_behind_place(&inner.subquery, 0)
-                .or_else(|| labelled(&inner.subquery, &column));
-        }
-        Expr::Column(column) => {
-            return operator.inputs().into_iter().find_map(|input| {
-                labels_behind_place(input, input.schema().maybe_index_of_column(column)?)
-            });
-        }
-        Expr::ScalarFunction(call) if keeps_unit(call.name()) => call.args.iter().find(is_variable),
-        Expr::AggregateFunction(call) if keeps_unit(call.func.name()) => call.params.args.first(),
-        Expr::WindowFunction(call) if keeps_unit(call.fun.name()) => call.params.args.first(),
-        Expr::Case(case) => {
-            let thens = case.when_then_expr.iter().map(|(_, then)| then);
-            thens.chain(&case.else_expr).map(Box::as_ref).find(is_variable)
-        }
-        _ => None,
-    }?;
-    labels_behind(argument, operator).or_else(|| own_labels(argument, operator))
-}
-
 /// The labels of `value`, if it is a column that `operator` is given.
 pub(crate) fn own_labels(value: &Expr, operator: &LogicalPlan) -> Option<Field> {
     let column = bare_column(value)?;
     operator.inputs().into_iter().find_map(|input| labelled(input, column))
-}
-
-fn labels_behind_place(plan: &LogicalPlan, place: usize) -> Option<Field> {
-    let computed = match plan {
-        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-            return plan.inputs().into_iter().find_map(|input| labels_behind_place(input, place));
-        }
-        LogicalPlan::Projection(rows) => rows.expr.get(place),
-        LogicalPlan::Aggregate(rows) => columns_of(rows).nth(place).map(|(_, value)| value),
-        LogicalPlan::Distinct(Distinct::On(rows)) => rows.select_expr.get(place),
-        LogicalPlan::Window(rows) => (place.checked_sub(rows.input.schema().fields().len()))
-            .and_then(|number| rows.window_expr.get(number)),
-        _ => None,
-    };
-    let passed_on = Expr::Column(Column::from(plan.schema().qualified_field(place)));
-    labels_behind(computed.unwrap_or(&passed_on), plan)
 }
 
 /// What gives each column of `groups`, with its place among their expressions. A key that is written

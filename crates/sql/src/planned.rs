@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::Statement as Syntax;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::{FILLS_SKY_IN, VALUES_ALLOW};
+use skyweave_batch::{FILLS_SKY_IN, Marks, VALUES_ALLOW};
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_query::{
@@ -250,19 +250,26 @@ fn analyse(
         Language::Filter => keep_fractions(plan)?,
     };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
-    guard::check_quotients(&plan, language)?;
+    let marks = guard::check_quotients(&plan, language)?.into_iter().zip(plan.schema().fields());
+    let is_shown = |field: &Field| !exact::is_sort_key(&plain_name(field));
+    let marks = Vec::from_iter(marks.filter_map(|(marks, field)| is_shown(field).then_some(marks)));
     checkpoint().map_err(carry)?;
     let plan = plainly(subqueries::as_joins(plan)?)?;
-    let declare = |field: &Arc<Field>| {
+    let declare = |(field, marks): (&Arc<Field>, Marks)| {
         let mut field = Field::clone(field).with_nullable(true);
+        marks.label(&mut field);
         // It speaks of an upload's values, and would outlive their conversion.
         field.metadata_mut().remove(FILLS_SKY_IN);
         // A doubt about one file must stay, for the other files' rows would seem to rule it out.
         field.metadata_mut().retain(|key, unit| key != VALUES_ALLOW || !unit.is_empty());
         field
     };
-    let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));
+    let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().zip(marks).map(declare)));
     Ok((plan, Arc::new(schema)))
+}
+
+fn plain_name(field: &Field) -> String {
+    exact::without_given_names(exact::unmarked(field.name()))
 }
 
 /// The same rows as any library can take them: text is `Utf8`, and `a.id, b.id` are `a_id, b_id`.
@@ -271,7 +278,7 @@ fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     if schema.fields().is_empty() {
         return Err(carry(invalid!("the statement selects no columns; select at least one")));
     }
-    let name_of = |field: &Arc<Field>| exact::without_given_names(exact::unmarked(field.name()));
+    let name_of = |field: &Arc<Field>| plain_name(field);
     let (mut seen, mut shared) = (HashSet::new(), HashSet::new());
     shared.extend(schema.fields().iter().map(name_of).filter(|name| !seen.insert(name.clone())));
     // To DataFusion the column `id` is `a.id`, which may be what a marked one is to be called.

@@ -32,7 +32,7 @@ mod _native {
         receipt::Unread,
         region::{Region, arcsec_up_to_degrees},
         sky::{Outgoing, Sky},
-        table::{Feed, Table, frame_marks, noted_angles, position_columns},
+        table::{Feed, Table, check_lakes, frame_marks, noted_angles, position_columns},
     };
 
     #[pymodule_export]

@@ -3,7 +3,7 @@
 //! Only a stream's batches are copied at once, for it may fill the same arrays with its next rows.
 
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
 
@@ -21,7 +21,10 @@ use skyweave_client::{
     self as client, ColumnNames, Declared, DeclaredMotion, Input, NullValue, Opening, Radius,
     Stated, on_own_thread,
 };
-use skyweave_formats::{copy_of_lent, left_open_by_keywords, mark_frame, noted_columns};
+use skyweave_formats::{
+    check_files_are_live, check_files_have_no_log, copy_of_lent, left_open_by_keywords, mark_frame,
+    noted_columns,
+};
 
 use crate::batch::Batch;
 use crate::call::{Waiter, guarded, raise};
@@ -320,6 +323,15 @@ pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> Vec
 pub(crate) fn noted_angles(schema: PyArrowType<Schema>) -> HashMap<String, Option<f64>> {
     let columns = noted_columns(&schema.0);
     columns.iter().map(|field| (field.name().clone(), degrees_per_unit(field))).collect()
+}
+
+/// Refuses a dataset's files if they may hold a lake's deleted rows. Unless they are on a disk, a
+/// function must give the `names_in` a folder.
+#[pyfunction]
+pub(crate) fn check_lakes(paths: Vec<PathBuf>, names_in: Option<Bound<'_, PyAny>>) -> PyResult<()> {
+    let Some(names_in) = names_in else { return check_files_are_live(&paths).map_err(raise) };
+    let list = |folder: &Path| names_in.call1((folder.to_string_lossy(),))?.extract();
+    check_files_have_no_log(&paths, &|folder| list(folder).unwrap_or_default()).map_err(raise)
 }
 
 /// The metadata that marks each of these columns with the frame that FITS `keywords` declare, and

@@ -12,6 +12,7 @@ use super::Header;
 use super::values::Declared;
 use crate::astropy;
 use crate::batch::{BATCH_BYTES, assemble};
+use crate::copies::with_doubts_described;
 use crate::csv::{Block, COMMENT_OR_ROW, Sheet, looks_like_a_row};
 use crate::input::InputFile;
 use crate::parallel::Job;
@@ -86,16 +87,28 @@ impl Part {
         Ok(Self { sheet, columns, schema, header: Arc::new(header) })
     }
 
-    /// Refuses a `block` whose comments cast a doubt that the columns were not marked with on opening.
-    fn check_is_heard(&self, block: &Block) -> Result<()> {
+    /// Refuses a `block` whose comments cast a new doubt on a column that is read, and one that could matter to it.
+    fn check_is_heard(&self, block: &Block, selection: &Selection) -> Result<()> {
         let late = self.sheet.remarks_in(block);
         if late.is_empty() {
             return Ok(());
         }
         let mut header = Header::clone(&self.header);
         header.remarks.join(&late);
-        let marked = astropy::columns(&self.schema, &header);
-        if zip(marked, &self.columns).all(|(late, early)| late.field == early.field) {
+        let [late, early] = [&astropy::columns(&self.schema, &header), &self.columns].map(|all| {
+            with_doubts_described(&Schema::new(Vec::from_iter(
+                all.iter().map(|it| it.field.clone()),
+            )))
+        });
+        // A column that astropy has stored in several has another name than any of them.
+        let is_read = |name: &String| {
+            selection.schema.index_of(name).is_ok() || self.schema.index_of(name).is_err()
+        };
+        let is_alike = |(late, early): (&FieldRef, &FieldRef)| {
+            let described = |field: &FieldRef| field.metadata().get("description").cloned();
+            described(late) == described(early) || !is_read(late.name())
+        };
+        if zip(late.fields(), early.fields()).all(is_alike) {
             return Ok(());
         }
         Err(invalid!(
@@ -110,7 +123,7 @@ impl Part {
         if !block.text.ends_with(b"\n") {
             return Err(invalid!("{file} ends inside a line; copy it again, or end the line"));
         }
-        self.check_is_heard(block)?;
+        self.check_is_heard(block, selection)?;
         let declared = |(field, &position): (&FieldRef, &usize)| {
             Declared::new(field.data_type(), self.header.are_json[position])
         };

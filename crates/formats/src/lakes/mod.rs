@@ -8,13 +8,14 @@
 mod delta;
 mod links;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use skyweave_error::{Error, Result, invalid};
 
 use self::links::{Links, Name};
+use crate::files::on_disk_in;
 use crate::format::extension;
 use crate::input::InputFile;
 
@@ -37,6 +38,8 @@ const FORMATS: [(&str, &str, IsSign); 5] = [
 
 /// DuckLake keeps its log in a database, so only the names of its files give it away.
 const DUCKLAKE_START: &str = "ducklake-";
+
+const IN_A_DATABASE: &str = "keeps its log in a database";
 
 /// Gives the files that lie directly in a folder, and none if there is no such folder.
 pub(crate) type FilesIn<'a> = &'a dyn Fn(&Path) -> Result<Vec<InputFile>>;
@@ -66,7 +69,7 @@ pub(crate) fn without_dead_files(
         let is_columnar = names.iter().any(|name| is_columnar(&name.path));
         let is_ducklakes = |name: &Name| last_step(&name.path).starts_with(DUCKLAKE_START);
         if is_columnar && names.iter().any(is_ducklakes) {
-            return Err(unread(&file, "DuckLake", "keeps its log in a database"));
+            return Err(unread(&file, "DuckLake", IN_A_DATABASE));
         }
         for Name { path, is_target } in names {
             match table_of(&path)? {
@@ -101,6 +104,39 @@ pub(crate) fn without_dead_files(
         )),
         None => Ok(kept),
     }
+}
+
+/// Refuses files on a disk that another library has chosen, unless each belongs to any table that it lies in.
+pub fn check_files_are_live(paths: &[PathBuf]) -> Result<()> {
+    let whole = |path| InputFile::at(&std::path::absolute(path).map_err(Error::internal)?);
+    let files =
+        paths.iter().filter_map(|path| whole(path).transpose()).collect::<Result<Vec<_>>>()?;
+    let root = Path::new("/");
+    let live = without_dead_files(files.clone(), (root, root), &on_disk_in)?;
+    let live = HashSet::<_>::from_iter(live.iter().map(|file| &file.path));
+    files.iter().find(|file| !live.contains(&file.path)).map_or(Ok(()), |dead| {
+        Err(invalid!(
+            "{dead} lies in a {DELTA} table whose log does not list it, so its rows were deleted or \
+             never committed; pass the path of the table's folder"
+        ))
+    })
+}
+
+/// The same for files that only that library can reach. It gives the `names_in` a folder, and no log is read.
+pub fn check_files_have_no_log(
+    paths: &[PathBuf],
+    names_in: &dyn Fn(&Path) -> Vec<String>,
+) -> Result<()> {
+    for folder in BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors().skip(1))) {
+        for (format, log, is_sign) in FORMATS {
+            if names_in(&folder.join(log)).iter().any(|name| is_sign(name)) {
+                return Err(unread(&folder.display(), format, "has a log which pyarrow ignores"));
+            }
+        }
+    }
+    let is_ducklakes = |path: &&PathBuf| last_step(path).starts_with(DUCKLAKE_START);
+    let file = paths.iter().find(is_ducklakes);
+    file.map_or(Ok(()), |file| Err(unread(&file.display(), "DuckLake", IN_A_DATABASE)))
 }
 
 fn is_columnar(path: &Path) -> bool {

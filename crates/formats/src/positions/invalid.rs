@@ -6,10 +6,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type};
-use skyweave_batch::{FILLS_SKY_IN, convertible, unit_by_range, unit_of};
+use skyweave_batch::{ColumnNames, FILLS_SKY_IN, convertible, unit_by_range, unit_of};
 use skyweave_error::{Result, invalid};
 use skyweave_sky::Position;
 
+use super::position_in;
 use crate::Table;
 use crate::derived::Rule;
 
@@ -41,10 +42,11 @@ impl Table {
         Ok((table, skipped))
     }
 
-    /// The same table with a mark on its RA, if that has no unit and the `position` has just the range
-    /// of the sky in hours or radians. The table must be one that can be read again.
-    pub fn with_range_in_doubt(&self, position: &[usize]) -> Result<Option<Self>> {
-        let (schema, &[ra, dec]) = (self.schema(), position) else { return Ok(None) };
+    /// The same table with a mark on its RA, if that has no unit and the position that `names` leads to
+    /// has just the range of the sky in hours or radians. The table must be one that can be read again.
+    pub fn with_range_in_doubt(&self, names: &ColumnNames) -> Result<Option<Self>> {
+        let schema = self.schema();
+        let Some([ra, dec]) = position_in(&schema, names) else { return Ok(None) };
         let halves = [ra, dec].map(|column| schema.field(column));
         if unit_of(halves[0]).is_some()
             || halves[0].metadata().contains_key(FILLS_SKY_IN)

@@ -15,7 +15,10 @@ use skyweave_batch::{ColumnNames, PositionUnit, stored_type};
 use skyweave_error::Result;
 
 pub use invalid::valid_positions;
-pub(crate) use own_names::{count_axes, names_a_position, names_any_position, position_among};
+pub(crate) use own_names::{
+    count_axes, names_a_position, names_any_position, position_among, position_in,
+    possible_positions,
+};
 pub(crate) use remarked::see_positions;
 pub(crate) use sexagesimal::is_sexagesimal;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use skyweave_batch::{ColumnNames, degrees_per_unit, has_twin_names, unit_of};
+use skyweave_batch::{ColumnNames, degrees_per_unit, has_twin_names, is_degrees, unit_of};
 
 /// The words for RA, and those for declination.
 const AXES: [&str; 2] = [
@@ -12,14 +12,16 @@ const AXES: [&str; 2] = [
      yworld ywinworld",
 ];
 
-/// Words that make a column something else than its row's position: an error, a motion, an offset,
-/// or the position of what the row was seen with or beside.
+/// Words that make a column something else than a position: an error, a motion or an offset.
 const OTHER_MEANINGS: &str = "e d n u f q v err error errors unc uncertainty sig sigma std stddev \
     sd rms scatter var variance ivar cov corr chi chisq weight flag flags pm mu motion proper rate \
     dot vel velocity cos off offset shift diff res resid residual sep dist rel min max bin size \
-    width range step pix pixel mas arcsec arcmin field tile plate exp exposure image img frame ccd \
-    visit pointing boresight tel telescope cen center centre host cluster group parent neighbor \
-    neighbour nearest ref sun moon";
+    width range step pix pixel mas arcsec arcmin";
+
+/// Words that make it the position of what its row was seen with or beside.
+const OTHER_OWNERS: &str = "field tile plate exp exposure image img frame ccd visit pointing \
+    boresight tel telescope cen center centre host cluster group parent neighbor neighbour nearest \
+    ref sun moon";
 
 /// Words that leave a pair its row's own position: what the row is, how the position was measured or is
 /// written, and which survey or band it is from.
@@ -63,22 +65,72 @@ pub(super) fn only_pair(schema: &Schema, usual: &[usize]) -> Option<[String; 2]>
     if schema.fields().iter().any(|field| field.metadata().get("ucd").is_some_and(is_main)) {
         return None;
     }
-    let mut alike = BTreeMap::<_, [Vec<usize>; 2]>::new();
-    for (column, field) in schema.fields().iter().enumerate() {
-        if let Some((axis, rest)) = axis_of(field) {
-            alike.entry(rest).or_default()[axis].push(column);
-        }
-    }
-    let mut pairs = alike.into_values().filter(|halves| halves.iter().all(|of| !of.is_empty()));
+    let mut pairs = named_pairs(schema, axis_of);
     let only = pairs.next().filter(|_| pairs.next().is_none())?;
     let pair: [usize; 2] = only.concat().try_into().ok()?;
     let name = |at: usize| schema.field(at).name().clone();
     usual.iter().all(|column| pair.contains(column)).then(|| pair.map(name))
 }
 
+/// The columns that are named as RA and as declination, for each name that the two otherwise share.
+fn named_pairs(
+    schema: &Schema,
+    axis_of: fn(&Field) -> Axis,
+) -> impl Iterator<Item = [Vec<usize>; 2]> {
+    let mut alike = BTreeMap::<_, [Vec<usize>; 2]>::new();
+    for (column, field) in schema.fields().iter().enumerate() {
+        if let Some((axis, rest)) = axis_of(field) {
+            alike.entry(rest).or_default()[axis].push(column);
+        }
+    }
+    alike.into_values().filter(|halves| halves.iter().all(|of| !of.is_empty()))
+}
+
+/// The columns that `names` leads to as a position or, if it finds none, the table's only pair.
+pub(crate) fn position_in(schema: &Schema, names: &ColumnNames) -> Option<[usize; 2]> {
+    let usual = names.positions(schema);
+    usual[..].try_into().ok().or_else(|| {
+        let [ra, dec] = only_pair(schema, &usual)?.map(|name| schema.index_of(&name).ok());
+        Some([ra?, dec?])
+    })
+}
+
+/// Every two columns that a reader of the table may take for a position, or be told to. If none are
+/// named as one, those are any neighbours that could hold angles.
+pub(crate) fn possible_positions(schema: &Schema) -> Vec<[usize; 2]> {
+    let mut pairs = Vec::from_iter(position_in(schema, &ColumnNames::default()));
+    pairs.extend(named_pairs(schema, axis_of_any).map(|[ra, dec]| [ra[0], dec[0]]));
+    if pairs.is_empty() {
+        let may_be_half = |&column: &usize| {
+            let (field, name) = (schema.field(column), schema.field(column).name().to_lowercase());
+            let is_angle = |unit| is_degrees(unit) || degrees_per_unit(field).is_some();
+            let may_be_bare = field.data_type().is_floating();
+            name.starts_with("ra")
+                || name.starts_with("de")
+                || unit_of(field).map_or(may_be_bare, is_angle)
+        };
+        let halves = Vec::from_iter((0..schema.fields().len()).filter(may_be_half));
+        pairs.extend(halves.windows(2).map(|pair| [pair[0], pair[1]]));
+    }
+    pairs.sort_unstable();
+    pairs.dedup();
+    pairs
+}
+
 /// Whether a column is named as RA (0) or as declination (1), and the other words of its name.
-fn axis_of(field: &Field) -> Option<(usize, Vec<String>)> {
-    let is_in = |list: &str, word: &String| list.split(' ').any(|listed| listed == word);
+type Axis = Option<(usize, Vec<String>)>;
+
+fn is_in(list: &str, word: &String) -> bool {
+    list.split(' ').any(|listed| listed == word)
+}
+
+/// The axis of a column that may be its row's own position.
+fn axis_of(field: &Field) -> Axis {
+    axis_of_any(field).filter(|(_, rest)| !rest.iter().any(|word| is_in(OTHER_OWNERS, word)))
+}
+
+/// The same for the position of anything.
+fn axis_of_any(field: &Field) -> Axis {
     let axis = |word: &String| AXES.iter().position(|list| is_in(list, word));
     let (axes, rest): (Vec<_>, Vec<_>) =
         words_in(field.name()).into_iter().partition(|word| axis(word).is_some());
@@ -126,12 +178,7 @@ pub(crate) fn names_any_position(names: &[impl AsRef<str>]) -> bool {
 /// Where RA and declination are among the names of a table's columns.
 pub(crate) fn position_among(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     let fields = names.iter().map(|name| Field::new(name.as_ref().trim(), DataType::Float64, true));
-    let schema = Schema::new(Vec::from_iter(fields));
-    let usual = ColumnNames::default().positions(&schema);
-    usual[..].try_into().ok().or_else(|| {
-        let [ra, dec] = only_pair(&schema, &usual)?.map(|name| schema.index_of(&name).ok());
-        Some([ra?, dec?])
-    })
+    position_in(&Schema::new(Vec::from_iter(fields)), &ColumnNames::default())
 }
 
 /// How many of RA and declination a table may hold, to judge generously by its names and units.

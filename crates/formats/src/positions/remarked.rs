@@ -8,6 +8,7 @@ use arrow::datatypes::{DataType, Field, Float64Type};
 use skyweave_batch::{ColumnNames, RemarkedUnits, Remarks, VALUES_ALLOW, unit_of};
 use skyweave_error::Result;
 
+use super::position_in;
 use super::sexagesimal::{as_numbers, as_type};
 use crate::derived::Rule;
 use crate::{Table, kind};
@@ -35,8 +36,9 @@ pub(crate) fn see_positions(
 impl Table {
     /// The same table, whose heading says all that its values show about its remarks. A statement needs that.
     pub fn judged(&self, names: &ColumnNames) -> Result<Self> {
-        let position = names.positions(&self.schema());
-        self.with_frame_columns_heard()?.with_remarked_units_judged(&position)
+        let position = position_in(&self.schema(), names);
+        self.with_frame_columns_heard()?
+            .with_remarked_units_judged(position.as_slice().as_flattened())
     }
 
     /// The same table, whose RA notes if the values of its `position` allow a unit that remarks speak

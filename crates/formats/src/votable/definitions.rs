@@ -81,6 +81,18 @@ impl Definitions {
         }
     }
 
+    /// Forgets the frames so far, so that they do not count as remarks.
+    pub(super) fn forget_frames(&mut self) {
+        self.frames.clear();
+    }
+
+    /// The remarks, among which each frame counts too. One that no column refers to may be meant for any.
+    pub(super) fn remarks_with_frames(&self) -> Remarks {
+        let mut remarks = self.remarks.clone();
+        self.frames.values().flatten().for_each(|frame| remarks.hear(frame.topic().name()));
+        remarks
+    }
+
     /// Whether any of `columns` refers to a frame here that cannot be taken for ICRS.
     pub(super) fn has_other_frame_for(&self, columns: &[Column]) -> bool {
         columns.iter().any(|column| self.frame_of(column).is_some_and(Option::is_some))
@@ -124,7 +136,9 @@ impl Definitions {
         let (declared, open): (Vec<_>, Vec<_>) =
             columns.iter_mut().partition(|column| is_understood || self.frame_of(column).is_some());
         let mut own = Vec::from_iter(declared.iter().map(|column| column.field.clone()));
-        self.remarks.mark_table(open.into_iter().map(|column| &mut column.field).chain(&mut own));
+        let remarks =
+            if is_any_frame_used { self.remarks.clone() } else { self.remarks_with_frames() };
+        remarks.mark_table(open.into_iter().map(|column| &mut column.field).chain(&mut own));
         self.remarks
             .clone()
             .without_frames()

@@ -98,7 +98,7 @@ impl<R: Read> Reader<R> {
 
     fn open(input: R, wants_rows: bool, chosen: Option<&str>, late: &LateRemarks) -> Result<Self> {
         let (mut xml, mut definitions) = (Xml::new(input), Definitions::default());
-        if !xml.next().is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
+        if !definitions.next(&mut xml).is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
             return Err(flawed("does not start with a VOTABLE element; check its format"));
         } else if !find_table(&mut xml, &mut definitions)? {
             return Err(flawed("has no TABLE; give one that has"));
@@ -194,7 +194,7 @@ impl<R: Read> Reader<R> {
                 ));
             }
         }
-        if self.xml.has_more_tables()? {
+        if memchr::memmem::find(&self.xml.rest()?, b"TABLE").is_some() {
             return Err(flawed("has more than one TABLE; save the one that you want by itself"));
         }
         if later.has_other_frame_for(&self.columns) {
@@ -212,7 +212,7 @@ impl<R: Read> Reader<R> {
     }
 
     fn hear_the_rest(self) -> Result<Remarks> {
-        let (Self { mut xml, data, .. }, mut later) = (self, Definitions::default());
+        let (Self { mut xml, data, columns, .. }, mut later) = (self, Definitions::default());
         match data {
             Some(Data::Binary(_)) => drop(xml.pass_text()?),
             Some(Data::Elements) => {
@@ -229,9 +229,15 @@ impl<R: Read> Reader<R> {
         }
         xml.allow_more();
         while find_table(&mut xml, &mut later)? {
+            later.forget_frames();
             pass_table(&mut xml, &mut Definitions::default())?;
         }
-        Ok(later.remarks)
+        if later.has_other_frame_for(&columns) {
+            // That is no mere doubt, and the rows will end in an error that says so.
+            later.forget_frames();
+        }
+        later.remarks.hear(&decode(&xml.rest()?));
+        Ok(later.remarks_with_frames())
     }
 }
 

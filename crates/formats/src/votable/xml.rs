@@ -149,11 +149,11 @@ impl<R: Read> Xml<R> {
     }
 
     /// Reads what follows the document, which is where a compressed one has its checksum. It may be
-    /// a second document, if files have been joined end to end.
-    pub(super) fn has_more_tables(&mut self) -> Result<bool> {
+    /// a comment, or a second document if files have been joined end to end.
+    pub(super) fn rest(&mut self) -> Result<Vec<u8>> {
         let mut rest = Vec::new();
         self.parser.get_mut().read_to_end(&mut rest).map_err(|cause| unreadable(&cause))?;
-        Ok(memchr::memmem::find(&rest, b"TABLE").is_some())
+        Ok(rest)
     }
 
     fn is_exhausted(&mut self) -> bool {

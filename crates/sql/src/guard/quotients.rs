@@ -1,9 +1,10 @@
 //! Refusing a quotient of integers where its author must have meant a fraction.
 //!
 //! Whoever writes a radius of `1/3600` means an arcsecond, and would get an empty table. The
-//! same walk through a statement has its [`Units`] checked.
+//! same walk through a statement has its [`Units`] checked, and follows its columns' [`Marks`].
 
 use std::cell::LazyCell;
+use std::collections::HashMap;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
@@ -15,15 +16,25 @@ use datafusion::logical_expr::{
     BinaryExpr, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, Operator, cast,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use skyweave_batch::Marks;
 use skyweave_error::{Error, invalid};
 use skyweave_query::{Language, SkyFunction, Units, carry};
 
+use super::frames::marks_after;
 use crate::exact::NAMED;
 use crate::lineage::{columns_of, stored_position};
 
-/// The types in `plan` must have been settled.
-pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<()> {
-    check(plan, &[], language).map(drop)
+/// Gives the marks of the columns of `plan`, whose types must have been settled.
+pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<Vec<Marks>> {
+    let known = by_place(plan, check(plan, &[], language)?);
+    Ok(Vec::from_iter(known.into_iter().map(|origin| origin.marks)))
+}
+
+/// The origin of each of the columns of `plan`, of which so much is `known`.
+fn by_place(plan: &LogicalPlan, known: Known) -> Vec<Origin> {
+    let mut known = HashMap::<_, _>::from_iter(known);
+    let columns = plan.schema().columns().into_iter();
+    Vec::from_iter(columns.map(|column| known.remove(&column).unwrap_or_default()))
 }
 
 /// What is known of how a value was computed. It stays with the value when that is given a name.
@@ -34,6 +45,7 @@ struct Origin {
     /// Why it cannot be an angle.
     objection: Option<Error>,
     units: Units,
+    marks: Marks,
 }
 
 /// The columns of which anything is known.
@@ -53,6 +65,13 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
         origins.push(scope.trace(whole)?);
         Ok(Continue)
     })?;
+
+    // The keys of USING, INTERSECT and EXCEPT are compared without a word.
+    if let LogicalPlan::Join(join) = plan {
+        for (left, right) in &join.on {
+            scope.trace(&left.clone().eq(right.clone()))?;
+        }
+    }
 
     let (made, width) = (plan.schema(), plan.schema().fields().len());
     let column = |place: usize| Column::from(made.qualified_field(place));
@@ -75,26 +94,32 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
         }
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
             known.clear();
-            let by_place = inputs.iter().zip(each).flat_map(|(input, known)| {
-                known.into_iter().filter_map(|(own, origin)| {
-                    Some((column(input.schema().maybe_index_of_column(&own)?), origin))
-                })
-            });
-            by_place.collect()
+            let each = inputs.iter().zip(each).map(|(input, known)| by_place(input, known));
+            let each = Vec::from_iter(each);
+            let at = |place| merge(each.iter().filter_map(|origins| origins.get(place)));
+            (0..width).map(|place| (column(place), at(place))).collect()
+        }
+        LogicalPlan::Unnest(lists) => {
+            let given = by_place(&lists.input, std::mem::take(&mut known));
+            let from = lists.dependency_indices.iter().map(|&place| given[place].clone());
+            (0..width).map(column).zip(from).collect()
         }
         LogicalPlan::TableScan(table) => {
             let position = stored_position(table);
-            let declared =
-                made.fields().iter().map(|field| match position.contains(field.name()) {
-                    true => Units::of_position(),
-                    false => Units::declared_by(field),
-                });
-            let origins = declared.map(|units| Origin { units, ..Origin::default() });
+            let origins = made.fields().iter().map(|field| {
+                let (units, marks) = match position.contains(field.name()) {
+                    true => (Units::of_position(), Marks::of_position(field)),
+                    false => (Units::declared_by(field), Marks::of(field)),
+                };
+                Origin { units, marks, ..Origin::default() }
+            });
             (0..width).map(column).zip(origins).collect()
         }
         _ => Known::new(),
     };
-    let is_known = |it: &Origin| it.is_distance || it.objection.is_some() || it.units.are_known();
+    let is_known = |it: &Origin| {
+        it.is_distance || it.objection.is_some() || it.units.are_known() || it.marks.are_any()
+    };
     known.extend(computed.into_iter().filter(|(_, origin)| is_known(origin)));
     Ok(known)
 }
@@ -123,7 +148,7 @@ impl Scope<'_> {
             | Expr::InSubquery(InSubquery { subquery, .. })
             | Expr::SetComparison(SetComparison { subquery, .. }) => {
                 let known = check(&subquery.subquery, self.known, self.language)?;
-                operands.push(merge(known.iter().map(|(_, origin)| origin)));
+                operands.push(merge(&by_place(&subquery.subquery, known)));
             }
             _ => {}
         }
@@ -132,6 +157,15 @@ impl Scope<'_> {
         angles.objection.map_or(Ok(()), Err).map_err(carry)?;
         let units = Vec::from_iter(operands.iter().map(|operand| &operand.units));
         let units = Units::after(value, &units, self.field_of).map_err(carry)?;
+        let marks = Vec::from_iter(operands.iter().map(|operand| &operand.marks));
+        let constants = Vec::from_iter(operands.iter().map(|operand| operand.units.value()));
+        let marks = match value {
+            Expr::ScalarFunction(call) if call.name() == "get_field" => {
+                let own = (self.field_of)(value).map(|it| Marks::of(&it)).unwrap_or_default();
+                own.within(marks[0])
+            }
+            _ => marks_after(value, &marks, &constants).map_err(carry)?,
+        };
         let Origin { is_distance, mut objection, .. } = match value {
             // What follows the CASE itself or a WHEN only chooses one of the results.
             Expr::Case(case) => {
@@ -150,7 +184,7 @@ impl Scope<'_> {
                 objection = objection.or_else(|| Some(cuts_its_fraction()));
             }
         }
-        Ok(Origin { is_distance: gives_distance(value, is_distance), objection, units })
+        Ok(Origin { is_distance: gives_distance(value, is_distance), objection, units, marks })
     }
 }
 
@@ -163,13 +197,16 @@ fn look_up(column: &Column, known: &[(Column, Origin)]) -> Origin {
 }
 
 fn merge<'a>(origins: impl IntoIterator<Item = &'a Origin>) -> Origin {
-    let (mut all, mut units) = (Origin::default(), Vec::new());
-    for origin in origins {
-        all.is_distance |= origin.is_distance;
-        all.objection = all.objection.or_else(|| origin.objection.clone());
-        units.push(&origin.units);
+    let origins = Vec::from_iter(origins);
+    if let [only] = origins[..] {
+        return only.clone();
     }
-    Origin { units: Units::any_of(units), ..all }
+    Origin {
+        is_distance: origins.iter().any(|origin| origin.is_distance),
+        objection: origins.iter().find_map(|origin| origin.objection.clone()),
+        units: Units::any_of(origins.iter().map(|origin| &origin.units)),
+        marks: Marks::any_of(origins.iter().map(|origin| &origin.marks)),
+    }
 }
 
 fn problem(left: &Expr, right: &Expr, is_in_angle: bool, language: Language) -> Option<Error> {
