@@ -22,7 +22,7 @@ os.register_at_fork(
 
 def prepare_extension(names: object) -> None:
     """Has the extension module convert `names` and each kind of question. Only for the import."""
-    pairing = Pairing(0, None, "all", 1, "matched", None, None, None)
+    pairing = Pairing(0, None, None, "all", 1, "matched", None, None, None)
     question = Question(0, pairing, None, [], [], None, None)
     _native.make_first_uses(names, [question, Grouping([], 0, None, None), Statement("", [], None)])
 

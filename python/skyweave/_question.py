@@ -15,6 +15,7 @@ class Pairing(NamedTuple):
 
     right: str | int
     radius_arcsec: float | None
+    own_radii: tuple[str, bool] | None
     find: str
     k: int
     keep: str
@@ -33,6 +34,7 @@ class Pairing(NamedTuple):
         at_epoch: object,
         sigma: object,
         prior: object,
+        by: object,
     ) -> "Pairing":
         """From the arguments of `Sky.match`."""
         find = _arguments.choice("find", find, "all", "nearest", "mutual", "best")
@@ -41,9 +43,14 @@ class Pairing(NamedTuple):
         if not isinstance(prior, Prior | None):
             raise wrong("prior", prior, "give a skyweave.Prior, such as Prior(completeness=0.9)")
         is_unlimited = radius is None and (sigma is not None or find == "nearest")
+        is_scaled = _arguments.choice("by", by, "separation", "scaled") == "scaled"
+        column = _arguments.text("radius", radius) if isinstance(radius, str) else None
+        if is_scaled and (column is None or find != "nearest"):
+            raise wrong("by", by, "name a column as the radius, and set find='nearest'")
         return cls(
             right,
-            None if is_unlimited else _arguments.radius_arcsec("radius", radius),
+            None if is_unlimited or column else _arguments.radius_arcsec("radius", radius),
+            (column, is_scaled) if column else None,
             find,
             1 if k is None else _arguments.integer("k", k, 1, 65_535),
             _arguments.choice("keep", keep, "matched", "left", "unmatched", "both"),

@@ -17,9 +17,11 @@ class Match:
     on the left. The catalog is on the right, as it was when the batch was stored.
 
     Attributes:
-        radius: The greatest separation, as arcseconds or an astropy angle.
+        radius: The greatest separation, as arcseconds or an astropy angle. A string names a column
+            of the catalog that gives each of its rows a radius, as in `Sky.match`.
         find: `"all"`, the `k` `"nearest"`, or `"mutual"` nearest.
         k: How many of the nearest, by default 1.
+        by: With a column as the radius, `"scaled"` ranks the nearest by separation over radius.
         keep: Which of the batch's rows appear: the `"matched"`, every one (`"left"`), or the
             `"unmatched"`. One with no partner has nulls on the right.
         columns: More columns: `"right_mag"`, `"left_flux"`, `"mag"` for each side that has it,
@@ -51,6 +53,7 @@ class Match:
     _: KW_ONLY
     find: Literal["all", "nearest", "mutual", "best"] = "all"
     k: int | None = None
+    by: Literal["separation", "scaled"] = "separation"
     keep: Literal["matched", "left", "unmatched"] = "matched"
     columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None
     where: str | Mapping[str, str] | None = None
@@ -62,9 +65,8 @@ class Match:
 
     def __post_init__(self) -> None:
         right = "" if self.catalog is None else text("catalog", self.catalog)
-        pairing = Pairing.checked(
-            right, self.radius, self.find, self.k, self.keep, self.at_epoch, self.sigma, self.prior
-        )
+        chosen = self.radius, self.find, self.k, self.keep
+        pairing = Pairing.checked(right, *chosen, self.at_epoch, self.sigma, self.prior, self.by)
         question = Question.checked("", pairing, None, self.columns, self.where, None)
         object.__setattr__(self, "_question", question)
 

@@ -362,6 +362,7 @@ class Sky:
         region: Region | None = None,
         find: Literal["all", "nearest", "mutual", "best"] = "all",
         k: int | None = None,
+        by: Literal["separation", "scaled"] = "separation",
         keep: Literal["matched", "left", "unmatched", "both"] = "matched",
         columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None,
         where: str | Mapping[str, str] | None = None,
@@ -417,6 +418,10 @@ class Sky:
                 not just the rows' numbers comes back too, as `left_index` or under its own name.
             radius: Arcseconds, or an astropy angle. With `find="nearest"` it may be left out, to
                 find the nearest at any distance. The right side may then have 50 million rows.
+                A string names a right column that gives each row a radius of its own, of up to
+                10 degrees, in its declared unit or else in arcseconds. A row whose radius is
+                null, NaN or negative matches nothing.
+            by: With such a column, `"scaled"` ranks the nearest by separation over radius.
             region: Selects left rows only, and the lone right rows of `keep="both"`.
             find: `"all"`, the `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
                 In a self-match, `"all"` gives each pair once, with the smaller id on the left.
@@ -472,7 +477,7 @@ class Sky:
         right_names = right_names._replace(**_motion.declared("right_", *theirs))
         left, right, indexes = with_indexes(left, right)
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
-        pairing = Pairing.checked(right_source, radius, find, k, keep, at_epoch, sigma, prior)
+        pairing = Pairing.checked(right_source, radius, find, k, keep, at_epoch, sigma, prior, by)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
         question.columns.extend(indexes)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))

@@ -73,7 +73,7 @@ pub use keyless::{with_keys, without_keys};
 pub use layout::Joining;
 pub use log::{committed_rows, log_of};
 pub use marks::Marks;
-pub use measures::{Measures, scale_of};
+pub use measures::{Measures, scale_of, scaled_numbers};
 pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;

@@ -132,7 +132,7 @@ pub fn scale_of(quantity: Quantity, field: &Field) -> Result<f64> {
 }
 
 /// The values of a column times `scale`, with NaN for each that is null or no number.
-fn scaled_numbers(values: &ArrayRef, scale: f64) -> ScalarBuffer<f64> {
+pub fn scaled_numbers(values: &ArrayRef, scale: f64) -> ScalarBuffer<f64> {
     let Ok(all) = cast(values, &DataType::Float64) else {
         return vec![f64::NAN; values.len()].into();
     };

@@ -75,8 +75,8 @@ pub use skyweave_batch::{ColumnNames, Declared, DeclaredMotion, Icrs, PositionUn
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{
-    EVERYONE, Event, Grant, Layout, Match, MatchList, Part, Retention, Space, Status, Time,
-    Version, split_name,
+    EVERYONE, Event, Grant, Layout, Match, MatchList, OwnRadii, Part, Retention, Space, Status,
+    Time, Version, split_name,
 };
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Server, Timings,

@@ -128,6 +128,7 @@ fn query(bytes: &mut Unstructured<'_>) -> Result<Query> {
         Ok(Condition { sql: sql(bytes, 3)?, side })
     };
     Ok(Query {
+        own_radii: None,
         at_epoch: None,
         uncertainty: Default::default(),
         batch: bytes.ratio(1, 16)?.then(|| "first".into()),

@@ -98,7 +98,7 @@ pub use level::Level;
 pub use log::{Checkpoint, Log, Stretch};
 pub use log_places::{district_of, point_of_log};
 pub use looks::{Look, rows_came_meanwhile};
-pub use matches::{Condition, Find, Keep, Match, MatchList, Side};
+pub use matches::{Condition, Find, Keep, Match, MatchList, OwnRadii, Side};
 pub use members::{Holder, Holders, Member, Members, NodeId, Nodes, Status, disk_in_calls};
 pub use motion::{AtEpoch, GIVE_A_YEAR, Motion, Uncertainty};
 pub use news::News;

@@ -37,6 +37,18 @@ pub struct Match {
     /// Rows take part only if they meet all of these.
     #[serde(deserialize_with = "crate::lists::bounded")]
     pub conditions: Vec<Condition>,
+    /// If set, this takes the place of the radius.
+    #[serde(default)]
+    pub own_radii: Option<OwnRadii>,
+}
+
+/// A radius for each right row, within which it is the partner of any left row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnRadii {
+    /// The right side's column of them, in its declared unit or else in arcseconds.
+    pub column: String,
+    /// Whether the nearest partners are those with the least separation over their radius.
+    pub is_scaled: bool,
 }
 
 impl Match {
@@ -54,13 +66,15 @@ impl Match {
             uncertainty: Uncertainty::default(),
             columns,
             conditions,
+            own_radii: None,
         }
     }
 
     /// Every name and condition in it.
     pub fn texts(&self) -> impl Iterator<Item = &String> {
         let conditions = self.conditions.iter().map(|condition| &condition.sql);
-        [&self.name, &self.catalog].into_iter().chain(&self.columns).chain(conditions)
+        let radii = self.own_radii.iter().map(|radii| &radii.column);
+        [&self.name, &self.catalog].into_iter().chain(&self.columns).chain(conditions).chain(radii)
     }
 }
 

@@ -109,6 +109,11 @@ impl Filter {
         })
     }
 
+    /// The same as a node is sent it within a statement.
+    pub(crate) fn encoded(&self) -> Result<Test> {
+        Test::new(&self.test, self.inputs.clone(), &self.schema)
+    }
+
     /// The filter for `term`, or none unless each of its names has one meaning in `scope`.
     pub(crate) fn over(
         term: &Sql,

@@ -8,8 +8,9 @@ use arrow::compute::{SortOptions, concat_batches, take_arrays};
 use arrow::datatypes::{Float64Type, UInt64Type};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result};
+use skyweave_sky::join::scaled;
 
-use crate::{Find, Join, Keep, Piece, Task};
+use crate::{Find, Join, Keep, Piece, Side, Task};
 
 /// Every match has these columns in these places.
 const RIGHT_ID: usize = 1;
@@ -26,7 +27,12 @@ impl Task {
                 ..Piece::default()
             });
         };
-        let chosen = choose(&all, join).map_err(Error::internal)?;
+        let (binding, mut ranked) = (self.binding(), all.clone());
+        let radii = binding.ranking_column().map(|column| {
+            binding.radii_in((Side::Right, column), &ranked.remove_column(all.num_columns() - 1))
+        });
+        let radii = radii.transpose()?.unwrap_or_default();
+        let chosen = choose(&ranked, join, &radii).map_err(Error::internal)?;
         let mut piece = Piece { rows: chosen.len() as u64, ..Piece::default() };
         if piece.rows > 0 && !self.binding().is_count {
             let columns = take_arrays(&all.columns()[..self.outputs.len()], &chosen, None);
@@ -38,15 +44,18 @@ impl Task {
 }
 
 /// The rows of `all` that `join` wants. The last four columns are the identities of the two sides.
-fn choose(all: &RecordBatch, join: &Join) -> Result<UInt32Array, ArrowError> {
+/// If there are `radii`, each pair is ranked by its separation over its own.
+fn choose(all: &RecordBatch, join: &Join, radii: &[f64]) -> Result<UInt32Array, ArrowError> {
     let from_the_end = |back: usize| all.column(all.num_columns() - back);
     let [left_version, left_place, right_version, right_place] =
         [4, 3, 2, 1].map(|back| from_the_end(back).as_primitive::<UInt64Type>().values());
     let left = |row: usize| (left_version[row], left_place[row]);
     let right = |row: usize| (right_version[row], right_place[row]);
     let separations = all.column(SEPARATION).as_primitive::<Float64Type>();
-    let distance =
-        |row| if separations.is_valid(row) { separations.value(row) } else { f64::INFINITY };
+    let distance = |row| match separations.is_valid(row) {
+        true => scaled(separations.value(row), radii.get(row)),
+        false => f64::INFINITY,
+    };
     let ids = all.column(RIGHT_ID);
     let by_id = make_comparator(ids, ids, SortOptions::default())?;
 

@@ -72,9 +72,11 @@ impl Binding {
         self.at_epoch() == Some(if side == Side::Left { AtEpoch::Left } else { AtEpoch::Right })
     }
 
-    /// Whether two rows may be another distance apart when they change sides.
+    /// Whether two rows may be another distance apart, or have another limit, when they change sides.
     pub(crate) fn measures_by_side(&self) -> bool {
-        self.gives_epochs(Side::Left) || self.gives_epochs(Side::Right)
+        self.gives_epochs(Side::Left)
+            || self.gives_epochs(Side::Right)
+            || self.query.own_radii.is_some()
     }
 
     /// Whether the match needs this `quantity` of a side's rows, if they have it.
@@ -102,6 +104,7 @@ impl Binding {
         declared
             .map(|(_, column)| *column)
             .chain(alike().filter_map(|side| self.own_radius(side)).flat_map(Test::columns))
+            .chain(alike().filter_map(|side| self.radius_column(side)))
     }
 
     /// Succeeds if both sides have the errors that the match needs, if it needs any.

@@ -1,7 +1,7 @@
 //! What a caller asks. Everything here changes the answer; nothing here tunes speed.
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Match, Uncertainty, Version};
+use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Match, OwnRadii, Uncertainty, Version};
 use skyweave_sky::{Radius, Region};
 
 /// A search of one table or, with a [`Join`], a match of two.
@@ -32,6 +32,9 @@ pub struct Query {
     pub conditions: Vec<Condition>,
     /// The snapshot to ask; the latest if none.
     pub at: Option<Version>,
+    /// If set, this takes the place of the join's radius, which must be unlimited.
+    #[serde(default)]
+    pub own_radii: Option<OwnRadii>,
 }
 
 impl Query {
@@ -52,6 +55,7 @@ impl Query {
             columns: Vec::new(),
             conditions: Vec::new(),
             at: None,
+            own_radii: None,
         }
     }
 
@@ -72,6 +76,7 @@ impl Query {
             uncertainty,
             columns,
             conditions,
+            own_radii,
             name: _,
         } = wanted.clone();
         let join = Some(Join { right: Source::Catalog(right), radius, find, keep });
@@ -81,6 +86,7 @@ impl Query {
             uncertainty,
             columns,
             conditions,
+            own_radii,
             ..Self::search(Source::Catalog(catalog.into()))
         }
     }

@@ -1,4 +1,5 @@
-//! A statement's join whose radius depends on its rows, as in `separation_arcsec(...) < 3 * a.error`.
+//! A join whose radius depends on its rows: a statement's, as in `separation_arcsec(...) < 3 * a.error`,
+//! or a match that names a column of the right side as its radius.
 //!
 //! Each row gets a radius of its own, which the join treats as it would an error. The ledger knows
 //! nothing of such radii. So the nodes first **scout** the side: each unit gives its largest few, and the
@@ -8,12 +9,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Float64Type, UInt64Type};
-use skyweave_error::{Error, Result};
-use skyweave_sky::{Astrometry, Extent, Extremes, Quantity};
+use skyweave_batch::{scale_of, scaled_numbers};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::{Astrometry, Extent, Extremes, Quantity, Radius};
 
 use crate::filter::Filter;
 use crate::pace::Cost;
-use crate::{Binding, Output, Plan, Pushdown, Query, Segments, Side, Task, Test, explain};
+use crate::{Binding, Find, Output, Plan, Pushdown, Query, Segments, Side, Task, Test, explain};
 
 /// A unit of a scout gives this many rows. If it has more, the last one's radius is negated, and bounds them.
 pub(crate) const ROWS_PER_SCOUT: usize = 256;
@@ -21,7 +23,68 @@ pub(crate) const ROWS_PER_SCOUT: usize = 256;
 /// A statement may compute its limit in 32-bit floats, or in another order, and so a little higher.
 const SLACK: f64 = 1.0 + 1e-5;
 
+/// A column's radius may be ten degrees, give or take the rounding of its unit.
+const WIDEST_ARCSEC: f64 = 36_000.0 * (1.0 + 1e-7);
+
 impl Binding {
+    /// The column that has the radius of each row of a side, if the match names one. A scout of those
+    /// has only a left side.
+    pub(crate) fn radius_column(&self, side: Side) -> Option<usize> {
+        let whose = if self.query.join.is_some() { self.holding(Side::Right) } else { Side::Left };
+        let radii = self.query.own_radii.as_ref().filter(|_| side == whose)?;
+        self.layouts.get(side as usize)?.schema.index_of(&radii.column).ok()
+    }
+
+    /// The same for the right side, if partners are ranked by their separations over it.
+    pub(crate) fn ranking_column(&self) -> Option<usize> {
+        self.query.own_radii.as_ref().filter(|radii| radii.is_scaled)?;
+        self.radius_column(Side::Right)
+    }
+
+    /// The `values` of a side's `column` of radii in arcseconds, with NaN for each that matches nothing.
+    pub(crate) fn radii_in(
+        &self,
+        (side, column): (Side, usize),
+        values: &ArrayRef,
+    ) -> Result<Vec<f64>> {
+        let scale = scale_of(Quantity::Error, self.layouts[side as usize].schema.field(column))?;
+        let radii = scaled_numbers(values, scale);
+        Ok(Vec::from_iter(radii.iter().map(|&it| if it >= 0.0 { it.abs() } else { f64::NAN })))
+    }
+
+    /// Succeeds if the match names no column as its radius, or one that it can use.
+    pub(crate) fn check_radius_column(&self) -> Result<()> {
+        let Some((radii, join)) = self.query.own_radii.as_ref().zip(self.query.join.as_ref())
+        else {
+            return Ok(());
+        };
+        let (name, layout) = (&radii.column, &self.layouts[self.holding(Side::Right) as usize]);
+        let field = layout.schema.field_with_name(name).map_err(|_| {
+            invalid!(
+                "the radius is '{name:.80}', but the right side has no such column; give a number, or choose from {}",
+                layout.column_names()
+            )
+        })?;
+        scale_of(Quantity::Error, field)?;
+        let problem = if !field.data_type().is_numeric() && !field.data_type().is_null() {
+            "it does not hold numbers; name one that does"
+        } else if join.radius != Radius::UNLIMITED || self.query.uncertainty.uses_errors() {
+            "the match also has another radius, sigma or a prior; leave that out"
+        } else if self.at_epoch().is_some() {
+            "rows would be moved to an epoch, which only a fixed radius or sigma allows; give one of those"
+        } else if radii.is_scaled && !matches!(join.find, Find::Nearest(_)) && !self.is_spread {
+            "only the nearest can be ranked by it; find 'nearest', or leave out by"
+        } else {
+            return Ok(());
+        };
+        Err(invalid!("the radius is the column '{name:.80}', but {problem}"))
+    }
+
+    /// Whether the rows of a side have radii of their own.
+    pub(crate) fn has_radii_on(&self, side: Side) -> bool {
+        self.own_radius(side).is_some() || self.radius_column(side).is_some()
+    }
+
     /// What gives the radius of each row of a side, in arcseconds.
     pub(crate) fn own_radius(&self, side: Side) -> Option<&Test> {
         let mut radii = self.pushdown.iter().flat_map(|pushdown| &pushdown.radii);
@@ -29,10 +92,10 @@ impl Binding {
     }
 
     pub(crate) fn has_own_radii(&self) -> bool {
-        self.pushdown.as_ref().is_some_and(|pushdown| !pushdown.radii.is_empty())
+        self.has_radii_on(Side::Left) || self.has_radii_on(Side::Right)
     }
 
-    /// The radius of each of so many `rows` of a side, if they have any. It is 0 unless a row is `selected`.
+    /// The radius of each of so many `rows` of a side, if they have any. It means nothing unless a row is `selected`.
     pub(crate) fn own_radii(
         &self,
         side: Side,
@@ -40,6 +103,19 @@ impl Binding {
         read: impl Fn(usize) -> Result<ArrayRef>,
         segments: &dyn Segments,
     ) -> Result<Option<Vec<f64>>> {
+        if let Some(column) = self.radius_column(side) {
+            let radii = self.radii_in((side, column), &read(column)?)?;
+            let counts = |row: &usize| selected.is_none_or(|selected| selected[*row]);
+            let Some(row) = (0..rows).filter(counts).find(|&row| radii[row] > WIDEST_ARCSEC) else {
+                return Ok(Some(radii));
+            };
+            return Err(invalid!(
+                "column '{}' has a radius of {:.4} degrees, and 10 is the most; declare its unit if \
+                 that is not arcseconds, or leave such rows out with where",
+                self.layouts[side as usize].schema.field(column).name(),
+                radii[row] / 3600.0
+            ));
+        }
         let Some(radius) = self.own_radius(side) else { return Ok(None) };
         let radius = Filter::decode(radius, &self.layouts)?;
         let columns = radius.columns.iter().map(|&column| read(column)).collect::<Result<_>>()?;
@@ -85,30 +161,36 @@ impl Test {
     }
 }
 
-impl Plan {
-    /// A search for the largest radii of a side, if its rows have their own.
-    pub fn scout(&self, side: Side) -> Result<Option<Self>> {
-        let binding = self.task.binding();
+impl Task {
+    /// What a search for the largest radii of a side asks, if its rows have their own.
+    pub fn scout_of(&self, side: Side) -> Result<Option<Binding>> {
+        let binding = self.binding();
         let source = binding.query.sources().nth(side as usize);
-        let Some((radius, source)) = binding.own_radius(side).zip(source) else { return Ok(None) };
-        let filters = binding.pushdown.iter().flat_map(|pushdown| &pushdown.filters);
-        let filters =
-            filters.filter(|(whose, _)| *whose == side).map(|(_, test)| test.on_the_left());
-        let (filters, radii, outputs) =
-            (filters.collect(), vec![radius.on_the_left()], vec![Output::Separation]);
+        let Some(source) = source.filter(|_| binding.has_radii_on(side)) else { return Ok(None) };
+        let filters = self.filters(side).map(|filter| Ok(filter.encoded()?.on_the_left()));
+        let filters = filters.collect::<Result<_>>()?;
+        let radii = Vec::from_iter(binding.own_radius(side).map(Test::on_the_left));
         let region = binding.query.region.clone().filter(|_| side == Side::Left);
-        let task = Arc::new(Task::new(Binding {
-            query: Query { region, ..Query::search(source.clone()) },
+        let (own_radii, outputs) = (binding.query.own_radii.clone(), vec![Output::Separation]);
+        let (is_of_batches, is_for_group, is_spread, is_count) = Default::default();
+        Ok(Some(Binding {
+            query: Query { region, own_radii, ..Query::search(source.clone()) },
             layouts: vec![binding.layouts[side as usize].clone()],
-            is_count: false,
+            is_of_batches,
+            is_for_group,
+            is_spread,
+            is_count,
             pushdown: Some(Pushdown { filters, radii, outputs, ..Pushdown::default() }),
-            ..binding.clone()
-        })?);
-        Ok(Some(Self {
-            task,
-            tiling: self.tiling.clone(),
-            sources: vec![self.sources[side as usize].clone()],
         }))
+    }
+}
+
+impl Plan {
+    /// That search, on the side's rows.
+    pub fn scout(&self, side: Side) -> Result<Option<Self>> {
+        let Some(binding) = self.task.scout_of(side)? else { return Ok(None) };
+        let (task, sources) = (Task::new(binding)?, vec![self.sources[side as usize].clone()]);
+        Ok(Some(Self { task: Arc::new(task), tiling: self.tiling.clone(), sources }))
     }
 
     /// Adds some rows that a [scout](Self::scout) has `found` to the extremes of its side.

@@ -86,7 +86,7 @@ impl Plan {
         let (binding, limit) = (self.task.binding(), self.task.binding().limit()?);
         let extremes = [Side::Left, Side::Right].map(|side| {
             let has_none = match limit {
-                Limit::OwnRadii => binding.own_radius(side).is_none(),
+                Limit::OwnRadii => !binding.has_radii_on(side),
                 _ => self.task.layout(side).motion.columns.is_empty(),
             };
             match &self.sources[side as usize].shapes.extremes {

@@ -107,7 +107,9 @@ impl Binding {
             }
             (None, true) => vec![Output::Column(Side::Left, self.layouts[0].key()), place, version],
             (Some(join), true) if !join.is_every_pair() => {
-                [[version, place], identity(Side::Right)].concat()
+                let radius =
+                    self.ranking_column().map(|column| Output::Column(Side::Right, column));
+                [&[version, place], &identity(Side::Right), radius.as_slice()].concat()
             }
             _ => Vec::from_iter(self.is_for_group.then_some(version)),
         }
@@ -206,6 +208,7 @@ impl Task {
                 }
             }
         }
+        binding.check_radius_column()?;
         binding.check_motion()?;
         binding.check_errors()?;
         if let Some(Pushdown { filters, pair_test, .. }) = &binding.pushdown {
@@ -249,7 +252,12 @@ impl Task {
         };
         for output in binding.bookkeeping() {
             outputs.push(output);
-            fields.push(Field::new(format!("_{}", fields.len()), DataType::UInt64, true).into());
+            let own = match output {
+                Output::Column(side, at) => binding.layouts[side as usize].schema.fields().get(at),
+                _ => None,
+            };
+            let kind = own.map_or(DataType::UInt64, |field| field.data_type().clone());
+            fields.push(Field::new(format!("_{}", fields.len()), kind, true).into());
         }
         let built = Arc::new(Schema::new(fields));
         let stage = binding.pushdown.as_ref().and_then(|pushdown| pushdown.stage.as_ref());

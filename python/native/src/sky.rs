@@ -363,6 +363,7 @@ pub(crate) struct Question<'py> {
 struct Pairing {
     right: NameOrUpload,
     radius_arcsec: Option<f64>,
+    own_radii: Option<(String, bool)>,
     find: String,
     k: NonZeroU16,
     keep: String,
@@ -380,18 +381,32 @@ enum NameOrUpload {
 impl Question<'_> {
     /// The table of a receipt that asks this about its batch.
     fn into_match(self, name: String) -> PyResult<Match> {
-        let Query { join, at_epoch, uncertainty, columns, conditions, .. } = self.into_query()?;
+        let Query { join, at_epoch, uncertainty, columns, conditions, own_radii, .. } =
+            self.into_query()?;
         let Some(Join { right: Source::Catalog(catalog), radius, find, keep }) = join else {
             return Err(raise(client::Error::internal("a match names no catalog")));
         };
-        Ok(Match { name, catalog, radius, find, keep, at_epoch, uncertainty, columns, conditions })
+        Ok(Match {
+            name,
+            catalog,
+            radius,
+            find,
+            keep,
+            at_epoch,
+            uncertainty,
+            columns,
+            conditions,
+            own_radii,
+        })
     }
 
     fn into_query(self) -> PyResult<Query> {
         let side = |side: String| if side == "left" { Side::Left } else { Side::Right };
         let condition = |(name, sql): (Option<String>, _)| Condition { sql, side: name.map(side) };
         let at_epoch = self.pairing.as_ref().and_then(|pairing| pairing.at_epoch.as_deref());
+        let radii = self.pairing.as_ref().and_then(|pairing| pairing.own_radii.clone());
         Ok(Query {
+            own_radii: radii.map(|(column, is_scaled)| client::OwnRadii { column, is_scaled }),
             at_epoch: at_epoch.map(str::parse).transpose().map_err(raise)?,
             uncertainty: self.pairing.as_ref().map(Pairing::uncertainty).unwrap_or_default(),
             left: self.left.into(),

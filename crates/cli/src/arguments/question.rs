@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 
 use skyweave_client::{
-    Answer, AtEpoch, Condition, Find, Join, Keep, Prior, Query, Radius, Side, Uncertainty,
+    Answer, AtEpoch, Condition, Find, Join, Keep, OwnRadii, Prior, Query, Radius, Side, Uncertainty,
 };
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
@@ -15,10 +15,10 @@ use crate::watch::Watch;
 
 #[derive(clap::Args)]
 pub(crate) struct QuestionOptions {
-    /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg. Only
-    /// --sigma and --find nearest can do without one
-    #[arg(short, long, value_parser = values::radius, allow_hyphen_values = true)]
-    radius: Option<Radius>,
+    /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg. Or a column
+    /// of RIGHT that gives each row its own. Only --sigma and --find nearest can do without one
+    #[arg(short, long, value_parser = values::limit, allow_hyphen_values = true)]
+    radius: Option<values::Limit>,
     /// Keep the pairs that are within so many standard deviations, by the errors of both rows
     #[arg(long, value_name = "K", allow_hyphen_values = true)]
     sigma: Option<f64>,
@@ -37,6 +37,9 @@ pub(crate) struct QuestionOptions {
     /// How many of the nearest [default: 1]
     #[arg(short, long)]
     k: Option<NonZeroU16>,
+    /// What the nearest are ranked by. 'scaled' is the separation over a column that is the radius
+    #[arg(long, default_value = "separation")]
+    by: ByChoice,
     /// Which left rows appear. With 'left', a self-match has each pair both ways round. 'both'
     /// also adds the right rows that have no partner
     #[arg(long, default_value = "matched")]
@@ -81,6 +84,25 @@ pub(super) enum KeepChoice {
     Both,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub(super) enum ByChoice {
+    #[default]
+    Separation,
+    Scaled,
+}
+
+impl ByChoice {
+    pub(super) fn with_column(self, column: Option<String>) -> Result<Option<OwnRadii>> {
+        let is_scaled = self == Self::Scaled;
+        if is_scaled && column.is_none() {
+            return Err(invalid!(
+                "--by scaled needs a column as the radius; name one, or leave --by out"
+            ));
+        }
+        Ok(column.map(|column| OwnRadii { column, is_scaled }))
+    }
+}
+
 impl FindChoice {
     pub(super) fn with_k(find: Option<Self>, k: Option<NonZeroU16>) -> Result<Find> {
         match (find, k) {
@@ -123,9 +145,10 @@ impl QuestionOptions {
         let (find, region) = (FindChoice::with_k(self.find, self.k)?, self.region.for_engine()?);
         let unlimited =
             (matches!(find, Find::Nearest(_)) || self.sigma.is_some()).then_some(Radius::UNLIMITED);
-        let radius = self.radius.or(unlimited).ok_or_else(|| {
+        let radius = self.radius.as_ref().map(|it| it.radius).or(unlimited).ok_or_else(|| {
             invalid!("the match has no radius; give --radius or --sigma, or --find nearest for any distance")
         })?;
+        let own_radii = self.by.with_column(self.radius.clone().and_then(|it| it.column))?;
         output.file().map(Format::of).transpose()?;
 
         let sides = self.sides.open(&self.store, output, watch)?;
@@ -141,6 +164,7 @@ impl QuestionOptions {
             columns,
             conditions,
             at,
+            own_radii,
             ..Query::search(left)
         };
         let uploads = sides.files.iter().map(|file| file.input.clone()).collect();
@@ -156,7 +180,7 @@ impl QuestionOptions {
     }
 
     pub(crate) fn has_limit(&self) -> bool {
-        self.radius.is_some() || self.sigma.is_some()
+        self.radius.as_ref().map_or(self.sigma.is_some(), |it| it.column.is_none())
     }
 
     pub(crate) fn conditions(&self) -> Vec<Condition> {

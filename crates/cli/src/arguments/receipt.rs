@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use skyweave_client::{Condition, Keep, Match, MatchList, Prior, Radius, Side, Uncertainty};
 use skyweave_error::{Result, invalid};
 
-use super::question::{FindChoice, KeepChoice};
+use super::question::{ByChoice, FindChoice, KeepChoice};
 use super::values;
 
 #[derive(clap::Args)]
@@ -15,10 +15,11 @@ pub(crate) struct ReceiptOptions {
     /// Match the rows with this catalog; may be repeated. The match's NAME is the catalog's by default
     #[arg(long = "match", value_name = "[NAME:]CATALOG[=RADIUS]")]
     matches: Vec<String>,
-    /// The radius of each match that has none, in arcseconds or with a unit
+    /// The radius of each match that has none, in arcseconds or with a unit. Any radius may instead
+    /// name a column of the catalog, which gives each of its rows its own
     #[arg(short, long, requires = "matches")]
-    #[arg(value_parser = values::radius, allow_hyphen_values = true)]
-    radius: Option<Radius>,
+    #[arg(value_parser = values::limit, allow_hyphen_values = true)]
+    radius: Option<values::Limit>,
     /// Add these columns to a match's pairs, as in 'optical=right_mag,left_flux'
     #[arg(long, value_name = "NAME=COLUMNS")]
     columns: Vec<String>,
@@ -28,6 +29,9 @@ pub(crate) struct ReceiptOptions {
     /// How many of the nearest count in a match [default: 1]
     #[arg(short, long, value_name = "NAME=K")]
     k: Vec<String>,
+    /// What the nearest are ranked by: separation, or scaled by a column that is the radius [default: separation]
+    #[arg(long, value_name = "NAME=BY")]
+    by: Vec<String>,
     /// Which of the rows appear in a match: matched, left or unmatched [default: matched]
     #[arg(long, value_name = "NAME=KEEP")]
     keep: Vec<String>,
@@ -64,6 +68,7 @@ impl ReceiptOptions {
             ("--columns", &self.columns),
             ("--find", &self.find),
             ("-k", &self.k),
+            ("--by", &self.by),
             ("--keep", &self.keep),
             ("--at-epoch", &self.at_epoch),
             ("--sigma", &self.sigma),
@@ -91,10 +96,13 @@ impl ReceiptOptions {
 
     fn plain(&self, text: &str) -> Result<Match> {
         let (names, radius) = match text.split_once('=') {
-            Some((names, radius)) => (names, values::radius(radius)),
-            None => (text, Ok(self.radius.unwrap_or(Radius::UNLIMITED))),
+            Some((names, radius)) => (names, Some(values::limit(radius))),
+            None => (text, self.radius.clone().map(Ok)),
         };
-        let radius = radius.map_err(|error| error.within(format_args!("--match {text}")))?;
+        let limit =
+            radius.transpose().map_err(|error| error.within(format_args!("--match {text}")))?;
+        let (radius, column) = limit.map_or((Radius::UNLIMITED, None), |it| (it.radius, it.column));
+        let own_radii = ByChoice::default().with_column(column)?;
         let (name, catalog) = names.split_once(':').unwrap_or((names, names));
         // The name becomes that of a file.
         if name != catalog && (name.trim().is_empty() || name.contains(['/', '\\'])) {
@@ -102,7 +110,11 @@ impl ReceiptOptions {
                 "--match {text}: give a name before the colon, with no slash in it"
             ));
         }
-        Ok(Match { name: name.trim().into(), ..Match::all_pairs(catalog.trim(), radius) })
+        Ok(Match {
+            name: name.trim().into(),
+            own_radii,
+            ..Match::all_pairs(catalog.trim(), radius)
+        })
     }
 
     /// `plain` with all that the other options say about it.
@@ -118,7 +130,12 @@ impl ReceiptOptions {
         let at_epoch =
             only("--at-epoch", given(&self.at_epoch), "a year, left or right", str::parse)?;
         let sigma = only("--sigma", given(&self.sigma), "a positive number", str::parse)?;
-        if sigma.is_none() && plain.radius == Radius::UNLIMITED {
+        let by = only("--by", given(&self.by), "separation or scaled", |of| {
+            ByChoice::from_str(of, true)
+        })?;
+        let column = plain.own_radii.clone().map(|radii| radii.column);
+        let own_radii = by.unwrap_or_default().with_column(column)?;
+        if sigma.is_none() && own_radii.is_none() && plain.radius == Radius::UNLIMITED {
             return Err(invalid!("add =RADIUS, or give --radius"));
         }
         let completeness =
@@ -144,6 +161,7 @@ impl ReceiptOptions {
             uncertainty: Uncertainty { sigma, prior },
             columns: columns.filter(|name| !name.is_empty()).map(String::from).collect(),
             conditions: conditions.collect(),
+            own_radii,
             ..plain.clone()
         })
     }

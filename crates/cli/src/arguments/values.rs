@@ -18,6 +18,22 @@ pub(crate) fn radius(text: &str) -> Result<Radius> {
     })
 }
 
+/// The radius of a match: one for all its pairs, or a column of its right side.
+#[derive(Clone)]
+pub(crate) struct Limit {
+    pub(crate) radius: Radius,
+    pub(crate) column: Option<String>,
+}
+
+/// A radius, or the name of a column, which starts with a letter or an underscore.
+pub(crate) fn limit(text: &str) -> Result<Limit> {
+    let is_name = text.starts_with(|first: char| first.is_alphabetic() || first == '_');
+    match is_name && text.parse::<f64>().is_err() {
+        true => Ok(Limit { radius: Radius::UNLIMITED, column: Some(text.into()) }),
+        false => Ok(Limit { radius: radius(text)?, column: None }),
+    }
+}
+
 pub(crate) fn seconds(text: &str) -> Result<Duration> {
     let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     duration.ok_or_else(|| invalid!("give a number of seconds, such as 30 or 0.5"))

@@ -61,6 +61,7 @@ impl Ask {
             [None, None] => Vec::new(),
         };
         let query = Query {
+            own_radii: None,
             at_epoch: None,
             uncertainty: Default::default(),
             batch: None,

@@ -1,4 +1,4 @@
-//! Finding the largest radii of a statement's join before it is planned, if its rows have their own.
+//! Finding the largest radii of a join before it is planned, if its rows have their own.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,13 +33,24 @@ impl Reader {
                 };
                 cells.retain(|cell| !is_wholly_in(*cell, missing));
             }
-            let (mut replies, mut extremes) = (self.dispatch(search, cells), Extremes::default());
-            while let Some(reply) = replies.try_next().await? {
-                reply.batches.iter().for_each(|found| Plan::note_scouted(&mut extremes, found));
-            }
+            let extremes = self.add_scouted(Extremes::default(), search, cells).await?;
             job.plan.sources[side as usize].shapes.extremes = Some(Arc::new(extremes));
         }
         Ok(())
+    }
+
+    /// `extremes` with all that a `scout` finds in these `cells`.
+    pub(crate) async fn add_scouted(
+        self: &Arc<Self>,
+        mut extremes: Extremes,
+        scout: Job,
+        cells: Vec<Cell>,
+    ) -> Result<Extremes> {
+        let mut replies = self.dispatch(scout, cells);
+        while let Some(reply) = replies.try_next().await? {
+            reply.batches.iter().for_each(|found| Plan::note_scouted(&mut extremes, found));
+        }
+        Ok(extremes)
     }
 }
 

@@ -311,6 +311,10 @@ impl Receipts {
             (state.catalogs.at(catalog, at)?, state.catalogs.at(&wanted.catalog, at)?);
         let task = self.task_of(catalog, wanted, [own, right].map(|of| of.layout_at(at))).await?;
         let (task, shapes) = (task.for_group()?, own.shapes.clone());
-        Ok(Search { task, versions, shapes, right: right.at(at), is_supplement: false })
+        let mut right = right.at(at);
+        if let Some(radii) = self.radii_for(&task, (state, at)).await? {
+            right.shapes.extremes = Some(radii);
+        }
+        Ok(Search { task, versions, shapes, right, is_supplement: false })
     }
 }

@@ -4,6 +4,7 @@ mod asking;
 pub(crate) mod group_matches;
 pub(crate) mod head_start;
 pub(crate) mod left;
+mod radii;
 pub(crate) mod search;
 mod tables;
 mod tail;
@@ -77,13 +78,22 @@ pub(crate) struct Receipts {
     reader: Arc<Reader>,
     tail: Tail,
     tasks: Tasks,
+    radii: radii::Radii,
     waits: Waits,
 }
 
 impl Receipts {
     pub(crate) fn new(view: Arc<View>, desk: Arc<Desk>, reader: Arc<Reader>) -> Self {
         let tail = Tail::new(view.settings.limits.tail_bytes);
-        Self { view, desk, reader, tail, tasks: Tasks::default(), waits: Waits::default() }
+        Self {
+            view,
+            desk,
+            reader,
+            tail,
+            tasks: Tasks::default(),
+            radii: Default::default(),
+            waits: Waits::default(),
+        }
     }
 
     /// Acknowledges a batch that is stored. Its pairs follow, but for those that are `settled`.
@@ -113,7 +123,9 @@ impl Receipts {
         let find = |tables| {
             let (receipts, ticket) = (self.clone(), ticket.clone());
             let settled = settled.iter().map(|cells| cells.to_vec()).collect();
-            let pairs = Finding { receipts, tables, settled, state, ticket, _lease }.pairs(shared);
+            let pairs =
+                Finding { receipts, tables, radii: Vec::new(), settled, state, ticket, _lease }
+                    .pairs(shared);
             self.unless_cancelled(ingest, receipt.matches.len(), pairs)
         };
         let pairs = tables.map_or_else(|| stream::empty().boxed(), find);

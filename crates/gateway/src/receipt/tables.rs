@@ -14,7 +14,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Batch, Catalog, State};
 use skyweave_protocol::Sequel;
 use skyweave_query::{Plan, Task};
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, Extremes};
 
 use super::Receipts;
 use super::group_matches::{Searches, SharedPairs, table_of};
@@ -48,6 +48,8 @@ pub(super) struct Tables {
 pub(super) struct Finding {
     pub(super) receipts: Arc<Receipts>,
     pub(super) tables: Tables,
+    /// For each table, the largest radii of its right rows, if they have their own.
+    pub(super) radii: Vec<Result<Option<Arc<Extremes>>>>,
     /// For each table, the cells whose left rows' pairs the sender has already, in order.
     pub(super) settled: Vec<Vec<Cell>>,
     pub(super) state: State,
@@ -57,8 +59,15 @@ pub(super) struct Finding {
 
 impl Finding {
     /// The pairs of all the tables. If the batch had a group, that has `shared` some or all of them.
-    pub(super) fn pairs(self, shared: Vec<SharedPairs>) -> BoxStream<'static, Result<Sequel>> {
+    pub(super) fn pairs(mut self, shared: Vec<SharedPairs>) -> BoxStream<'static, Result<Sequel>> {
         let pairs = async move {
+            for task in &self.tables.tasks {
+                let at = (&self.state, self.tables.batch.version);
+                self.radii.push(match task {
+                    Ok(task) => self.receipts.radii_for(task, at).await,
+                    Err(_) => Ok(None),
+                });
+            }
             let (found, room) = match shared.is_empty() {
                 false => from_group(shared).await,
                 true => self.as_a_group().await.unwrap_or_else(|error| {
@@ -141,6 +150,9 @@ impl Finding {
             .map(|name| state.catalogs.at(name, batch.version));
         let sources = vec![own?.only(batch), right?.at(batch.version)];
         let mut plan = Plan { task: tasks[number].clone()?, tiling: state.tiling.clone(), sources };
+        if let Some(radii) = self.radii[number].clone()? {
+            plan.sources[1].shapes.extremes = Some(radii);
+        }
         let settled = self.settled.get(number).map_or(&[][..], Vec::as_slice);
         // Another attempt may have committed the batch, and cut it less finely.
         settled.iter().for_each(|&cell| plan.tiling.refine_to(cell));

@@ -82,7 +82,16 @@ impl Receipts {
         let mut tasks = Vec::new();
         for wanted in matches {
             let right = if wanted.catalog == catalog { own } else { stored(&wanted.catalog)? };
-            tasks.push(self.task_of(catalog, wanted, [own, right]).await?);
+            let task = self.task_of(catalog, wanted, [own, right]).await?;
+            // A catalog that cannot be read just now is no reason to refuse a batch.
+            if wanted.own_radii.is_some()
+                && stored(&wanted.catalog).is_ok_and(|it| it == right)
+                && let Err(refusal @ Error::InvalidInput(_)) =
+                    Box::pin(self.radii_for(&task, (state, version))).await
+            {
+                return Err(refusal.within(format_args!("the match '{}'", wanted.name)));
+            }
+            tasks.push(task);
         }
         Ok(tasks)
     }

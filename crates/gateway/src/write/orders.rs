@@ -211,6 +211,10 @@ fn matched_on_nodes<'a>(
     let right = |(wanted @ Match { catalog: name, radius, find, .. }, task): (&Match, _)| {
         let right = state.catalogs.at(name, state.version())?;
         right.check_has_positions()?;
+        if wanted.own_radii.is_some() {
+            // A galaxy may reach the visit from far beyond any margin.
+            return Ok(None);
+        }
         if *name != visit.catalog && assuming::is_widened(wanted, [&own.layout, &right.layout]) {
             let cells = cuts.iter().map(|&(cell, ..)| cell);
             return Ok(assuming::is_local(task, [own, right], cells, state).then_some(right));

@@ -30,7 +30,7 @@ impl Compared {
 }
 
 impl Run<'_> {
-    /// The radius of each row, if a statement gives each its own.
+    /// The radius of each row, if each has its own.
     pub(super) fn own_radii(
         &self,
         task: &Task,
@@ -71,6 +71,8 @@ impl Job<'_> {
         };
         let all = self.task.layout(Side::Right).motion.columns.keys().copied();
         let used = all.filter(|&quantity| self.task.binding().uses(Side::Right, quantity));
+        let used =
+            used.chain(self.task.binding().has_radii_on(Side::Right).then_some(Quantity::Error));
         self.compared(Side::Right, points, Measures(used.map(gather).collect()))
     }
 
@@ -135,7 +137,13 @@ impl Job<'_> {
     /// The rows of `run` as they are measured on the other `side`. They must not be searched by class.
     fn turned<'r>(&self, run: &'r Run<'_>, side: Side) -> Result<Classed<'r>> {
         let is_used = |quantity| self.task.binding().uses(side, quantity);
-        let read = || Measures::read(self.task.layout(run.side), is_used, |it| run.column(it));
+        let read = || match self.task.binding().radius_column(side) {
+            Some(column) => {
+                let radii = self.task.binding().radii_in((side, column), &run.column(column)?)?;
+                Ok(Measures(vec![(Quantity::Error, radii.into())]))
+            }
+            None => Measures::read(self.task.layout(run.side), is_used, |it| run.column(it)),
+        };
         let compared = self.compared_run(run)?;
         let astrometry = once(&compared.turned, read)?.astrometry();
         Ok(Classed { astrometry, ..compared.with(run.points()) })

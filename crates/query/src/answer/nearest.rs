@@ -9,8 +9,8 @@ use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_
 use arrow::compute::interleave;
 use arrow::datatypes::DataType;
 use skyweave_error::{Error, Result};
-use skyweave_sky::Points;
 use skyweave_sky::join::{Classed, Comparison, Nearest, Neighbour, Pairs, RunRow};
+use skyweave_sky::{Points, Quantity};
 
 use super::rank::{Id, Identities, Identity};
 use super::run::Run;
@@ -192,6 +192,15 @@ impl Job<'_> {
                 }
             }
         }
+        if self.task.binding().ranking_column().is_some() {
+            // They were chosen by their scaled separations, and are given with their true ones.
+            for (row, partner) in &mut rows {
+                if let Some(Neighbour { separation, at }) = partner {
+                    let theirs = right.runs[at.run as usize].points().position(at.row as usize);
+                    *separation = left.position(*row).separation(theirs);
+                }
+            }
+        }
         if self.unit.rivals.is_empty() {
             return Ok(Some(rows));
         }
@@ -284,7 +293,16 @@ impl Job<'_> {
                 let compared =
                     both.map(|((comparison, ours), theirs)| (*comparison, [ours, theirs]));
                 let passing = |pairs: &Pairs| passing(run, pairs);
-                nearest.search_pairs(number, run.points(), compared, is_barred, passing)?;
+                let ranked =
+                    classed.as_ref().filter(|_| self.task.binding().ranking_column().is_some());
+                let scales = ranked.map_or(&[][..], |rows| &rows.astrometry[Quantity::Error]);
+                nearest.search_pairs(
+                    number,
+                    (run.points(), scales),
+                    compared,
+                    is_barred,
+                    passing,
+                )?;
             }
         }
         nearest.finish();

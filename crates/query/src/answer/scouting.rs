@@ -13,6 +13,7 @@ impl Task {
     pub(super) fn scout(&self, run: &Run<'_>, mut radii: Vec<f64>) -> Result<Piece> {
         let (mut rows, mut piece) =
             (Vec::from_iter(run.points().selected_rows()), Piece::default());
+        rows.retain(|&row| !radii[row].is_nan());
         if rows.len() > ROWS_PER_SCOUT {
             let (_, &mut last, _) = rows
                 .select_nth_unstable_by(ROWS_PER_SCOUT - 1, |&a, &b| radii[b].total_cmp(&radii[a]));

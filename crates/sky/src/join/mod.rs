@@ -20,7 +20,7 @@ pub use blocks::{
 };
 pub use classes::{Classed, Classes};
 pub use comparison::{Comparison, Leeway, Limit, When};
-pub use nearest::{Nearest, Neighbour, RunRow};
+pub use nearest::{Nearest, Neighbour, RunRow, scaled};
 pub use pairs::{Pairs, count_within, pairs_within};
 
 /// A call gives up its core after measuring this many separations, which takes about a second. Rows

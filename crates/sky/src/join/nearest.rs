@@ -166,11 +166,11 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
     }
 
     /// The same among only the pairs that pass any comparison, and that `passing` then accepts. This
-    /// measures all of them.
+    /// measures all of them. If the run's rows have `scales`, each neighbour's separation is [`scaled`].
     pub fn search_pairs<Failure>(
         &mut self,
         run: u32,
-        searched: Points<'_>,
+        (searched, scales): (Points<'_>, &[f64]),
         compared: Option<(Comparison, [&Classed<'_>; 2])>,
         is_barred: impl Fn(usize, usize) -> bool,
         passing: impl Fn(&Pairs) -> Result<Vec<bool>, Failure>,
@@ -193,8 +193,9 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
                 Pairs { rows_done: done + pairs.rows_done, ..pairs }
             };
             for (pair, _) in passing(&pairs)?.iter().enumerate().filter(|(_, passes)| **passes) {
-                let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
                 let at = RunRow { run, row: pairs.searched[pair] };
+                let arcsec = scaled(pairs.separation_arcsec[pair], scales.get(at.row as usize));
+                let separation = Angle::from_arcsec(arcsec);
                 self.offer(pairs.probing[pair] as usize, Neighbour { separation, at });
             }
             done = pairs.rows_done;
@@ -253,6 +254,12 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         self.measured += self.k.ilog2() as usize;
         true
     }
+}
+
+/// A separation over the `radius` that it is within, if it is to be ranked so. That radius may be 0.
+#[inline]
+pub fn scaled(separation_arcsec: f64, radius: Option<&f64>) -> f64 {
+    radius.filter(|radius| **radius > 0.0).map_or(separation_arcsec, |it| separation_arcsec / it)
 }
 
 /// False only if none of the sorted `keys` is within `limit` of `position`.

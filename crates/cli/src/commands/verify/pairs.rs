@@ -49,7 +49,7 @@ impl Pairs {
         let asked = self.question.ask(Vec::new(), &OutputOptions::default(), &watch)?;
         if asked.join.keep == Keep::Both || !self.question.has_limit() {
             return Err(invalid!(
-                "the reference checks the partners of left rows within a radius; give --radius, and leave out --keep both"
+                "the reference checks the partners of left rows within a radius; give --radius as a number, and leave out --keep both"
             ));
         }
         let (claims, scores) = match &self.pairs {

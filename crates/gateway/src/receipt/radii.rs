@@ -1,0 +1,77 @@
+//! The largest radii of the catalogs that batches are matched with by a column of radii.
+//!
+//! The ledger knows nothing of such a column, so the first batch has it scouted. The gateway keeps what
+//! was found, and afterwards scouts only the rows that the catalog has gained.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{OwnerId, State, Version};
+use skyweave_query::{Plan, Side, Task};
+use skyweave_sky::Extremes;
+
+use super::Receipts;
+
+/// Each takes 128 KiB at most, besides its conditions.
+const MOST_KEPT: usize = 128;
+
+/// The extremes of a column at some version. Batches that want them at once wait for one scout.
+type Scouted = Arc<tokio::sync::Mutex<Option<(Version, Arc<Extremes>)>>>;
+
+/// What is known, by the catalog and by the bytes of the column and the filters.
+#[derive(Default)]
+pub(super) struct Radii(Mutex<HashMap<(OwnerId, Vec<u8>), Scouted>>);
+
+impl Radii {
+    fn of(&self, key: (OwnerId, Vec<u8>)) -> Scouted {
+        let mut all = self.0.lock();
+        if all.len() >= MOST_KEPT && !all.contains_key(&key) {
+            all.clear();
+        }
+        all.entry(key).or_default().clone()
+    }
+}
+
+impl Receipts {
+    /// The extremes of the right side of `task`, as `state` had that `at` some version, if it has radii
+    /// of its own. Its plan needs those in place of the ledger's.
+    pub(super) async fn radii_for(
+        &self,
+        task: &Task,
+        (state, at): (&State, Version),
+    ) -> Result<Option<Arc<Extremes>>> {
+        let Some(scout) = task.scout_of(Side::Right)? else { return Ok(None) };
+        let name = scout.query.catalogs().next().ok_or_else(|| Error::internal("no catalog"))?;
+        let catalog = state.catalogs.at(name, at)?;
+        let column = scout.query.own_radii.as_ref().map(|radii| &radii.column);
+        let field = column.and_then(|name| scout.layouts[0].schema.field_with_name(name).ok());
+        let asked = (column, field.and_then(skyweave_batch::unit_of), &scout.pushdown);
+        let key = postcard::to_extend(&asked, Vec::new()).map_err(Error::internal)?;
+        let (scouted, changed) =
+            (self.radii.of((catalog.id(), key)), at.min(catalog.last_changed()));
+        let mut known = scouted.lock().await;
+        let (mut rows, mut extremes) = (catalog.at(at), Extremes::default());
+        match &*known {
+            Some((version, earlier)) if *version == changed => return Ok(Some(earlier.clone())),
+            // A retraction may bring back rows that its batch had hidden.
+            Some((version, earlier))
+                if *version < changed && catalog.retracted_after(*version).next().is_none() =>
+            {
+                rows.versions.oldest = Version(version.0 + 1);
+                extremes = Extremes::clone(earlier);
+            }
+            _ => {}
+        }
+        let (task, tiling) = (Arc::new(Task::new(scout)?), state.tiling.clone());
+        let plan = Plan { task, tiling, sources: vec![rows] };
+        let (cells, ticket) = (plan.cells(), self.desk.issue_for_receipt(None));
+        let job = self.reader.job(plan, state, ticket);
+        let extremes = Arc::new(self.reader.add_scouted(extremes, job, cells).await?);
+        if known.as_ref().is_none_or(|(version, _)| *version < changed) {
+            *known = Some((changed, extremes.clone()));
+        }
+        Ok(Some(extremes))
+    }
+}
