@@ -14,9 +14,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
+use futures::FutureExt;
 use h2::RecvStream;
 use h2::server::SendResponse;
 use skyweave_error::{Error, Result};
@@ -27,10 +29,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::Status;
+use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::conversation::{Conversation, Reader, respond};
-use crate::exchange::{Handler, answer_member};
+use crate::exchange::{self, Handler, answer_member, answer_outsider};
 use crate::frames::{self, KeepAlive};
 use crate::inflow::{Inflow, Meter};
 use crate::link::KEEP_ALIVE_TIMEOUT;
@@ -97,14 +100,17 @@ pub(crate) struct Door {
 /// Where the calls of one priority go, and the memory that they share.
 #[derive(Clone)]
 pub(crate) struct Calls {
+    exchanges: Arc<dyn Handler>,
+    /// For every other method.
     routes: Router,
     inflow: Inflow,
     outflows: Outflows,
 }
 
 impl Calls {
-    pub(crate) fn new(routes: Router, inflow: Inflow) -> Self {
-        Self { routes: routes.with_state(()), inflow, outflows: Outflows::new() }
+    pub(crate) fn new(exchanges: impl Handler, routes: Routes, inflow: Inflow) -> Self {
+        let (exchanges, routes) = (Arc::new(exchanges), routes.into_axum_router().with_state(()));
+        Self { exchanges, routes, inflow, outflows: Outflows::new() }
     }
 }
 
@@ -249,14 +255,21 @@ impl Connection {
         count_call();
         let revocation = self.door.clone().revocation(outsider.credentials.clone());
         let (mut head, frames) = call.into_parts();
-        let (body, reader) = outsider.meter.watch(frames, revocation);
-        head.extensions.insert(Caller::Outsider(outsider.clone()));
-        let response = calls.routes.clone().oneshot(Request::from_parts(head, body));
+        let (chunks, reader) = outsider.meter.watch(frames, revocation);
+        let (meter, outflow) = (outsider.meter.clone(), outsider.outflow.clone());
+        let response = if head.uri.path() == exchange::PATH {
+            let handler = calls.exchanges.clone();
+            async move { answer_outsider(&*handler, outsider, chunks).await }.boxed()
+        } else {
+            head.extensions.insert(Caller::Outsider(outsider));
+            let call = Request::from_parts(head, Body::from_stream(chunks));
+            calls.routes.clone().oneshot(call).map(|Ok(response)| response).boxed()
+        };
         tokio::spawn(respond(responder, async move {
-            let Ok(response) = response.await;
+            let response = response.await;
             // The meter is kept until now, for a whole message may still be worked on.
-            drop(outsider.meter);
-            response.map(|body| outsider.outflow.watch(body))
+            drop(meter);
+            response.map(|body| outflow.watch(body))
         }));
         reader
     }

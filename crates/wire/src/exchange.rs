@@ -1,34 +1,32 @@
 //! Both ends of a Flight exchange: parcels go in, and parcels come back.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use arrow_flight::flight_service_client::FlightServiceClient;
-use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
-use arrow_flight::{
-    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo,
-    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
-};
+use arrow_flight::FlightData;
 use async_trait::async_trait;
-use axum::http;
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderValue, Method, Request, Response, Uri, Version, header};
 use bytes::Bytes;
-use futures::future::{BoxFuture, ready};
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::future::ready;
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skyweave_error::{Cause, Error, Result, Setback};
 use skyweave_security::Role;
 use tonic::transport::Channel;
-use tonic::{Code, Request, Response, Status, Streaming};
+use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use crate::declared::Trust;
-use crate::door::Caller;
-use crate::ending::ending_promptly;
+use crate::door::{Caller, Outsider};
+use crate::grpc::{CONTENT_TYPE, Sending, parcels_in};
 use crate::inflow::Meter;
 use crate::narrow::widened_bytes;
-use crate::parcel::{LARGEST_PARCEL_BYTES, open, or_error, pack};
+use crate::parcel::{open, pack};
 
 /// The one method of Flight's that exchanges use.
 pub(crate) const PATH: &str = "/arrow.flight.protocol.FlightService/DoExchange";
@@ -45,7 +43,7 @@ pub(crate) fn single(note: &impl Serialize, batches: &[RecordBatch]) -> Outbox {
 /// stream is never taken for the end of the data.
 pub(crate) struct Inbox {
     from: String,
-    parcels: Replies<FlightData>,
+    parcels: BoxStream<'static, Result<FlightData, Status>>,
     /// The error for a link that breaks.
     broken: fn(String) -> Error,
     /// Set for the holders of tokens and passes, who are charged for what they send.
@@ -125,20 +123,45 @@ pub(crate) async fn call(
     outbox: Outbox,
     broken: fn(String) -> Error,
 ) -> Result<Inbox> {
-    let mut request = Request::new(outbox.map(or_error).boxed());
+    let mut request = Request::new(tonic::body::Body::new(Sending::request(outbox)));
+    (*request.method_mut(), *request.version_mut()) = (Method::POST, Version::HTTP_2);
+    *request.uri_mut() = Uri::from_static(PATH);
+    let headers = request.headers_mut();
+    headers.insert(header::TE, HeaderValue::from_static("trailers"));
+    headers.insert(header::CONTENT_TYPE, CONTENT_TYPE);
     if let Some(token) = token {
-        let bearer = format!("Bearer {token}").parse();
-        let bearer = bearer.map_err(|_| {
+        let bearer = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| {
             Error::Denied("the token has characters that no token has; copy it again".into())
         })?;
-        request.metadata_mut().insert("authorization", bearer);
+        headers.insert(header::AUTHORIZATION, bearer);
     }
-    let channel = channel.clone().map_request(|call: http::Request<_>| call.map(ending_promptly));
-    let mut client =
-        FlightServiceClient::new(channel).max_decoding_message_size(LARGEST_PARCEL_BYTES);
-    let exchange: BoxFuture<'_, _> = Box::pin(client.do_exchange(request));
-    let response = exchange.await.map_err(|status| failure(to, &status, broken))?;
-    Ok(Inbox { from: to.to_owned(), parcels: response.into_inner().boxed(), broken, meter: None })
+    let response = channel.clone().oneshot(request).await;
+    let reply = response.map_err(|cause| Status::from_error(cause.into())).and_then(chunks_of);
+    let parcels = parcels_in(reply.map_err(|status| failure(to, &status, broken))?).boxed();
+    Ok(Inbox { from: to.to_owned(), parcels, broken, meter: None })
+}
+
+/// The bytes of a reply, which a refusal may replace or cut short.
+fn chunks_of(
+    response: Response<tonic::body::Body>,
+) -> Result<impl Stream<Item = Result<Bytes, Status>> + Unpin, Status> {
+    let refusal_in =
+        |headers: &_| Status::from_header_map(headers).filter(|of| of.code() != Code::Ok);
+    let (head, mut body) = response.into_parts();
+    refusal_in(&head.headers).map_or(Ok(()), Err)?;
+    if !head.status.is_success() {
+        return Err(Status::unknown(format!(
+            "it is not a Skyweave port, and said {}",
+            head.status
+        )));
+    }
+    Ok(stream::poll_fn(move |context| {
+        let frame = ready!(Pin::new(&mut body).poll_frame(context)?);
+        Poll::Ready(frame.and_then(|frame| match frame.into_data() {
+            Ok(bytes) => Some(Ok(bytes)),
+            Err(last) => last.trailers_ref().and_then(refusal_in).map(Err),
+        }))
+    }))
 }
 
 fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
@@ -175,89 +198,17 @@ pub(crate) async fn answer_member(
     outbox.next().await.ok_or_else(|| Error::internal("a call had no reply"))?
 }
 
-pub(crate) struct Exchanges<H>(Arc<H>);
-
-pub(crate) fn service<H: Handler>(handler: H) -> FlightServiceServer<Exchanges<H>> {
-    FlightServiceServer::new(Exchanges(Arc::new(handler)))
-        .max_decoding_message_size(LARGEST_PARCEL_BYTES)
-}
-
-type Reply<T> = Result<Response<T>, Status>;
-type Replies<T> = BoxStream<'static, Result<T, Status>>;
-
-fn only_exchanges<T>() -> Reply<T> {
-    Err(Status::unimplemented("this port takes only Skyweave's own exchanges"))
-}
-
-#[async_trait]
-impl<H: Handler> FlightService for Exchanges<H> {
-    type DoExchangeStream = Replies<FlightData>;
-    type DoGetStream = Replies<FlightData>;
-    type DoPutStream = Replies<PutResult>;
-    type DoActionStream = Replies<arrow_flight::Result>;
-    type HandshakeStream = Replies<HandshakeResponse>;
-    type ListActionsStream = Replies<ActionType>;
-    type ListFlightsStream = Replies<FlightInfo>;
-
-    async fn do_exchange(
-        &self,
-        request: Request<Streaming<FlightData>>,
-    ) -> Reply<Self::DoExchangeStream> {
-        let caller: Option<Caller> = request.extensions().get().cloned();
-        let caller = caller.ok_or_else(|| Status::internal("a call was not admitted"))?;
-        let inbox = Inbox {
-            from: "the caller".into(),
-            meter: match &caller {
-                Caller::Member(_) => None,
-                Caller::Outsider(outsider) => Some(outsider.meter.clone()),
-            },
-            parcels: request.into_inner().boxed(),
-            broken: Error::unavailable,
-        };
-        let outbox = self
-            .0
-            .handle(caller, inbox)
-            .await
-            .unwrap_or_else(|error| stream::once(ready(Err(error))).boxed());
-        Ok(Response::new(outbox.map(or_error).map(Ok).boxed()))
-    }
-
-    async fn do_get(&self, _: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        only_exchanges()
-    }
-
-    async fn do_put(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        only_exchanges()
-    }
-
-    async fn do_action(&self, _: Request<Action>) -> Reply<Self::DoActionStream> {
-        only_exchanges()
-    }
-
-    async fn handshake(
-        &self,
-        _: Request<Streaming<HandshakeRequest>>,
-    ) -> Reply<Self::HandshakeStream> {
-        only_exchanges()
-    }
-
-    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
-        only_exchanges()
-    }
-
-    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
-        only_exchanges()
-    }
-
-    async fn get_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<FlightInfo> {
-        only_exchanges()
-    }
-
-    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
-        only_exchanges()
-    }
-
-    async fn get_schema(&self, _: Request<FlightDescriptor>) -> Reply<SchemaResult> {
-        only_exchanges()
-    }
+/// The reply to a call from the holder of a token or a pass, whose bytes come as `chunks`.
+pub(crate) async fn answer_outsider(
+    handler: &dyn Handler,
+    outsider: Outsider,
+    chunks: impl Stream<Item = Result<Bytes, Status>> + Unpin + Send + 'static,
+) -> Response<Body> {
+    let (parcels, meter) = (parcels_in(chunks).boxed(), Some(outsider.meter.clone()));
+    let inbox = Inbox { from: "the caller".into(), parcels, broken: Error::unavailable, meter };
+    let outbox = handler.handle(Caller::Outsider(outsider), inbox).await;
+    let outbox = outbox.unwrap_or_else(|error| stream::once(ready(Err(error))).boxed());
+    let mut response = Response::new(Body::new(Sending::reply(outbox)));
+    response.headers_mut().insert(header::CONTENT_TYPE, CONTENT_TYPE);
+    response
 }

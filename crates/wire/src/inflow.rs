@@ -7,9 +7,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use axum::body::Body;
 use bytes::Bytes;
-use futures::{FutureExt, stream};
+use futures::{FutureExt, Stream, stream};
 use h2::RecvStream;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
@@ -20,6 +19,7 @@ use tonic::Status;
 
 use crate::conversation::Reader;
 use crate::door::status_of;
+use crate::grpc::PREFIX_BYTES;
 use crate::link::STREAM_WINDOW_BYTES;
 
 /// Our client sends rows 8 MiB at a time, and the largest coverage map takes 18 MB.
@@ -49,9 +49,6 @@ const LARGEST_NOTE_CHARGE_BYTES: usize = MEMORY_BYTES / 4;
 /// Frames are joined into chunks of about this size, and so many of those lie ready for the handler.
 const CHUNK_BYTES: usize = 64 << 10;
 const READY_CHUNKS: usize = 8;
-
-/// A byte of flags, and then the length.
-const PREFIX_BYTES: usize = 5;
 
 /// The memory for messages that are on their way in.
 #[derive(Clone)]
@@ -107,14 +104,16 @@ type Chunks = Sender<Result<Bytes, Status>>;
 impl Meter {
     /// The call's body, and the reader that fills it from `frames`. The body is cut off when there
     /// is no room for it, or by a `revocation`.
-    pub(crate) fn watch(
+    pub(crate) fn watch<Revocation: Future<Output = Error> + Send + 'static>(
         &self,
         frames: RecvStream,
-        revocation: impl Future<Output = Error> + Send + 'static,
-    ) -> (Body, Reader) {
+        revocation: Revocation,
+    ) -> (impl Stream<Item = Result<Bytes, Status>> + Unpin + use<Revocation>, Reader) {
         let (meter, (chunks, mut read)) = (self.clone(), channel(READY_CHUNKS));
         let reader = async move {
+            // A request that has come whole then sets no timer.
             let refusal = tokio::select! {
+                biased;
                 passed = meter.pass_on(frames, &chunks) => passed.err()?,
                 denial = revocation => denial,
                 () = chunks.closed() => return None,
@@ -123,8 +122,7 @@ impl Meter {
             meter.0.lock().refusal = Some(refusal);
             chunks.send(Err(status)).await.ok()
         };
-        let body = Body::from_stream(stream::poll_fn(move |context| read.poll_recv(context)));
-        (body, reader.map(drop).boxed())
+        (stream::poll_fn(move |context| read.poll_recv(context)), reader.map(drop).boxed())
     }
 
     /// Takes every frame at once, but lets the caller send more only as fast as the handler reads.

@@ -10,13 +10,13 @@ mod corked;
 mod declared;
 mod dialling;
 mod door;
-mod ending;
 mod exchange;
 mod flight_sql;
 mod frames;
 mod gateway;
 #[cfg(test)]
 mod golden;
+mod grpc;
 mod inflow;
 mod link;
 mod narrow;

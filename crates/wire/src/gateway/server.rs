@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Acknowledgement, Entrance, Heading, Principal, Priority, Remainder, Rows};
@@ -20,7 +19,7 @@ use super::{
     send_series, send_shipment,
 };
 use crate::door::{self, Caller, Calls, Door, Identity, Outsider};
-use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::exchange::{Handler, Inbox, Outbox, single};
 use crate::flight_sql;
 use crate::inflow::Inflow;
 use crate::link::KEEP_ALIVE_EVERY;
@@ -39,9 +38,7 @@ pub async fn serve_gateway(
             Priority::Low => flight_sql::routes(gateway.clone(), tokens.clone()),
         };
         let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority };
-        let exchanges = any_service(exchange::service(port));
-        let routes = flight_sql.into_axum_router().route(exchange::PATH, exchanges);
-        Calls::new(routes, Inflow::of_a_gateway())
+        Calls::new(port, flight_sql, Inflow::of_a_gateway())
     };
     let (high, low) = (calls(Priority::High), calls(Priority::Low));
     let identify = Box::new(move |token: Option<&str>| {

@@ -17,7 +17,7 @@ use super::Request;
 use super::known_tasks::KnownTasks;
 use super::work::{PieceNote, WorkNote};
 use crate::door::{self, Caller, Calls, Door, Identity};
-use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::exchange::{Handler, Inbox, Outbox, single};
 use crate::inflow::Inflow;
 
 const GATEWAYS_ONLY: &str = "a node takes plans and batches from gateways only";
@@ -33,10 +33,9 @@ pub async fn serve_node(
 ) -> Result<()> {
     let (tls, passes) = (Some(secrets.server_tls()?), secrets.passes());
     let port = || Port(node.clone(), passes.clone(), KnownTasks::default());
-    let routes = Routes::new(exchange::service(port())).into_axum_router();
     let members = Some(Arc::new(port()) as Arc<dyn Handler>);
     // Only senders are charged, and they have the same memory on either kind of connection.
-    let calls = Calls::new(routes, Inflow::of_a_node());
+    let calls = Calls::new(port(), Routes::default(), Inflow::of_a_node());
     let identify = Box::new(move |pass: Option<&str>| {
         Ok(Identity { user: passes.check(pass)?.into(), is_admin: false, holder: None })
     });
