@@ -235,7 +235,8 @@ mod tests {
             let is_refused = tried.lock().len() <= refusals;
             std::future::ready(if is_refused { Err(Error::overloaded("busy")) } else { Ok(()) })
         };
-        let (patch, persistence) = (Patch(Cell::point(key << 48)), Persistence::of(Duration::MAX));
+        let (patch, persistence) =
+            (Patch::at(Cell::point(key << 48)), Persistence::of(Duration::MAX));
         gateways
             .call_for(Some(patch), None, Patience::BRIEF.into(), persistence, attempt)
             .await
@@ -275,7 +276,7 @@ mod tests {
             1 => Err(Error::overloaded("busy")),
             _ => Ok(()),
         };
-        let (patch, second) = (Some(Patch(Cell::point(0))), Duration::from_secs(1));
+        let (patch, second) = (Some(Patch::at(Cell::point(0))), Duration::from_secs(1));
         let urgency = Patience { at_most: second, ..Patience::BRIEF }.into();
         let sent =
             gateways.call_for(patch, None, urgency, Persistence::of(Duration::MAX), &attempt);

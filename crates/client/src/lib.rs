@@ -29,6 +29,7 @@ mod change;
 mod contiguous;
 mod courier;
 mod crowd;
+mod detours;
 mod doubt;
 mod export;
 mod gateways;

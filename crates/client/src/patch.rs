@@ -7,7 +7,7 @@
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
-use skyweave_protocol::Hints;
+use skyweave_protocol::{GatewayMark, Hints};
 use skyweave_sky::{Cell, Position};
 use skyweave_store::batch_bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,17 +22,30 @@ const FEWEST_GATEWAYS_FOR_THAT: u64 = 8;
 
 /// The part of the sky that a small batch begins in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Patch(pub(crate) Cell);
+pub(crate) struct Patch {
+    pub(crate) cell: Cell,
+    /// The gateway that its own has [passed it to](crate::detours).
+    pub(crate) detour: Option<GatewayMark>,
+}
+
+/// What senders call the gateway at `address` when they speak of it to another.
+pub(crate) fn mark_of(address: &str) -> GatewayMark {
+    GatewayMark(xxh3_64_with_seed(address.as_bytes(), 0))
+}
 
 /// What a gateway is told of `input` before it reads a row. A part of a load is in no patch.
 pub(crate) fn hints_of(input: &Input, is_a_part: bool) -> Hints {
     let batches = input.table.is_in_memory().then(|| input.table.read().ok()).flatten();
     let bytes = batches.into_iter().flatten().flatten().map(|rows| batch_bytes(&rows) as u64).sum();
     let patch = (!is_a_part).then(|| Patch::of(input)).flatten();
-    Hints { bytes, patch: patch.map(|Patch(cell)| cell), ..Hints::default() }
+    Hints { bytes, patch: patch.map(|patch| patch.cell), ..Hints::default() }
 }
 
 impl Patch {
+    pub(crate) fn at(cell: Cell) -> Self {
+        Self { cell, detour: None }
+    }
+
     /// None unless the table is small and in memory, and its first row has a position.
     fn of(Input { table, names }: &Input) -> Option<Self> {
         if table.rows()? >= Courier::LEAST_ROWS || !table.is_repeatable() || table.is_in_files() {
@@ -45,7 +58,7 @@ impl Patch {
         };
         let [ra, dec] = names.positions(&table.schema())[..] else { return None };
         let key = Position::new(degrees(ra)?, degrees(dec)?).ok()?.key();
-        Some(Self(Cell::containing(key, ORDER)))
+        Some(Self::at(Cell::containing(key, ORDER)))
     }
 
     /// The gateway to try first, of those at these `addresses`. Senders agree on it without a word.
@@ -54,15 +67,20 @@ impl Patch {
     /// A visit waits for its fullest gateway, which a hash would often give several of its patches.
     pub(crate) fn first_of<'a>(self, addresses: impl Iterator<Item = &'a str>) -> &'a str {
         let mut addresses = Vec::from_iter(addresses);
+        if let Some(detour) = self.detour
+            && let Some(address) = addresses.iter().find(|address| mark_of(address) == detour)
+        {
+            return address;
+        }
         addresses.sort_unstable();
         let count = addresses.len() as u64;
         let order = ORDER - u8::from(count < FEWEST_GATEWAYS_FOR_THAT);
-        addresses[Cell::containing(self.0.keys().start, order).dealt_among(addresses.len())]
+        addresses[Cell::containing(self.cell.keys().start, order).dealt_among(addresses.len())]
     }
 
     /// The other gateways are tried by rising rank, so that they share the patches of one that is lost.
     pub(crate) fn rank_of(self, address: &str) -> u64 {
-        xxh3_64_with_seed(address.as_bytes(), self.0.keys().start)
+        xxh3_64_with_seed(address.as_bytes(), self.cell.keys().start)
     }
 }
 
@@ -100,7 +118,7 @@ mod tests {
                         [detector % 14, detector / 14].map(|of| f64::from(of) * 0.225);
                     let (ra, dec) =
                         (80.0 + f64::from(visit) * 0.7 + across, f64::from(visit) * 0.3 + up);
-                    let patch = Patch(Cell::point(Position::new(ra, dec).unwrap().key()));
+                    let patch = Patch::at(Cell::point(Position::new(ra, dec).unwrap().key()));
                     *counts
                         .entry(patch.first_of(addresses.iter().map(String::as_str)))
                         .or_default() += 1;

@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Courier;
 use crate::crowd::Crowd;
+use crate::detours::Detours;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
-use crate::patch::Patch;
 use crate::scouting::{Scouting, Urgency};
 use crate::sending::Sending;
 use crate::unused_keys::UnusedKeys;
@@ -84,6 +84,7 @@ pub struct Session {
     handovers: Scouting,
     questions: Scouting,
     crowd: Crowd,
+    detours: Detours,
 }
 
 impl Session {
@@ -120,6 +121,7 @@ impl Session {
             handovers,
             questions,
             crowd: Crowd::default(),
+            detours: Detours::default(),
         }
     }
 
@@ -198,7 +200,7 @@ impl Session {
         row_count: Option<u64>,
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
-        let (catalog, patch) = (&ingest.catalog, ingest.hints.patch.map(Patch));
+        let catalog = &ingest.catalog;
         let mut ingest = Ingest { call: Some(new_call()), ..ingest.clone() };
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
         // A rerun would pass for this call's own work if it had been stored since that version.
@@ -226,6 +228,9 @@ impl Session {
             None => None,
         };
         persistence.in_all = persistence.in_all.saturating_sub(began.elapsed());
+        let (patch, alternative) =
+            ingest.hints.patch.map(|cell| self.detours.patch_at(cell)).unzip();
+        ingest.hints.alternative = alternative.flatten();
         // Another gateway would store it apart from its neighbours, so it had better wait for its own.
         ingest.hints.may_wait = patch.map(|_| persistence.in_all / 2);
         let ingest = &ingest;
@@ -250,7 +255,15 @@ impl Session {
             let ended = sent.as_ref().and_then(Result::as_ref).map(widening);
             turn.iter().for_each(|turn| turn.note(ended));
         };
-        let attempt = |gateway| sending.try_at(gateway).inspect(note);
+        let attempt = |gateway: GatewayPeer| {
+            sending.try_at(gateway.clone()).inspect(note).inspect(move |sent| {
+                if let (Some(patch), Ok(Ok(Receipt { steering: Some(steering), .. }))) =
+                    (patch, sent)
+                {
+                    self.detours.heed(patch, gateway.address(), *steering);
+                }
+            })
+        };
         let sent = self
             .gateways
             .call_for(patch, turn.as_ref(), urgency, persistence, attempt)

@@ -47,6 +47,9 @@ pub struct Hints {
     pub is_backlog: bool,
     /// How long it would rather wait at this gateway than be refused. Without this, that is brief.
     pub may_wait: Option<Duration>,
+    /// Where its patch could go instead, if this gateway is far busier.
+    #[serde(default)]
+    pub alternative: Option<crate::Alternative>,
 }
 
 impl Hints {

@@ -48,6 +48,9 @@ pub struct Receipt {
     /// negative. The client heeds it by itself.
     #[serde(default)]
     pub widening: f32,
+    /// Where its sender's next small batches should go. The client heeds this by itself too.
+    #[serde(default)]
+    pub steering: Option<crate::Steering>,
 }
 
 /// One table of a receipt.

@@ -270,5 +270,6 @@ fn bare(key: &str, version: Version, rows: u64) -> Receipt {
         digest,
         objects: None,
         widening: 0.0,
+        steering: None,
     }
 }

@@ -27,7 +27,12 @@ impl Writer {
         let mut arrival = self.arrive(ingest).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
         let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
-        self.receipts.acknowledge(ingest, stored, &[], arrival).await
+        let mut acknowledgement = self.receipts.acknowledge(ingest, stored, &[], arrival).await?;
+        let user = ingest.author.as_ref().map(|author| author.user.clone());
+        let busy = ingest.hints.patch.and_then(|_| self.view.workers.busy_with_visits());
+        let steer = |busy| self.relief.steer(user, ingest.hints, busy);
+        acknowledgement.receipt.steering = busy.map(steer);
+        Ok(acknowledgement)
     }
 
     /// Commits the batch, unless the same is there already.

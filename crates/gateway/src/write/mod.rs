@@ -28,6 +28,7 @@ mod ingest;
 mod objects;
 mod orders;
 mod pacing;
+mod relief;
 mod repeats;
 mod reruns;
 mod restore;
@@ -45,6 +46,7 @@ use skyweave_protocol::{Hints, Ingest};
 use self::fits::Fits;
 use self::group::Groups;
 use self::pacing::Pacing;
+use self::relief::Relief;
 use self::shares::Shares;
 use self::turns::LocalTurns;
 use crate::read::Reader;
@@ -68,6 +70,7 @@ pub(crate) struct Writer {
     fits: Fits,
     groups: Groups,
     pacing: Pacing,
+    relief: Relief,
     shares: Shares,
     turns: LocalTurns,
     /// What the columns take of the new catalogs that are being proposed.
@@ -95,6 +98,7 @@ impl Writer {
             fits: Fits::default(),
             groups,
             pacing,
+            relief: Relief::default(),
             shares,
             turns,
             proposed_heading_bytes,

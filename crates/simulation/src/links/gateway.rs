@@ -136,6 +136,7 @@ async fn acknowledge_early(
         era,
         digest: None,
         widening: 0.0,
+        steering: None,
     };
     Ok(Acknowledgement::alone(receipt))
 }
