@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::take_arrays;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, UInt64Type};
 use skyweave_error::{Error, Result};
@@ -109,8 +110,11 @@ fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item:
     let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
     let before = nulls.map(|nulls| (nulls, hashes.to_vec()));
     match column.data_type() {
-        DataType::Boolean => mix_bytes(hashes, |row| [u8::from(column.as_boolean().value(row))]),
-        DataType::Utf8 => mix_bytes(hashes, |row| column.as_string::<i32>().value(row)),
+        DataType::Boolean => mix_flags(hashes, column.as_boolean().values()),
+        DataType::Utf8 => {
+            let texts = column.as_string::<i32>();
+            mix_bytes(hashes, |row| texts.value(row))
+        }
         DataType::Binary => mix_bytes(hashes, |row| column.as_binary::<i32>().value(row)),
         DataType::FixedSizeBinary(_) => {
             mix_bytes(hashes, |row| column.as_fixed_size_binary().value(row))
@@ -139,6 +143,8 @@ fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item:
                 return;
             };
             match width {
+                1 => mix_words::<1>(hashes, values),
+                2 => mix_words::<2>(hashes, values),
                 4 => mix_words::<4>(hashes, values),
                 8 => mix_words::<8>(hashes, values),
                 _ => mix_bytes(hashes, |row| &values[row * width..][..width]),
@@ -171,6 +177,15 @@ fn mix_words<const WIDTH: usize>(hashes: &mut [u64], values: &[u8]) {
     );
 }
 
+/// A flag is hashed as a byte.
+fn mix_flags(hashes: &mut [u64], flags: &BooleanBuffer) {
+    for (hashes, bits) in hashes.chunks_mut(64).zip(flags.bit_chunks().iter_padded()) {
+        let mut bytes = [0; 64];
+        (0..).zip(&mut bytes).for_each(|(bit, byte)| *byte = (bits >> bit) as u8 & 1);
+        mix_words::<1>(hashes, &bytes);
+    }
+}
+
 #[inline(always)]
 fn mixed(so_far: u64, value: &[u8]) -> u64 {
     // Scrambling the seed first keeps a place and a value from cancelling, as in ids 0, 1, 2.
@@ -188,7 +203,8 @@ fn mix_lists(hashes: &mut [u64], first_item: u64, items: impl Fn(usize) -> Array
 #[cfg(test)]
 mod tests {
     use arrow::array::{
-        BooleanArray, Float32Array, Int64Array, ListArray, StringArray, StructArray, UInt32Array,
+        BooleanArray, Float32Array, Int64Array, ListArray, StringArray, StructArray, UInt8Array,
+        UInt32Array,
     };
     use arrow::compute::take;
     use arrow::datatypes::{Field, Int32Type};
@@ -217,6 +233,18 @@ mod tests {
         let field = |member: &ArrayRef| Field::new("member", member.data_type().clone(), true);
         let structure = StructArray::new(columns().iter().map(field).collect(), columns(), None);
         assert_eq!(of(&[Arc::new(structure)], 0, 0).hash, of(&columns(), 0, 0).hash);
+    }
+
+    #[test]
+    fn flags_are_hashed_as_bytes_wherever_they_begin() {
+        let flags = || (0..200_u32).map(|row| row.count_ones() % 3 == 1);
+        let bytes = Arc::new(UInt8Array::from_iter_values(flags().map(u8::from))) as ArrayRef;
+        let flags = Arc::new(BooleanArray::from(Vec::from_iter(flags()))) as ArrayRef;
+        for (start, rows) in [(0, 200), (3, 64), (70, 129), (9, 0)] {
+            let [flags, bytes] =
+                [&flags, &bytes].map(|all| hash_rows(&[all.slice(start, rows)], 5));
+            assert_eq!(flags, bytes);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Cell, Key, rows_in};
-use skyweave_store::{Scratch, ScratchRows};
+use skyweave_store::{Scratch, ScratchRows, batch_bytes};
 
 use crate::Noted;
 use crate::{as_type, columns_by_name, fingerprint, sort};
@@ -21,6 +21,8 @@ const MOST_ROWS_SORTED_LATE: usize = 512;
 pub struct Run {
     /// Copies of a run share this, for a wide table has many columns to count references to.
     rows: Arc<ScratchRows>,
+    /// Their size, which for a wide table is worth counting only once.
+    bytes: usize,
     /// The order that `rows` have yet to be put in. A [log segment](crate::log_of) sorts those of all
     /// its batches at once, which is far cheaper than sorting a hundred short columns for each.
     pending_order: Option<UInt32Array>,
@@ -34,22 +36,15 @@ impl Run {
     /// The run that has `rows` in this `order`.
     pub(crate) fn new(rows: RecordBatch, order: UInt32Array, seen: Arc<Noted>) -> Result<Self> {
         let key = key_column(rows.num_columns());
+        let bytes = batch_bytes(&rows);
         if rows.num_rows() <= MOST_ROWS_SORTED_LATE {
             let keys = as_keys(&sort::arrange(rows.column(key), &order)?);
-            return Ok(Self {
-                keys,
-                rows: Arc::new(rows.into()),
-                pending_order: Some(order),
-                seen,
-            });
+            let (rows, pending_order) = (Arc::new(rows.into()), Some(order));
+            return Ok(Self { keys, rows, bytes, pending_order, seen });
         }
         let rows = arranged(rows, &order)?;
-        Ok(Self {
-            keys: as_keys(rows.column(key)),
-            rows: Arc::new(rows.into()),
-            pending_order: None,
-            seen,
-        })
+        let keys = as_keys(rows.column(key));
+        Ok(Self { keys, rows: Arc::new(rows.into()), bytes, pending_order: None, seen })
     }
 
     pub(crate) fn rows_in_order(&self) -> Result<ScratchRows> {
@@ -73,7 +68,13 @@ impl Run {
     pub fn kept_in(self, scratch: &Scratch) -> Result<Self> {
         let rows = scratch.keep(self.rows_in_order()?.load()?)?;
         let keys = as_keys(&rows.view_column(key_column(rows.num_columns()))?);
-        Ok(Self { keys, rows: rows.into(), pending_order: None, seen: self.seen })
+        Ok(Self {
+            keys,
+            bytes: rows.bytes(),
+            rows: rows.into(),
+            pending_order: None,
+            seen: self.seen,
+        })
     }
 
     /// Its keys, which are sure to be in order whatever has happened to the disk.
@@ -111,17 +112,17 @@ impl Run {
 
     /// Its size and its keys, unless it is on disk.
     pub fn in_memory(&self) -> Option<(usize, &[Key])> {
-        (!self.rows.is_spilled()).then(|| (self.rows.bytes(), &self.keys[..]))
+        (!self.rows.is_spilled()).then(|| (self.bytes, &self.keys[..]))
     }
 
     /// Its size, wherever it is.
     pub fn bytes(&self) -> usize {
-        self.rows.bytes()
+        self.bytes
     }
 
     /// How much of it is on disk.
     pub fn spilled_bytes(&self) -> usize {
-        if self.rows.is_spilled() { self.rows.bytes() } else { 0 }
+        if self.rows.is_spilled() { self.bytes } else { 0 }
     }
 
     /// How many of its rows are at home in `cell`.

@@ -82,6 +82,12 @@ impl Ledger {
         self.state.read().clone()
     }
 
+    /// What `look` finds in that state, which is far cheaper than a copy of it. Entries wait meanwhile,
+    /// so `look` must be brief, and must not use this ledger.
+    pub fn look_at<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&self.state.read())
+    }
+
     /// A state that has every entry acknowledged before this call began.
     pub async fn latest(&self) -> Result<State> {
         let known = self.state.read().position;

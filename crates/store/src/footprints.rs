@@ -18,12 +18,14 @@ const BYTES_PER_ARRAY: usize = 128;
 pub struct Footprints {
     /// The size of each of the last batch's allocations, by its address.
     last: BTreeMap<usize, usize>,
+    /// The one that was noted last. The columns of a message all share one.
+    latest: Option<usize>,
 }
 
 impl Footprints {
     /// All that `batch` keeps in memory, but for what it shares with the batch before.
     pub fn added_by(&mut self, batch: &RecordBatch) -> usize {
-        let before = std::mem::take(&mut self.last);
+        let before = std::mem::take(self).last;
         let arrays: usize = batch.columns().iter().map(|column| self.note_column(column)).sum();
         let new = self.last.iter().filter(|(address, _)| !before.contains_key(address));
         BYTES_PER_ARRAY * arrays + new.map(|(_, bytes)| bytes).sum::<usize>()
@@ -41,7 +43,10 @@ impl Footprints {
 
     fn note_buffers<'a>(&mut self, buffers: impl Iterator<Item = &'a Buffer>) {
         for buffer in buffers {
-            self.last.insert(buffer.data_ptr().addr().get(), buffer.capacity());
+            let address = buffer.data_ptr().addr().get();
+            if self.latest.replace(address) != Some(address) {
+                self.last.insert(address, buffer.capacity());
+            }
         }
     }
 

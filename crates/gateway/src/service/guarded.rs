@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, Time, Use,
-    Version, split_name, without_suggestions,
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, State, Time,
+    Use, Version, split_name, without_suggestions,
 };
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
@@ -57,7 +57,7 @@ impl Entrance for Gateway {
 impl Gateway {
     /// Succeeds unless the token of `who` is revoked, as far as this gateway has followed the ledger.
     pub fn check_token(&self, who: &Principal) -> Result<()> {
-        self.view.roster.ledger.known().catalogs.check_token(who)
+        self.view.roster.ledger.look_at(|known| known.catalogs.check_token(who))
     }
 }
 
@@ -136,9 +136,11 @@ impl Guarded {
             Use::Read(_) if who.always_sees(name) => return who.require(Right::Read),
             Use::Write if who.always_sees(name) => {
                 who.require(Right::Ingest)?;
-                let known = self.gateway.view.roster.ledger.known().catalogs;
                 #[expect(clippy::disallowed_methods, reason = "this can only let a batch in")]
-                if known.get(name).is_some() && known.check_use(who, name, wanted).is_ok() {
+                let may_write = |State { catalogs, .. }: &State| {
+                    catalogs.get(name).is_some() && catalogs.check_use(who, name, wanted).is_ok()
+                };
+                if self.gateway.view.roster.ledger.look_at(may_write) {
                     return Ok(());
                 }
             }

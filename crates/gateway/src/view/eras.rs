@@ -37,8 +37,9 @@ impl View {
     /// the one that told the sender, so the ledger checks that as it applies the commit. Whoever
     /// answers without a commit must call [`State::check_has_reached`] on the latest state.
     pub(crate) async fn check_era(&self, version: Version, era: Option<Era>) -> Result<()> {
-        let is_current = |state: State| era.is_none_or(|era| self.continues(&state, era, version));
-        if is_current(self.roster.ledger.known()) || is_current(self.latest().await?.into_state()) {
+        let is_current = |state: &State| era.is_none_or(|era| self.continues(state, era, version));
+        if self.roster.ledger.look_at(is_current) || is_current(&self.latest().await?.into_state())
+        {
             return Ok(());
         }
         Err(Error::overtaken(format!(
