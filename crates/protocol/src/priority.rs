@@ -16,6 +16,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 #[cfg(target_os = "linux")]
 const LOW_NICENESS: i32 = 19;
 
+/// One query may keep a thread for long, and another's bytes must still move meanwhile.
+const FEWEST_LOW_THREADS: usize = 2;
+
 static RUNTIMES: OnceLock<(Handle, Runtime)> = OnceLock::new();
 
 thread_local! {
@@ -32,11 +35,11 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// Takes the caller's runtime for the high one, and starts a low one as large.
+    /// Takes the caller's runtime for the high one, and starts a low one at least as large.
     pub fn divide() -> Result<()> {
         let high = Handle::current();
         let low = Builder::new_multi_thread()
-            .worker_threads(high.metrics().num_workers())
+            .worker_threads(high.metrics().num_workers().max(FEWEST_LOW_THREADS))
             .thread_name("low")
             .on_thread_start(Self::lower)
             .enable_all()

@@ -31,8 +31,8 @@ pub(super) use self::node::Node;
 pub(super) use self::serve::Serve;
 
 /// Computing has threads of its own, so these only move bytes, and hundreds of processes may share
-/// a machine. With two, a ping is answered even while one is busy.
-const FEWEST_THREADS: usize = 2;
+/// a machine. One core gets one, for a second would only take turns with it, and each turn costs a
+/// switch and a cold cache. See journal/0950-what-a-batch-costs-a-gateway.md.
 const MOST_THREADS: usize = 6;
 
 /// Between looks at the memory, and between returns of freed memory while it is tight.
@@ -92,7 +92,7 @@ impl ServerOptions {
 fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(cores.clamp(FEWEST_THREADS, MOST_THREADS))
+        .worker_threads(cores.min(MOST_THREADS))
         .enable_all()
         .build()
         .map_err(Error::internal)?;
