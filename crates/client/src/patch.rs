@@ -4,7 +4,9 @@
 //! read their file, and few nodes are asked for their matches.
 //! This is only a hint, for any gateway takes any batch.
 
-use arrow::array::AsArray;
+use std::iter::once;
+
+use arrow::array::{AsArray, Float64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
 use skyweave_protocol::{GatewayMark, Hints};
@@ -16,11 +18,12 @@ use crate::{Courier, Input};
 
 /// A cell of this order is nearly a degree wide, and holds up to 17 of a camera's 189 detectors.
 const ORDER: u8 = 6;
+const WIDTH_DEG: f64 = 0.92;
 
 /// With fewer gateways, patches are twice as wide. Each would otherwise get several that lie apart.
 const FEWEST_GATEWAYS_FOR_THAT: u64 = 8;
 
-/// The part of the sky that a small batch begins in.
+/// The part of the sky that a small batch is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Patch {
     pub(crate) cell: Cell,
@@ -33,32 +36,53 @@ pub(crate) fn mark_of(address: &str) -> GatewayMark {
     GatewayMark(xxh3_64_with_seed(address.as_bytes(), 0))
 }
 
-/// What a gateway is told of `input` before it reads a row. A part of a load is in no patch.
+/// What a gateway is told of `input` before it reads a row. It has a patch only if it is small, is no
+/// part of a load and is not in files, and its first row has a position.
 pub(crate) fn hints_of(input: &Input, is_a_part: bool) -> Hints {
-    let batches = input.table.is_in_memory().then(|| input.table.read().ok()).flatten();
-    let bytes = batches.into_iter().flatten().flatten().map(|rows| batch_bytes(&rows) as u64).sum();
-    let patch = (!is_a_part).then(|| Patch::of(input)).flatten();
-    Hints { bytes, patch: patch.map(|patch| patch.cell), ..Hints::default() }
+    let Input { table, names } = input;
+    let is_small = !is_a_part && table.rows().is_some_and(|rows| rows < Courier::LEAST_ROWS);
+    let may_have_patch = is_small && table.is_repeatable() && !table.is_in_files();
+    let batches = (table.is_in_memory() || may_have_patch).then(|| table.read().ok()).flatten();
+    let (mut batches, mut hints) = (batches.into_iter().flatten().flatten(), Hints::default());
+    let Some(first) = batches.next() else { return hints };
+    if may_have_patch {
+        let middle = middle_of(&first, &names.positions(&table.schema()));
+        hints.patch = middle.map(|middle| Cell::containing(middle.key(), ORDER));
+    }
+    if table.is_in_memory() {
+        hints.bytes = once(first).chain(batches).map(|rows| batch_bytes(&rows) as u64).sum();
+    }
+    hints
+}
+
+/// The middle of `rows`, whose RA and declination are in these `columns`. It hardly moves from one visit
+/// to the next, so a detector at a patch's edge keeps its gateway.
+///
+/// Rows that are wider than a patch are placed by the first. A broker's batches each span a field, and
+/// would otherwise all go to one gateway.
+fn middle_of(rows: &RecordBatch, columns: &[usize]) -> Option<Position> {
+    let degrees = |&column: &usize| cast(rows.column(column), &DataType::Float64).ok();
+    let [ra, dec] = <&[usize; 2]>::try_from(columns).ok()?.each_ref().map(degrees);
+    let (ra, dec) = (ra?, dec?);
+    let [ra, dec] = [&ra, &dec].map(|values| values.as_primitive::<Float64Type>());
+    let (first_ra, first_dec) = (ra.iter().next()??, dec.iter().next()??);
+    let first = Position::new(first_ra, first_dec).ok()?;
+    let span = |values: &Float64Array, from: f64| {
+        let offsets = values.iter().flatten().map(|value| value - from);
+        let offsets = offsets.map(|offset| offset - 360.0 * (offset / 360.0).round());
+        offsets
+            .fold((0.0_f64, 0.0_f64), |(least, most), offset| (least.min(offset), most.max(offset)))
+    };
+    let ((west, east), (south, north)) = (span(ra, first_ra), span(dec, first_dec));
+    let width = f64::max((east - west) * first_dec.to_radians().cos(), north - south);
+    let middle = Position::new(first_ra + (west + east) / 2.0, first_dec + (south + north) / 2.0);
+    Some(middle.ok().filter(|_| width <= WIDTH_DEG).unwrap_or(first))
 }
 
 impl Patch {
+    #[cfg(test)]
     pub(crate) fn at(cell: Cell) -> Self {
         Self { cell, detour: None }
-    }
-
-    /// None unless the table is small and in memory, and its first row has a position.
-    fn of(Input { table, names }: &Input) -> Option<Self> {
-        if table.rows()? >= Courier::LEAST_ROWS || !table.is_repeatable() || table.is_in_files() {
-            return None;
-        }
-        let first = table.read().ok()?.next()?.ok()?;
-        let degrees = |column: usize| {
-            let value = cast(&first.column(column).slice(0, 1), &DataType::Float64).ok()?;
-            value.as_primitive::<Float64Type>().iter().next()?
-        };
-        let [ra, dec] = names.positions(&table.schema())[..] else { return None };
-        let key = Position::new(degrees(ra)?, degrees(dec)?).ok()?.key();
-        Some(Self::at(Cell::containing(key, ORDER)))
     }
 
     /// The gateway to try first, of those at these `addresses`. Senders agree on it without a word.
@@ -88,16 +112,29 @@ impl Patch {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Float32Array, RecordBatch};
+    use arrow::array::{ArrayRef, Float32Array};
     use skyweave_formats::Table;
 
     use super::*;
 
-    fn patch_of(rows: usize, ra: Option<f32>, dec: f32) -> Option<Patch> {
-        let column = |value| Arc::new(Float32Array::from(vec![value; rows])) as ArrayRef;
-        let columns = [("DEC", column(Some(dec))), ("RA", column(ra))];
+    fn patch_at(ra: Vec<Option<f32>>, dec: f32) -> Option<Cell> {
+        let column = |values| Arc::new(Float32Array::from(values)) as ArrayRef;
+        let columns = [("DEC", column(vec![Some(dec); ra.len()])), ("RA", column(ra))];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
-        Patch::of(&Table::from_batches(batch.schema(), vec![batch]).into())
+        hints_of(&Table::from_batches(batch.schema(), vec![batch]).into(), false).patch
+    }
+
+    fn patch_of(rows: usize, ra: Option<f32>, dec: f32) -> Option<Cell> {
+        patch_at(vec![ra; rows], dec)
+    }
+
+    #[test]
+    fn a_detector_has_one_patch_whichever_row_is_first_and_a_wider_batch_that_of_its_first() {
+        let of = |ra: &[f32]| patch_at(ra.iter().copied().map(Some).collect(), 0.6).unwrap();
+        // At this declination, two patches meet where RA is 0.
+        assert_ne!(of(&[359.95]), of(&[0.15]));
+        assert_eq!([of(&[359.95, 0.15]), of(&[0.15, 359.95])], [of(&[0.05]); 2]);
+        assert_eq!([of(&[10.0, 13.0]), of(&[13.0, 10.0])], [of(&[10.0]), of(&[13.0])]);
     }
 
     #[test]

@@ -37,6 +37,9 @@ pub(crate) fn bounded(
                 Some(Ok(batch)) if batch.num_rows() == 0 => {}
                 Some(Ok(batch)) => {
                     let rows = rows_that_fit(&batch);
+                    if rows == batch.num_rows() {
+                        return Some(Ok(batch));
+                    }
                     rest = Some(batch.slice(rows, batch.num_rows() - rows));
                     return Some(Ok(batch.slice(0, rows)));
                 }
@@ -53,7 +56,9 @@ pub(crate) fn bounded(
 fn rows_that_fit(batch: &RecordBatch) -> usize {
     let mut rows = batch.num_rows().min(BATCH_ROWS);
     loop {
-        let bytes = batch_bytes(&batch.slice(0, rows));
+        // To slice a wide batch costs more than to measure it.
+        let part = (rows < batch.num_rows()).then(|| batch.slice(0, rows));
+        let bytes = batch_bytes(part.as_ref().unwrap_or(batch));
         if bytes <= BATCH_BYTES || rows == 1 {
             return rows;
         }

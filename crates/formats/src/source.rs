@@ -111,6 +111,10 @@ impl Selection {
         {
             return Err(invalid!("{refusal}"));
         }
+        let is_all = self.columns.iter().copied().eq(0..whole.fields().len());
+        if is_all && self.schema == *whole && batch.schema_ref() == whole {
+            return Ok(batch.clone());
+        }
         let (found, batch) = (batch.schema_ref(), conform(batch, whole)?);
         for (found, declared) in found.fields().iter().zip(whole.fields()) {
             if let Some([new, known]) = clashing_units(found, declared) {

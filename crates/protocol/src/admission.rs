@@ -41,7 +41,7 @@ impl Field {
 pub struct Hints {
     /// The size of its rows, or 0 if that is not known.
     pub bytes: u64,
-    /// Where the first row of a small batch is.
+    /// Where a small batch is.
     pub patch: Option<Cell>,
     /// It has waited long in its sender, and so takes the places of bulk loads, and not those of live visits.
     pub is_backlog: bool,
