@@ -7,6 +7,7 @@ mod config;
 mod exit;
 mod input;
 mod pages;
+mod recycling;
 mod signals;
 mod terminal;
 mod watch;
@@ -19,12 +20,13 @@ pub use skyweave_launcher::program::set_script;
 use skyweave_store::budget::Counted;
 
 pub use crate::allocator::Paged;
+pub use crate::recycling::Recycling;
 
 /// The type of [`ALLOCATOR`].
-pub type Allocator = Counted<Paged>;
+pub type Allocator = Recycling<Counted<Paged>>;
 
 /// Whatever calls [`run`] must make this its global allocator, or servers have no memory budget.
-pub const ALLOCATOR: Allocator = Counted(Paged);
+pub const ALLOCATOR: Allocator = Recycling(Counted(Paged));
 
 /// Cross-matches catalogs of the sky, exactly.
 #[derive(Parser)]

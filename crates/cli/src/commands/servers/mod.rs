@@ -93,6 +93,8 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(cores.min(MOST_THREADS))
+        .on_thread_start(|| crate::ALLOCATOR.begin())
+        .on_thread_stop(|| crate::ALLOCATOR.end())
         .enable_all()
         .build()
         .map_err(Error::internal)?;
