@@ -17,6 +17,7 @@ mod gateway;
 #[cfg(test)]
 mod golden;
 mod grpc;
+mod hesitant;
 mod inflow;
 mod link;
 mod narrow;

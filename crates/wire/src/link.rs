@@ -20,6 +20,7 @@ use tower::service_fn;
 use crate::dialling::{CONNECT_TIMEOUT, Dialler, HANDSHAKE_TIMEOUT, Handshakes};
 use crate::door;
 use crate::frames::{Dial, Duplex, KeepAlive, Line};
+use crate::hesitant::Hesitant;
 use crate::socket::{Counted, Sockets};
 
 /// Large enough that a visit never waits a round trip for permission to go on.
@@ -95,7 +96,7 @@ impl Link {
                     let socket = door::connect(address.clone(), priority);
                     let socket = timeout(CONNECT_TIMEOUT, socket).await??;
                     let socket = Counted::among(socket, sockets).with_patience(patience);
-                    socket.following(address).map(TokioIo::new)
+                    socket.following(address).map(Hesitant::new).map(TokioIo::new)
                 }
             });
             endpoint.connect_with_connector_lazy(connector)
