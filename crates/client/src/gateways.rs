@@ -73,7 +73,9 @@ impl Gateways {
             order.rotate_left(turn.fetch_add(1, Relaxed) % all.len());
         }
         order.sort_by_cached_key(|gateway| (gateway.is_suspect(Patience::SHORT), gateway.calls()));
-        order.iter().filter(|gateway| gateway.is_suspect(Patience::SHORT)).for_each(Peer::probe);
+        // A shunning ends by itself. The gateway is likely to be overloaded, and every call would ping it.
+        let may_be_back = |of: &&GatewayPeer| of.is_suspect(Patience::SHORT) && !of.is_shunned();
+        order.iter().filter(may_be_back).for_each(Peer::probe);
         order
     }
 
