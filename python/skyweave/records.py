@@ -4,6 +4,7 @@ import textwrap
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
+from typing import Any
 
 import pyarrow as pa
 
@@ -115,16 +116,18 @@ class Batch:
 
 @dataclass(frozen=True)
 class Change:
-    """The arrival of a batch in a catalog, or its retraction, as `Sky.follow` gives it.
+    """A batch, a withdrawal or a retraction, as `Sky.follow` gives it.
 
     Attributes:
         key: The batch's key.
         version: The first version that has the batch or, for a retraction, that no longer has it.
-        rows: How many rows came or went.
+        rows: How many rows the batch has. A withdrawal is a batch of no rows.
         retracted: Whether this is a retraction. A batch's arrival never says so, even if the
             batch has been retracted since, for that is a change of its own.
         ends_version: Whether this is the last change of its version. Once you have dealt with such
             a change, its version is the `since` to resume from.
+        withdrawn: For a withdrawal or an upsert, the ids whose earlier rows went, in order.
+            Otherwise it is empty.
     """
 
     key: str
@@ -132,6 +135,7 @@ class Change:
     rows: int
     retracted: bool
     ends_version: bool
+    withdrawn: list[Any] = field(default_factory=list, hash=False, repr=False)
 
 
 @dataclass(frozen=True)

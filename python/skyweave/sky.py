@@ -14,6 +14,7 @@ from skyweave import _arguments, _batch, _html, _motion, _native, _receipts, _ti
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
+from skyweave._ids import listed_ids
 from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources, with_indexes
@@ -97,6 +98,7 @@ class Sky:
         # journal/0106-catalogs-that-change.md.
         evolve: bool = False,
         replaces: str | Sequence[str] | None = None,
+        upsert: bool = False,
         associate: Any = None,
         timeout: float | None = None,
         progress: bool | None = None,
@@ -134,6 +136,9 @@ class Sky:
                 without loss. Rows that lack a column have nulls in it.
             replaces: The key of a batch, or a list of keys, to retract in the version that
                 stores this one. No version has both the old rows and the new, or neither.
+            upsert: Withdraws the rows that have any of this table's ids, wherever on the sky they
+                are, in the version that stores it. New ids are fine, but none may be in the table
+                twice. It takes up to a million rows.
             associate: A radius. Each row then joins the nearest free object within it, or founds
                 a new one, and is stored with that `object_id`. See `Receipt.objects`. Give it
                 with every batch of the catalog, or with none.
@@ -175,6 +180,7 @@ class Sky:
             part=part,
             evolve=evolve,
             replaces=replaces,
+            upsert=upsert,
             associate=associate,
             timeout=timeout,
             progress=progress,
@@ -242,6 +248,7 @@ class Sky:
         part: object = None,
         evolve: object = False,
         replaces: object = None,
+        upsert: object = False,
         associate: object = None,
         timeout: object = None,
         progress: object = None,
@@ -256,7 +263,7 @@ class Sky:
         names = names._replace(**_motion.declared("", epoch, pm, error, ellipse, pm_error))
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
-        changes = flag("evolve", evolve), texts("replaces", replaces)
+        changes = flag("evolve", evolve), texts("replaces", replaces), flag("upsert", upsert)
         reach = None if associate is None else radius_arcsec("associate", associate)
         if isinstance(table, Result):
             table._answer.check_stays_private_as(catalog)
@@ -326,7 +333,7 @@ class Sky:
     def follow(
         self, catalog: str, since: int | None = None, *, timeout: float | None = None
     ) -> Iterator[Change]:
-        """Every batch and retraction of a catalog, once each and in the order of their versions.
+        """Every batch, withdrawal and retraction of a catalog, once each and in order of version.
 
         The iterator never ends. It waits for the next change, and for a catalog that does not
         exist yet, and moves to another gateway when one fails. After an error or Ctrl-C it can be
@@ -722,6 +729,37 @@ class Sky:
         days = None if days is None else _arguments.measure("days", days, "day")
         with Call("retain", self._seconds(timeout), self._progress) as call:
             return self._open().retain(text("catalog", catalog), days, call)
+
+    def withdraw(
+        self, catalog: str, ids: Any, *, key: str | None = None, timeout: float | None = None
+    ) -> int:
+        """Takes rows out of a catalog, atomically, and returns the first version without them.
+
+        Older versions and receipts keep the rows, so their space is freed when those expire. To
+        correct rows instead, give `ingest` the new ones with `upsert=True`.
+
+        Args:
+            ids: Up to a million integers or strings, as a list, an array or a column. Every row
+                that has one of them goes.
+            key: The same key with the same ids returns the same version, and changes nothing.
+                Batches and withdrawals share their keys. If none is given, one is made.
+
+        Raises:
+            NotFound: One of the ids has no row, or there is no such catalog. Nothing was changed.
+            Conflict: The key was used for something else.
+            OutcomeUnknown: The rows may have been withdrawn. Send the same key again.
+
+        >>> version = sky.withdraw("optical", ids=[1, 3], key="ticket-88")
+        >>> sky.search("optical").count(), sky.search("optical", at=version - 1).count()
+        (1, 3)
+        """
+        catalog, ids = text("catalog", catalog), listed_ids("ids", ids)
+        key = None if key is None else text("key", key)
+        with (
+            _batch.spare_key(key) as spare_key,
+            Call("withdraw", self._seconds(timeout), self._progress) as call,
+        ):
+            return self._open().withdraw(catalog, ids, (key, spare_key.text), call)
 
     def drop(self, catalog: str, *, timeout: float | None = None) -> int:
         """Drops a catalog, atomically, and returns the first version without it.

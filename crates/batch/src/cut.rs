@@ -169,6 +169,7 @@ impl Cut {
             bytes,
             holders,
             log: None,
+            sifted: Default::default(),
         }
     }
 

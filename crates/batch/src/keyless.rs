@@ -93,6 +93,7 @@ mod tests {
             bytes,
             holders,
             log: None,
+            sifted: Default::default(),
         };
         with_keys(&rows, &layout, &segment)
     }

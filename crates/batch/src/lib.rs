@@ -40,6 +40,7 @@ mod run;
 mod saved;
 mod sort;
 mod stated;
+mod tombstones;
 mod topics;
 mod types;
 mod units;
@@ -89,8 +90,9 @@ pub use roles::{marked_role, metadata_without_role, with_roles_marked};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
 pub use stated::{Icrs, PositionUnit, SEXAGESIMAL_IN, Stated};
+pub use tombstones::{Identified, Sifting, note_hidden, shared_keys, tombstones_for};
 pub use topics::Topic;
-pub use types::stored_type;
+pub use types::{id_type, stored_type};
 pub use units::{
     clashing_units, degrees_per_unit, is_degrees, mas_per_year, unit_of, unrecorded_unit,
 };

@@ -11,13 +11,13 @@ use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, UInt64Type};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Layout, Places, Segment, Shape, Version, Versions};
+use skyweave_ledger::{Layout, Places, Segment, Shape, Sifted, Version, Versions};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use skyweave_store::{Encoded, SegmentId, array_bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fingerprint::hash_rows;
-use crate::{as_type, sort};
+use crate::{Identified, Sifting, as_type, sort};
 
 /// Merges are budgeted by the sizes in the ledger. But earlier builds counted a flag in a list as an
 /// eighth of what it counts for now, and a null in a list as nothing.
@@ -54,6 +54,9 @@ pub struct Recipe {
     /// So are those of all versions up to this one, if it is set.
     #[serde(default)]
     pub purged_through: Option<Version>,
+    /// Set if their catalog has tombstones.
+    #[serde(default)]
+    pub sifting: Option<Sifting>,
 }
 
 /// One new segment.
@@ -72,6 +75,8 @@ pub struct Recut {
     pub bytes: u64,
     /// A hash of all its values and their order, by which replicas see that they made the same.
     pub checksum: u64,
+    /// What is known of which of its rows are hidden.
+    pub sifted: Sifted,
     /// Its rows in order of key, margin included.
     pub encoded: Encoded,
 }
@@ -85,8 +90,8 @@ impl Recut {
         layout: &Layout,
     ) -> Self {
         let (home_rows, margin_rows) = (home_rows as u32, (rows - home_rows) as u32);
-        let encoded = Encoded::new(layout.compressed());
-        Self { cell, id, versions, home_rows, margin_rows, bytes: 0, checksum: 0, encoded }
+        let (encoded, sifted) = (Encoded::new(layout.compressed()), Sifted::default());
+        Self { cell, id, versions, home_rows, margin_rows, bytes: 0, checksum: 0, sifted, encoded }
     }
 
     pub(crate) fn push(&mut self, column: ArrayRef) -> Result<()> {
@@ -109,7 +114,14 @@ impl Recipe {
 
     /// Whether it may leave out any rows.
     pub fn purges(&self) -> bool {
-        !self.purged.is_empty() || self.purged_through.is_some()
+        !self.purged.is_empty()
+            || self.purged_through.is_some()
+            || self.sifting.as_ref().is_some_and(Sifting::has_expired)
+    }
+
+    /// Every segment that following it reads.
+    pub fn sources(&self) -> impl Iterator<Item = &Segment> {
+        self.old.iter().chain(self.sifting.iter().flat_map(|sifting| &sifting.tombstones))
     }
 
     /// The new segments that have any rows.
@@ -121,11 +133,17 @@ impl Recipe {
             Ok::<_, Error>(words.as_primitive::<UInt64Type>().values().clone())
         };
         let (keys, versions) = (&words(self.layout.key())?, words(self.layout.version())?);
+        let order = sort::order(keys);
+        let hidden_at = self.hidden_at(old, (keys, &versions), &order)?;
+        let hidden_at = |row: u32| hidden_at.get(row as usize).copied().flatten();
+        let horizon = self.sifting.as_ref().map(|sifting| sifting.horizon).unwrap_or_default();
         let is_kept = |&row: &u32| {
             let version = Version(versions[row as usize]);
-            Some(version) > self.purged_through && self.purged.binary_search(&version).is_err()
+            Some(version) > self.purged_through
+                && self.purged.binary_search(&version).is_err()
+                && hidden_at(row).is_none_or(|hidden| hidden > horizon)
         };
-        let order: Vec<u32> = sort::order(keys).values().iter().copied().filter(is_kept).collect();
+        let order: Vec<u32> = order.values().iter().copied().filter(is_kept).collect();
         let keys: Vec<_> = order.iter().map(|&row| keys[row as usize]).collect();
 
         let mut tiling = Tiling::default();
@@ -134,17 +152,33 @@ impl Recipe {
         let copies =
             if is_divided { margin_copies(&keys, &tiling, self.layout.margin) } else { Vec::new() };
         let mut cuts = Vec::new();
-        for &(cell, id) in &self.new {
+        for (number, &(cell, id)) in self.new.iter().enumerate() {
             let home = rows_in(&keys, cell.keys());
             let mut chosen: Vec<usize> =
                 if is_divided { home.clone() } else { 0..keys.len() }.collect();
             let margin = &copies[copies.partition_point(|(of, _)| *of < cell)..];
             chosen.extend(margin.iter().take_while(|(of, _)| *of == cell).map(|(_, row)| row));
             chosen.sort();
-            if !chosen.is_empty() {
+            let mut add = |id, chosen: Vec<usize>, sifted| {
+                let counts = (chosen.iter().filter(|row| home.contains(row)).count(), chosen.len());
                 let rows = UInt32Array::from_iter_values(chosen.into_iter().map(|row| order[row]));
-                let counts = (home.len(), rows.len());
-                cuts.push((rows, Recut::begin((cell, id), self.versions(), counts, &self.layout)));
+                if !rows.is_empty() {
+                    let new = Recut::begin((cell, id), self.versions(), counts, &self.layout);
+                    cuts.push((rows, Recut { sifted, ..new }));
+                }
+            };
+            let Some(sifting) = &self.sifting else {
+                add(id, chosen, Sifted::default());
+                continue;
+            };
+            let hidden =
+                Vec::from_iter(chosen.extract_if(.., |row| hidden_at(order[*row]).is_some()));
+            add(id, chosen, Sifted { through: sifting.through, gone_by: None });
+            let each = hidden.iter().filter_map(|&row| hidden_at(order[row]));
+            if let Some(hiding) = each.map(Versions::only).reduce(Versions::spanning) {
+                let apart = sifting.apart.get(number).ok_or_else(|| Error::internal("no name"))?;
+                let through = Version(hiding.oldest.0 - 1);
+                add(*apart, hidden, Sifted { through, gone_by: Some(hiding.newest) });
             }
         }
         let width = self.layout.version() + usize::from(self.versions().is_mixed());
@@ -157,6 +191,29 @@ impl Recipe {
             }
         }
         Ok(cuts.into_iter().map(|(_, recut)| recut).collect())
+    }
+
+    /// The version from which each row of the old segments is hidden, if any is. They have these `keys`
+    /// and `versions`, and this is the `order` of the keys.
+    fn hidden_at(
+        &self,
+        old: &dyn OldSegments,
+        (keys, versions): (&[u64], &[u64]),
+        order: &UInt32Array,
+    ) -> Result<Vec<Option<Version>>> {
+        let Some(sifting) = self.sifting.as_ref().filter(|of| !of.tombstones.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let ids = self.gather(old, self.layout.id..self.layout.id + 1)?.remove(0);
+        let order_of = |place: usize| order.value(place) as usize;
+        let keys = Vec::from_iter((0..order.len()).map(|place| keys[order_of(place)]));
+        let version = |place| Version(versions[order_of(place)]);
+        let rows = Identified { ids: &sort::arrange(&ids, order)?, version: &version };
+        let mut hidden_at = vec![None; keys.len()];
+        for (place, hidden) in sifting.apply(old, &keys, rows)?.into_iter().enumerate() {
+            hidden_at[order_of(place)] = hidden;
+        }
+        Ok(hidden_at)
     }
 
     /// How much memory the old segments take, unless that is far more than was planned for.
@@ -261,6 +318,7 @@ mod tests {
             new: vec![(cell, id)],
             purged,
             purged_through: None,
+            sifting: Default::default(),
         };
         let old = Alike(columns, 0.into());
         (recipe.follow(&old).unwrap().remove(0), old.1.get())
@@ -318,6 +376,7 @@ mod tests {
             new: vec![(cell, id)],
             purged,
             purged_through: None,
+            sifting: Default::default(),
         };
         assert!(recipe.follow(&Alike(columns, 0.into())).is_err());
     }

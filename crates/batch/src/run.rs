@@ -85,6 +85,11 @@ impl Run {
         Ok(as_keys(&self.rows.load_column(key_column(self.rows.num_columns()))?))
     }
 
+    /// The values in one of its columns, in any order.
+    pub fn column(&self, column: usize) -> Result<ArrayRef> {
+        self.rows.load_column(column)
+    }
+
     /// The fingerprint that its rows would have with the columns of `layout`, unless those cannot
     /// hold exactly these values.
     pub fn fingerprint_as(&self, layout: &Layout) -> Result<Option<Fingerprint>> {

@@ -56,7 +56,7 @@ fn stored_within(given: &DataType, levels: usize) -> Option<DataType> {
 }
 
 /// The type that ids of `given` type are stored as, if they are integers or text.
-pub(crate) fn id_type(given: &DataType) -> Option<DataType> {
+pub fn id_type(given: &DataType) -> Option<DataType> {
     match stored_type(given)? {
         kept @ (DataType::Utf8 | DataType::UInt64) => Some(kept),
         other => other.is_integer().then_some(DataType::Int64),

@@ -66,7 +66,7 @@ impl Sky {
         let mut start = Some(Start::Listing(since));
         while let Some(next) = start {
             let Page { events, cursor, is_last } = self.page(catalog, next, &mut call)?;
-            for Event { version, key, rows, is_retraction, time } in events {
+            for Event { version, key, rows, is_retraction, time, .. } in events {
                 if is_retraction {
                     retractions.insert(key, version);
                 } else {

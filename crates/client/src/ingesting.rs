@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::FieldRef;
 use skyweave_error::{Error, Result, Stale, Subject, invalid};
 use skyweave_formats::Table;
-use skyweave_protocol::{Ingest, Receipt};
+use skyweave_ledger::Version;
+use skyweave_protocol::{Ingest, Receipt, Withdraws};
 use tokio::task::spawn_blocking;
 
 use crate::call::{SharedProgress, time_left};
@@ -59,6 +60,32 @@ impl Sky {
         }
     }
 
+    /// Takes every row that has one of the `ids`, which are a table of one column, out of the next
+    /// version of `catalog`, and gives that version. It is `NotFound` if any of them has no row.
+    ///
+    /// The same ids with the same `key` are withdrawn only once. If there is none, one is made.
+    pub fn withdraw(
+        &self,
+        catalog: &str,
+        ids: Table,
+        key: Option<String>,
+        call: Call,
+    ) -> Result<Version> {
+        self.withdraw_with_spare_key((catalog, ids), (key, uuid::Uuid::new_v4().to_string()), call)
+    }
+
+    /// The same, with a spare key as for [`Sky::ingest_with_spare_key`].
+    pub fn withdraw_with_spare_key(
+        &self,
+        (catalog, ids): (&str, Table),
+        (key, spare_key): (Option<String>, String),
+        mut call: Call,
+    ) -> Result<Version> {
+        let (may_be_resent, key) = (key.is_some(), key.unwrap_or(spare_key));
+        let ingest = Ingest { withdraws: Withdraws::Listed, ..Ingest::new(catalog, key) };
+        Ok(self.send_and_conclude(ingest, may_be_resent, ids.into(), &mut call)?.version)
+    }
+
     /// Has a gateway refuse `batch` if all its rows are those of one earlier batch, which only a gateway
     /// can name. This never stores it.
     pub(crate) fn check_is_no_rerun(&self, batch: &Batch, mut call: Call) -> Result<()> {
@@ -100,6 +127,7 @@ impl Batch {
             may_evolve,
             replaces,
             associate,
+            upserts,
         } = self;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
@@ -115,6 +143,7 @@ impl Batch {
             associate,
             must_be_new,
             look,
+            withdraws: if upserts { Withdraws::SameIds } else { Withdraws::Nothing },
             ..Ingest::new(catalog, key)
         };
         Ok((ingest, may_be_resent, input))
@@ -167,7 +196,7 @@ impl<'a> Ingesting<'a> {
         let mut sent = send().await;
         // An embedded store is given only one attempt at a time.
         let is_raced = |error: &Error| {
-            matches!(error.what_is_stale(), Some(Stale::Fingerprint | Stale::Columns))
+            matches!(error.what_is_stale(), Some(Stale::Fingerprint | Stale::Columns | Stale::Rows))
                 || (!is_remote && error.is_outdated())
         };
         let mut races = 0..if is_remote { 1 } else { MOST_RACES };

@@ -184,6 +184,8 @@ pub struct Batch {
     pub replaces: Vec<String>,
     /// If set, each row joins an object within this radius, or else founds one.
     pub associate: Option<skyweave_sky::Radius>,
+    /// Whether the earlier rows that have any of its ids are withdrawn in the same version.
+    pub upserts: bool,
 }
 
 impl Batch {
@@ -198,6 +200,7 @@ impl Batch {
             part: None,
             may_evolve: false,
             associate: None,
+            upserts: false,
             replaces: Vec::new(),
         }
     }

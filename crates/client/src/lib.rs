@@ -59,6 +59,7 @@ mod stripes;
 mod sums;
 mod unused_keys;
 mod window;
+mod withdrawing;
 
 pub use answer::{Answer, Rows};
 pub use call::{Call, Progress};
@@ -90,3 +91,4 @@ pub use skyweave_query::{
 pub use skyweave_sky::{
     Angle, Cell, Crowding, Key, Position, Prior, Quantity, Radius, Region, TilingPolicy,
 };
+pub use withdrawing::RowIds;

@@ -33,7 +33,8 @@ impl Sky {
 
     /// The first half of that, which stores nothing. It gives back what is left of the `call`.
     pub fn keyed_by_rows(&self, mut batch: Batch, mut call: Call) -> Result<(Batch, Call)> {
-        if batch.key.is_some() || batch.part.is_some() {
+        // An upsert is meant to have rows that are stored, and to run it twice doubles nothing.
+        if batch.key.is_some() || batch.part.is_some() || batch.upserts {
             return Ok((batch, call));
         }
         let table = batch.input.table.clone();

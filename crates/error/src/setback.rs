@@ -51,6 +51,8 @@ pub enum Stale {
     Objects,
     /// Another batch of its group is void, and it may have used that one's objects.
     Group,
+    /// Rows that it withdraws may have come or gone, or its ids are reserved for a call that withdraws.
+    Rows,
 }
 
 impl Cause {

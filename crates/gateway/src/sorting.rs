@@ -94,6 +94,15 @@ impl Sorter {
         Ok(Sorted { runs, fingerprint, seen, is_visit, lane, layout, scratch })
     }
 
+    /// So many `rows` that the gateway has made itself, as one `run` with this `layout`.
+    pub(crate) fn as_sorted(&self, run: Run, rows: u64, layout: Layout) -> Sorted {
+        let (is_visit, scratch) = (rows <= MOST_ROWS_OF_A_VISIT, Arc::new(self.scratch.share()));
+        let (fingerprint, seen) =
+            (Fingerprint { rows, ..Fingerprint::default() }, Noted::default());
+        let (lane, layout) = (self.view.workers.lane(is_visit), Arc::new(layout));
+        Sorted { runs: vec![run], fingerprint, seen, is_visit, lane, layout, scratch }
+    }
+
     /// Checks every row, and keeps only the fingerprint.
     pub(crate) async fn fingerprint(&self, incoming: Incoming) -> Result<Fingerprint> {
         let fingerprint = |intake: &Intake, chunk, _| intake.fingerprint(chunk);

@@ -27,7 +27,18 @@ fn log_at(key: u64, home_rows: u32) -> Segment {
     let log = Some(Footprint::of([key].into_iter()).for_log().into());
     let (id, cell, (versions, shape)) =
         (StagingId::fresh().segment(0), Cell::point(key), Default::default());
-    Segment { id, cell, versions, shape, home_rows, margin_rows: 0, bytes: 1000, holders, log }
+    Segment {
+        id,
+        cell,
+        versions,
+        shape,
+        home_rows,
+        margin_rows: 0,
+        bytes: 1000,
+        holders,
+        log,
+        sifted: Default::default(),
+    }
 }
 
 fn entry(

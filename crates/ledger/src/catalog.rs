@@ -11,10 +11,12 @@ use crate::digest::Sums;
 use crate::history::{History, Withdrawn};
 use crate::keys::Recalled;
 use crate::sizes::Sizes;
+use crate::tombstones::Hiding;
 use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
+use crate::{Catalogs, Hidden, Tombstones};
 use crate::{
     FileKind, Filed, KeyFile, Ownership, PackedMap, Record, Retention, SegmentKey, Stretches, Time,
 };
@@ -64,6 +66,8 @@ pub struct Catalog {
     /// For how long it keeps its batches.
     #[serde(default)]
     pub retention: Arc<Retention>,
+    #[serde(default)]
+    pub(crate) hiding: Hiding,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -84,6 +88,9 @@ pub struct Batch {
     /// When it was stored, unless that was before times were kept.
     #[serde(default)]
     pub time: Option<Time>,
+    /// The earlier rows that it hides.
+    #[serde(default)]
+    pub hidden: Hidden,
 }
 
 impl Batch {
@@ -105,6 +112,8 @@ pub struct Snapshot {
     pub most_rows: Option<u64>,
     /// Where each segment has the columns.
     pub shapes: Shapes,
+    /// What hides further rows, if its catalog has ever hidden any.
+    pub tombstones: Option<Tombstones>,
 }
 
 impl Snapshot {
@@ -115,13 +124,19 @@ impl Snapshot {
 
     /// Whether any of the versions of `segment` counts.
     pub fn may_show(&self, segment: &Segment) -> bool {
-        self.versions.shared_with(segment.versions).is_some()
+        self.versions_of(segment).is_some()
+    }
+
+    /// Those that do, though some of them may be retracted. None if all its rows are hidden.
+    pub fn versions_of(&self, segment: &Segment) -> Option<Versions> {
+        let is_gone = self.tombstones.as_ref().is_some_and(|of| segment.is_gone_at(of.through));
+        self.versions.shared_with(segment.versions).filter(|_| !is_gone)
     }
 
     /// About how many rows of `segment` count, if each of its versions brought as many.
     pub fn estimate_rows(&self, segment: &Segment) -> u64 {
         let count = |versions: Versions| versions.newest.0 - versions.oldest.0 + 1;
-        let shown = self.versions.shared_with(segment.versions).map_or(0, count);
+        let shown = self.versions_of(segment).map_or(0, count);
         // So many versions span a restore's leap, and tell nothing of which side the rows are on.
         if shown > 0 && count(segment.versions) > u64::from(u32::MAX) {
             return segment.rows().into();
@@ -152,6 +167,7 @@ impl Catalog {
             recalled,
             sizes: None,
             retention: Arc::default(),
+            hiding: Hiding::default(),
         };
         new.with_sums()
     }
@@ -177,8 +193,12 @@ impl Catalog {
         records: impl IntoIterator<Item = &'a Record>,
         at: Version,
     ) {
-        let mut new =
-            Vec::from_iter(records.into_iter().map(|of| (of.batch.version, of.withdrawn())));
+        let withdrawn = |Record { batch, before, .. }: &Record| {
+            let hidden = self.hiding.rows_by_batch.get(&batch.version).unwrap_or_default();
+            let rows = batch.fingerprint.rows.saturating_sub(hidden);
+            (batch.version, Withdrawn { previous: before.last, rows })
+        };
+        let mut new = Vec::from_iter(records.into_iter().map(withdrawn));
         new.sort_unstable_by_key(|(batch, _)| *batch);
         if let Some(sizes) = &mut self.sizes {
             new.iter().for_each(|&(batch, withdrawn)| sizes.retract(batch, withdrawn.rows));
@@ -277,49 +297,10 @@ impl Catalog {
     }
 
     fn shares_in(&self, cell: Cell) -> impl Iterator<Item = (&Segment, u64)> {
-        let cut = self.segments.cut_overlapping(cell).filter(|_| !self.layout.is_saved());
+        let counts = !self.layout.is_saved() && !self.is_tombstones();
+        let cut = self.segments.cut_overlapping(cell);
+        let cut = cut.filter(move |segment| counts && segment.sifted.gone_by.is_none());
         cut.map(move |segment| (segment, segment.share_of(segment.home_rows.into(), cell)))
-    }
-
-    /// Its rows at `version`.
-    pub fn at(&self, version: Version) -> Snapshot {
-        Snapshot {
-            segments: self.segments.clone(),
-            versions: Versions::through(version),
-            retracted: self.stretches_retracted_by(version),
-            most_rows: Some(self.rows_shown(self.totals(), version)),
-            shapes: self.shapes.clone(),
-        }
-    }
-
-    /// Its rows at `version`, without the batches before the first that may have any of `ids`, or
-    /// after the last. Ids mostly rise with time, so a night's are found without reading the others.
-    pub fn having(&self, ids: Ids, version: Version) -> Snapshot {
-        if ids == Ids::ANY {
-            return self.at(version);
-        }
-        let filed = self.filed.of_kind(FileKind::Records).flat_map(|of| of.ids.iter().copied());
-        let each = (filed.chain(self.unfiled.values().map(|batch| batch.ids())))
-            .filter(|(_, theirs)| !theirs.shared_with(ids).is_empty())
-            .filter_map(|(versions, _)| versions.shared_with(Versions::through(version)));
-        let narrowed = |versions| Snapshot { versions, ..self.at(version) };
-        each.reduce(Versions::spanning).map(narrowed).unwrap_or_default()
-    }
-
-    /// The rows of one of its batches.
-    pub fn only(&self, batch: &Batch) -> Snapshot {
-        let near = batch.footprint.iter().flat_map(|&cell| self.segments.overlapping(cell));
-        // A batch that has lost its footprint may lie anywhere.
-        let has_expired = batch.footprint.is_empty() && batch.fingerprint.rows > 0;
-        let anywhere = has_expired.then(|| self.segments.iter()).into_iter().flatten();
-        let segments = near.chain(anywhere).filter(|of| of.versions.contains(batch.version));
-        Snapshot {
-            segments: segments.cloned().collect(),
-            versions: Versions::only(batch.version),
-            retracted: Stretches::default(),
-            most_rows: None,
-            shapes: self.shapes.clone(),
-        }
     }
 
     /// The batches `among` some versions that had been retracted by `version`, in order.
@@ -330,12 +311,18 @@ impl Catalog {
 
     /// Gives up the segments that only versions before `horizon` need.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
-        if self.retracted.is_empty() && self.retention.lapsed().batches == 0 {
+        if self.retracted.is_empty()
+            && self.retention.lapsed().batches == 0
+            && !self.has_tombstones()
+        {
             return Vec::new();
         }
         self.retention.expire(horizon);
         let gone = self.stretches_retracted_by(horizon);
-        let is_dead = |Segment { versions, log, .. }: &&Segment| {
+        let is_dead = |segment @ Segment { versions, log, .. }: &&Segment| {
+            if segment.is_gone_at(horizon) {
+                return true;
+            }
             if !versions.is_mixed() {
                 return self.retraction_of(versions.oldest).is_some_and(|at| at <= horizon);
             }
@@ -345,6 +332,56 @@ impl Catalog {
         };
         let dead: Vec<_> = self.segments.iter().filter(is_dead).map(Segment::key).collect();
         dead.into_iter().filter_map(|key| self.segments.remove(key)).collect()
+    }
+}
+
+impl Catalogs {
+    /// The rows of `catalog` at `version`.
+    pub fn rows_at(&self, catalog: &Catalog, version: Version) -> Snapshot {
+        // Without tombstones, the latest totals are the greatest.
+        let totals = match catalog.has_tombstones() {
+            true => catalog.totals_at(version).ok(),
+            false => Some(catalog.totals()),
+        };
+        Snapshot {
+            segments: catalog.segments.clone(),
+            versions: Versions::through(version),
+            retracted: catalog.stretches_retracted_by(version),
+            most_rows: totals.map(|totals| catalog.rows_shown(totals, version)),
+            shapes: catalog.shapes.clone(),
+            tombstones: self.tombstones_at(catalog, version),
+        }
+    }
+
+    /// The same, without the batches before the first that may have any of `ids`, or after the
+    /// last. Ids mostly rise with time, so a night's are found without reading the others.
+    pub fn rows_having(&self, catalog: &Catalog, ids: Ids, version: Version) -> Snapshot {
+        if ids == Ids::ANY {
+            return self.rows_at(catalog, version);
+        }
+        let filed = catalog.filed.of_kind(FileKind::Records).flat_map(|of| of.ids.iter().copied());
+        let each = (filed.chain(catalog.unfiled.values().map(|batch| batch.ids())))
+            .filter(|(_, theirs)| !theirs.shared_with(ids).is_empty())
+            .filter_map(|(versions, _)| versions.shared_with(Versions::through(version)));
+        let narrowed = |versions| Snapshot { versions, ..self.rows_at(catalog, version) };
+        each.reduce(Versions::spanning).map(narrowed).unwrap_or_default()
+    }
+
+    /// The rows of one `batch` of `catalog` that are not hidden at `version`.
+    pub fn rows_of_batch(&self, catalog: &Catalog, batch: &Batch, version: Version) -> Snapshot {
+        let near = batch.footprint.iter().flat_map(|&cell| catalog.segments.overlapping(cell));
+        // A batch that has lost its footprint may lie anywhere.
+        let has_expired = batch.footprint.is_empty() && batch.fingerprint.rows > 0;
+        let anywhere = has_expired.then(|| catalog.segments.iter()).into_iter().flatten();
+        let segments = near.chain(anywhere).filter(|of| of.versions.contains(batch.version));
+        Snapshot {
+            segments: segments.cloned().collect(),
+            versions: Versions::only(batch.version),
+            retracted: Stretches::default(),
+            most_rows: None,
+            shapes: catalog.shapes.clone(),
+            tombstones: self.tombstones_at(catalog, version),
+        }
     }
 }
 

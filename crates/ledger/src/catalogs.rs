@@ -113,12 +113,14 @@ impl Catalogs {
         self.by_creation.values()
     }
 
-    /// The last version, up to `version`, that retracted a batch or dropped a catalog, or else 0.
+    /// The last version, up to `version`, that retracted a batch, dropped a catalog or was the latest
+    /// to withdraw rows from one, or else 0.
     pub fn last_removal_by(&self, version: Version) -> Version {
         let retractions = self.kept().flat_map(|catalog| catalog.retracted.iter());
         let drops = self.last_dropped.iter().map(|(_, at)| at);
         let lapses = self.kept().map(|catalog| catalog.retention.lapsed_by(version).at);
-        let removals = retractions.map(|(_, at)| at).chain(lapses).chain(drops);
+        let withdrawals = self.kept().map(|catalog| catalog.hiding.last_withdrawal);
+        let removals = retractions.map(|(_, at)| at).chain(lapses).chain(drops).chain(withdrawals);
         let removals = removals.chain([self.last_dropped.forgotten_through()]);
         removals.filter(|&at| at <= version).max().unwrap_or_default()
     }
@@ -450,7 +452,9 @@ impl Catalogs {
                 let objects = self.companion(name, self.version).map(Catalog::id);
                 let (id, version) = (catalog.id(), self.next_version());
                 for id in [id].into_iter().chain(objects) {
-                    self.by_creation[&id].dropped = Some(version);
+                    for id in [id].into_iter().chain(self.by_creation[&id].hiding.tombstones) {
+                        self.by_creation[&id].dropped = Some(version);
+                    }
                 }
                 version
             }
@@ -479,14 +483,21 @@ impl Catalogs {
     /// Forgets the versions before `horizon`, and gives the segments that only they needed.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
         self.timeline.expire(horizon);
-        let mut freed = Vec::new();
+        let (mut freed, mut thinned) = (Vec::new(), Vec::new());
         for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
             if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
                 freed.extend(catalog.stored().cloned());
             } else {
-                freed.extend(catalog.expire(horizon));
+                let dead = catalog.expire(horizon);
+                if catalog.has_tombstones() {
+                    thinned.push((created, catalog.cells_around(&dead)));
+                }
+                freed.extend(dead);
                 self.by_creation.insert(created, catalog);
             }
+        }
+        for (owner, cells) in thinned {
+            freed.extend(self.give_up_tombstones(owner, &cells));
         }
         freed
     }

@@ -159,7 +159,7 @@ impl Catalogs {
         logged_in: Option<InLog>,
     ) -> Result<Version> {
         let (name, segments) = (&entry.catalog, entry.own_segments());
-        let &Commit { ref key, part, fingerprint, ref matches, .. } = commit;
+        let &Commit { ref key, part, fingerprint, ref matches, ref withdrawal, .. } = commit;
         let cut = self.layout_of(name, &entry.target)?.clone();
         self.check_columns(name, commit, &cut)?;
         self.check_author(commit.author.as_ref(), name)?;
@@ -170,6 +170,8 @@ impl Catalogs {
         let least = if is_new || is_further_load { least_bytes_of_table(&cut) } else { 0 };
         if let Some(InLog { space: Some(space), bytes, object_bytes, .. }) = &logged_in {
             space.check_room(least.max(*bytes) + object_bytes)?;
+        } else if withdrawal.is_some() && fingerprint.rows == 0 && !is_new {
+            // A space that is full must still let its owner make room.
         } else if logged_in.is_none() || is_new {
             let bytes = charge(bytes_without_margins(segments));
             self.check_room(commit.author.as_ref(), name, bytes.max(least))?;
@@ -216,6 +218,8 @@ impl Catalogs {
             new
         });
         if let Some(amendment) = of_catalog {
+            let withdraws = withdrawal.is_some();
+            amendment.layout.iter().try_for_each(|new| catalog.check_keeps_ids(new, withdraws))?;
             catalog.amend(amendment, version)?;
         }
         Extremes::add_to(&mut catalog.shapes.extremes, load.shapes.extremes.as_ref());
@@ -234,6 +238,7 @@ impl Catalogs {
             matches: matches.clone(),
             footprint: logged_in.map_or_else(|| footprint(&segments), |_| commit.footprint.clone()),
             time: self.timeline.next(),
+            hidden: withdrawal.as_ref().map(|of| of.hidden()).unwrap_or_default(),
         };
         if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
             batch.shapes = Vec::new();
@@ -248,6 +253,7 @@ impl Catalogs {
         // With the old copy gone, the batches of a group change the catalog's maps in place.
         let id = catalog.id();
         self.by_creation.insert(id, catalog);
+        withdrawal.iter().for_each(|withdrawal| self.withdraw(id, withdrawal, version));
         let catalog = &mut self.by_creation[&id];
         catalog.retract(replaced.iter().flatten(), version);
         if space_of(name).is_some() {

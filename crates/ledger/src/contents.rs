@@ -125,12 +125,13 @@ impl State {
             catalog.dropped.is_some_and(|dropped| dropped > version)
                 || catalog.named_since() > version
                 || catalog.retention.first_after(version).is_some()
+                || catalog.hiding.last_withdrawal > version
                 || catalog.retracted.range(..=version).any(|(_, retracted)| retracted > version)
         };
         let original = || self.catalogs.kept().filter(|catalog| catalog.created <= version);
         if self.calendar.horizon > restored.horizon || original().any(has_lost_rows) {
             return Err(Error::conflict(
-                "this back-up was restored here earlier, but some of it has since been dropped, renamed, retracted or expired; restore it into a new store or cluster",
+                "this back-up was restored here earlier, but some of it has since been dropped, renamed, retracted, withdrawn or expired; restore it into a new store or cluster",
             ));
         }
         // A copy of a store's folder has the store's name, and may reach the same version by other steps.
@@ -202,6 +203,7 @@ mod tests {
             bytes: 40,
             log: None,
             holders: (0..copies).map(|node| state.members.holder(NodeId(node))).collect(),
+            sifted: Default::default(),
         });
         let origin = Origin { cluster: CLUSTER, version: Version(version) };
         let (catalogs, (last_dropped, quotas, revoked_tokens)) =

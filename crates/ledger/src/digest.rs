@@ -110,8 +110,9 @@ fn hash_heading(name: &String, layout: &Layout) -> u64 {
     notes.fold(hash, add)
 }
 
-pub(crate) fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) -> u64 {
-    let numbers = [version.0, fingerprint.rows, fingerprint.hash].map(u64::to_le_bytes);
+pub(crate) fn hash_batch(key: &str, Batch { version, fingerprint, hidden, .. }: &Batch) -> u64 {
+    let numbers =
+        [version.0, fingerprint.rows, fingerprint.hash ^ hidden.rows].map(u64::to_le_bytes);
     xxh3_64_with_seed(numbers.as_flattened(), xxh3_64(key.as_bytes()))
 }
 

@@ -12,7 +12,8 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 use crate::key_files::Filing;
 use crate::{
     Aged, Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News,
-    NodeId, Nodes, OwnerId, Position, Publish, Queueing, Segment, SegmentKey, Term, Version,
+    NodeId, Nodes, OwnerId, Position, Publish, Queueing, Reservation, Segment, SegmentKey, Term,
+    Version,
 };
 
 /// Something that is proposed.
@@ -71,6 +72,8 @@ pub enum Entry {
     Lapse(Aged),
     /// Brings nothing but its [stamp](crate::Stamp), so that all further versions are later than that.
     Tick,
+    /// Keeps some ids of a catalog free for a withdrawal, or ends that.
+    Reserve(Reservation),
 }
 
 impl Entry {

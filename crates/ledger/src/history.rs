@@ -13,7 +13,7 @@ use skyweave_error::Result;
 
 use crate::digest::{hash_batch, hash_retraction};
 use crate::{
-    Batch, Catalog, Numbers, PackedMap, Stretches, Time, Version, Versions, not_looked_up,
+    Batch, Catalog, IdList, Numbers, PackedMap, Stretches, Time, Version, Versions, not_looked_up,
 };
 
 /// What a record takes in memory, with its places in the indexes, besides its key and its parts.
@@ -39,6 +39,9 @@ pub struct Event {
     /// When the batch was stored, unless that was before times were kept.
     #[serde(default)]
     pub time: Option<Time>,
+    /// If it is a withdrawal or an upsert, the ids that had rows.
+    #[serde(default)]
+    pub withdrawn: IdList,
 }
 
 /// What a catalog's batches up to some version come to, the retracted ones included.
@@ -48,7 +51,7 @@ pub struct Totals {
     pub last: Version,
     /// How many they are.
     pub batches: u64,
-    /// How many rows they have.
+    /// How many rows they have brought, less those that they have hidden.
     pub rows: u64,
     /// What they add to a [digest](crate::Digest).
     pub(crate) sum: u64,
@@ -71,6 +74,7 @@ pub struct Record {
 pub(crate) struct Withdrawn {
     /// The version of the catalog's batch before it.
     pub(crate) previous: Version,
+    /// How many of its rows were not hidden already.
     pub(crate) rows: u64,
 }
 
@@ -98,23 +102,17 @@ impl Record {
     /// Its arrival or, if `version` is not its own, its retraction.
     pub fn event_at(&self, version: Version) -> Event {
         let (key, rows) = (self.key.to_string(), self.batch.fingerprint.rows);
-        Event {
-            version,
-            key,
-            rows,
-            is_retraction: version != self.batch.version,
-            time: self.batch.time,
-        }
-    }
-
-    pub(crate) fn withdrawn(&self) -> Withdrawn {
-        Withdrawn { previous: self.before.last, rows: self.batch.fingerprint.rows }
+        let is_retraction = version != self.batch.version;
+        let withdrawn =
+            self.batch.hidden.ids.clone().filter(|_| !is_retraction).unwrap_or_default();
+        Event { version, key, rows, is_retraction, time: self.batch.time, withdrawn }
     }
 
     /// About how much memory it takes until it is filed. It may share its matches with the `previous`.
     pub fn bytes_after(&self, previous: Option<&Self>) -> usize {
-        let Batch { parts, shapes, matches, .. } = &*self.batch;
+        let Batch { parts, shapes, matches, hidden, .. } = &*self.batch;
         let mut written = self.key.len() + size_of_val(&**parts) + size_of_val(&**shapes);
+        written += hidden.ids.as_ref().map_or(0, IdList::bytes);
         if previous.is_none_or(|previous| previous.batch.matches != *matches) {
             written += size_of_val(&**matches) + serialized_size(matches).unwrap_or_default();
         }
@@ -137,7 +135,8 @@ impl History {
         self.totals = Totals {
             last: batch.version,
             batches: before.batches + 1,
-            rows: before.rows.saturating_add(batch.fingerprint.rows),
+            rows: (before.rows.saturating_add(batch.fingerprint.rows))
+                .saturating_sub(batch.hidden.rows),
             sum: before.sum.wrapping_add(hash_batch(&key, &batch)),
         };
         let record = Record { key, batch, before };

@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key_files::FILES_PER_MERGE;
 use crate::{
-    Batch, FileKind, Fingerprint, KeyFile, Layout, MatchList, OwnerId, Record, Segment, Shape,
-    Totals, Version, Versions,
+    Batch, FileKind, Fingerprint, Hidden, KeyFile, Layout, MatchList, OwnerId, Record, Segment,
+    Shape, Totals, Version, Versions,
 };
 
 /// The ledger keeps the range of ids for so many stretches of each file of records.
@@ -27,7 +27,8 @@ const STRETCHES_OF_IDS: usize = 16;
 pub type NewFile = (KeyFile, RecordBatch);
 
 /// A record's key, the totals before it, its fingerprint, its parts' fingerprints, its shapes,
-/// its footprint, and the place of its matches in the heading. Its time follows, if it has one.
+/// its footprint, and the place of its matches in the heading. Its time follows, if it has one,
+/// and then what it [hides](Hidden), if anything.
 type Stored = (Arc<str>, Totals, Fingerprint, Vec<Fingerprint>, Vec<Shape>, Vec<Cell>, usize);
 
 impl FileKind {
@@ -70,12 +71,15 @@ impl Record {
         let read = |(&version, bytes): (&u64, &[u8])| {
             let (stored, rest) = postcard::take_from_bytes(bytes).map_err(Error::internal)?;
             let (key, before, fingerprint, parts, shapes, footprint, list): Stored = stored;
-            let time = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
-            let time = time.transpose().map_err(Error::internal)?.flatten();
+            let timed = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest));
+            let (time, rest) = timed.transpose().map_err(Error::internal)?.unwrap_or_default();
+            let hidden = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose();
+            let hidden = hidden.map_err(Error::internal)?.unwrap_or_default();
             let matches = lists.get(list).ok_or_else(misshapen)?.clone();
             let version = Version(version);
             let batch =
-                Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
+                Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden };
+            let batch = Arc::new(batch);
             Ok(Self { key, batch, before })
         };
         rows.map(read).collect()
@@ -137,7 +141,7 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
     let (mut rows, mut lists, mut places) = (vec![Vec::new()], Vec::new(), HashMap::new());
     let mut last = None;
     for Record { key, batch, before } in records {
-        let Batch { fingerprint, parts, shapes, footprint, matches, time, .. } =
+        let Batch { fingerprint, parts, shapes, footprint, matches, time, hidden, .. } =
             Batch::clone(batch);
         let list = match last {
             Some((same, list)) if same == matches => list,
@@ -151,7 +155,11 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
         };
         last = Some((matches, list));
         let stored: Stored = (key.clone(), *before, fingerprint, parts, shapes, footprint, list);
-        rows.push(postcard::to_extend(&(stored, time), Vec::new()).map_err(Error::internal)?);
+        let mut row = postcard::to_extend(&(stored, time), Vec::new()).map_err(Error::internal)?;
+        if hidden != Hidden::default() {
+            row = postcard::to_extend(&hidden, row).map_err(Error::internal)?;
+        }
+        rows.push(row);
     }
     rows[0] = serde_json::to_vec(&lists).map_err(Error::internal)?;
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, Stale};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Catalog, Catalogs, OwnerId, Record, Totals, Version};
+use crate::{Batch, Catalog, Catalogs, Hidden, IdList, OwnerId, Record, Totals, Version};
 
 /// What some keys of one catalog had been used for, at some version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,8 +106,18 @@ impl Record {
         let (parts, shapes) =
             if needs_parts { (parts.clone(), shapes.clone()) } else { Default::default() };
         let (matches, footprint, time) = Default::default();
-        let batch =
-            Arc::new(Batch { version, fingerprint, parts, shapes, matches, footprint, time });
+        let Hidden { rows, ids } = &self.batch.hidden;
+        let hidden = Hidden { rows: *rows, ids: ids.as_ref().map(|_| IdList::default()) };
+        let batch = Arc::new(Batch {
+            version,
+            fingerprint,
+            parts,
+            shapes,
+            matches,
+            footprint,
+            time,
+            hidden,
+        });
         Self { batch, ..self.clone() }
     }
 }

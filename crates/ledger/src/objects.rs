@@ -190,7 +190,9 @@ impl Catalogs {
         let fingerprint = Fingerprint { rows: count.into(), hash, ids };
         let (key, (parts, shapes, matches)) = (format!("from-{}", earlier + 1), Default::default());
         let time = self.timeline.began().map(|_| self.timeline.latest());
-        objects.add(&key, Batch { version, fingerprint, parts, shapes, matches, footprint, time });
+        let hidden = Default::default();
+        let batch = Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden };
+        objects.add(&key, batch);
         Ok(key)
     }
 }

@@ -212,6 +212,9 @@ impl Catalogs {
     /// Today's grants count for old versions too. They end with a drop, after which nobody could
     /// take them back.
     pub(crate) fn shows(&self, viewer: Option<&Principal>, catalog: &Catalog) -> bool {
+        if catalog.is_tombstones() {
+            return false;
+        }
         let (Some(who), name) = (viewer, &catalog.name) else { return true };
         let is_granted = || match governing_name(name) == name {
             true => catalog.ownership.allows(&who.user, Grant::Read),

@@ -30,6 +30,12 @@ impl Numbers for () {
     }
 }
 
+impl Numbers for u64 {
+    fn numbers(&mut self) -> impl Iterator<Item = &mut u64> {
+        std::iter::once(self)
+    }
+}
+
 impl Numbers for Version {
     fn numbers(&mut self) -> impl Iterator<Item = &mut u64> {
         std::iter::once(&mut self.0)

@@ -13,6 +13,7 @@ use skyweave_store::Epoch;
 use crate::keys::Lookup;
 use crate::{
     Amendment, Author, Ids, Layout, Look, MatchList, NewObjects, Position, Segment, Version,
+    Withdrawal,
 };
 
 /// Batches of one catalog, all with the same columns, whose rows are safely staged.
@@ -80,6 +81,9 @@ pub struct Commit {
     /// Set if its sender has looked for its rows in the catalog.
     #[serde(default)]
     pub look: Option<Arc<Look>>,
+    /// Set if it is an upsert or, with no rows of its own, a withdrawal.
+    #[serde(default)]
+    pub withdrawal: Option<Arc<Withdrawal>>,
 }
 
 impl Publish {

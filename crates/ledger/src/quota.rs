@@ -133,8 +133,10 @@ impl Catalog {
             all = all.with(segment);
             let Versions { oldest, newest } = segment.versions;
             let sums = match last_from(newest) {
+                _ if segment.sifted.gone_by.is_some() => continue,
                 Some(gone) if gone.contains(oldest) && gone.contains(newest) => continue,
                 Some(gone) if gone.newest >= oldest => &mut mixed,
+                _ if segment.hiding_versions(self.hiding.last).is_some() => &mut mixed,
                 _ => &mut whole,
             };
             let rows = u64::from(segment.committed_rows());
@@ -161,6 +163,9 @@ impl Owner<'_> {
     pub fn counted_bytes(&self) -> (u64, u64) {
         let (all, least) =
             (|| bytes_without_margins(self.segments.iter()), least_bytes_of_table(self.layout));
+        if self.catalog.is_some_and(Catalog::is_tombstones) {
+            return (0, all());
+        }
         if self.name.is_none() {
             return (0, all().max(least));
         }

@@ -33,7 +33,7 @@ pub struct Lapse {
     pub through: Version,
     /// How many batches the catalog has had up to that one.
     passed: u64,
-    /// How many rows they have.
+    /// How many rows they have, less those that they have hidden.
     passed_rows: u64,
     /// How many of them had not been retracted already.
     pub batches: u64,
@@ -52,7 +52,7 @@ pub struct Aged {
     pub through: Version,
     /// How many batches the catalog has had up to that one.
     batches: u64,
-    /// How many rows they have.
+    /// How many rows they have, less those that they have hidden.
     rows: u64,
 }
 
@@ -67,7 +67,8 @@ impl Aged {
             as_of: catalog.retention.changed,
             through: last.batch.version,
             batches: last.before.batches + 1,
-            rows: last.before.rows.saturating_add(last.batch.fingerprint.rows),
+            rows: (last.before.rows.saturating_add(last.batch.fingerprint.rows))
+                .saturating_sub(last.batch.hidden.rows),
         }
     }
 }
@@ -151,8 +152,10 @@ impl Catalog {
 
     fn lapse(&mut self, aged: &Aged, at: Version) {
         let last = self.retention.lapsed();
+        let [by_them, of_them] = self.hiding.forget_through(aged.through);
+        let mut rows = (aged.rows + by_them).saturating_sub(last.passed_rows + of_them);
         // The batches that were retracted by name are counted already.
-        let (mut batches, mut rows) = (aged.batches - last.passed, aged.rows - last.passed_rows);
+        let mut batches = aged.batches - last.passed;
         for (_, withdrawn) in self.withdrawn.range(Version(last.through.0 + 1)..=aged.through) {
             (batches, rows) = (batches - 1, rows.saturating_sub(withdrawn.rows));
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use skyweave_sky::{Angle, Cell};
 use skyweave_store::{SegmentId, batch_bytes};
 
-use crate::{Holders, Logged, Shape, Versions};
+use crate::{Holders, Logged, Shape, Sifted, Versions};
 
 /// Some rows of one cell, and of its margin. The segments of a cell share no row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Segment {
     pub holders: Holders,
     /// Set if it is a log segment. Its cell is then only a point, and its rows are elsewhere.
     pub log: Option<Arc<Logged>>,
+    /// What is known of which of its rows are hidden.
+    #[serde(default)]
+    pub sifted: Sifted,
 }
 
 /// Finds a segment in its index.
@@ -41,8 +44,9 @@ impl Segment {
     /// A segment of a saved result, filed under `point`, that no disk has confirmed yet.
     pub fn saved(id: SegmentId, point: Cell, rows: &RecordBatch) -> Self {
         let (home_rows, bytes) = (rows.num_rows() as u32, batch_bytes(rows) as u64);
-        let (versions, shape, margin_rows, holders) = Default::default();
-        Self { id, cell: point, versions, shape, home_rows, margin_rows, bytes, holders, log: None }
+        let (versions, shape, margin_rows, holders, log, sifted) = Default::default();
+        let cell = point;
+        Self { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log, sifted }
     }
 
     /// Whether a last column tells the batches of its rows apart.

@@ -69,7 +69,20 @@ impl Sizes {
 
     fn free(&mut self, own: Size, rows: u64) {
         self.listed_bytes -= own.bytes;
-        let pooled_rows = rows.saturating_sub(own.rows).min(self.pooled.rows);
+        self.take_from_pool(rows.saturating_sub(own.rows));
+    }
+
+    /// Frees the share of the charge of `batch` that falls to so many of its `rows`.
+    pub(crate) fn withdraw(&mut self, batch: Version, rows: u64) {
+        let own = self.listed.get(&batch).unwrap_or_default();
+        let (bytes, listed_rows) = (share(own.bytes, rows, own.rows), rows.min(own.rows));
+        self.listed.insert(batch, Size { bytes: own.bytes - bytes, rows: own.rows - listed_rows });
+        self.listed_bytes -= bytes;
+        self.take_from_pool(rows - listed_rows);
+    }
+
+    fn take_from_pool(&mut self, rows: u64) {
+        let pooled_rows = rows.min(self.pooled.rows);
         self.pooled.bytes -= share(self.pooled.bytes, pooled_rows, self.pooled.rows);
         self.pooled.rows -= pooled_rows;
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, Stale};
 use skyweave_sky::{Cell, Tiling};
@@ -20,6 +20,7 @@ use crate::{
     Move, NodeId, Origin, Outcome, Part, Placement, Position, Queueing, Replacement, Segment,
     Stamp, Status, Swap, Tonight, Turns, Version,
 };
+use crate::{OwnerId, Reservation};
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +70,9 @@ pub struct State {
     pub(crate) last_orders: LastOrders,
     /// A few rows of each of the latest batches that had no key.
     pub(crate) looks: LatestLooks,
+    /// The ids that each catalog keeps free for a withdrawal.
+    #[serde(default)]
+    pub(crate) reservations: OrdMap<OwnerId, Reservation>,
 }
 
 /// One process's time as steward.
@@ -201,6 +205,7 @@ impl State {
             Entry::Restore { contents, leaps, epoch, since } => {
                 return self.restore(contents, leaps, epoch, since).map(Outcome::at);
             }
+            Entry::Reserve(reservation) => self.reserve(reservation)?,
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Waits(waits) => {
                 waits.into_iter().for_each(|(version, wait)| self.tonight.note_wait(version, wait));
@@ -334,8 +339,9 @@ impl State {
         let is_safe = self.check_safe(&new, since).is_ok();
         let Some(index) = self.catalogs.segments_mut(owner) else { return };
         if is_safe && old.iter().all(|&key| index.get(key).is_some()) {
-            let freed = old.into_iter().filter_map(|key| index.remove(key)).collect();
+            let freed = Vec::from_iter(old.into_iter().filter_map(|key| index.remove(key)));
             new.iter().for_each(|segment| index.insert(segment.clone()));
+            self.retire_tombstones(owner, &freed);
             self.proofs.replace(self.calendar.now, owner, freed, &new);
         }
     }

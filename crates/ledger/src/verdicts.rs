@@ -94,6 +94,15 @@ impl Progress {
         self.count += 1;
     }
 
+    /// The `log` segment of these batches with their versions, if any of them was stored.
+    pub(crate) fn numbered(&self, log: &Segment) -> Option<Segment> {
+        let Self { outcome: Outcome { numbering, .. }, void_rows, stored, .. } = self;
+        let versions = Versions { oldest: numbering.first, newest: stored.as_ref()?.1 };
+        let footprint = log.log.as_ref().map(|of| of.footprint.clone()).unwrap_or_default();
+        let logged = Logged { footprint, numbering: numbering.clone(), void_rows: *void_rows };
+        Some(Segment { versions, log: Some(logged.into()), ..log.clone() })
+    }
+
     /// The entry is void if all its batches have one refusal, or if any needs its copies confirmed again.
     pub(crate) fn end(self) -> Result<Outcome> {
         let others = &self.outcome.others;
@@ -203,6 +212,7 @@ impl State {
             }
             Some((version, fingerprint)) if fingerprint == commit.fingerprint => {
                 self.catalogs.check_has_replaced((catalog, key), &commit.replaces)?;
+                self.catalogs.check_has_withdrawn((catalog, key), commit.withdrawal.is_some())?;
                 return Ok(Some(version));
             }
             Some(_) => return Err(conflict(catalog, key)),
@@ -210,6 +220,7 @@ impl State {
         }
         self.closed_calls.check_open(commit.call, *as_of)?;
         self.check_look(catalog, commit)?;
+        self.check_withdrawal(catalog, commit)?;
         if entry.objects.is_none() && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
             self.catalogs.check_association(catalog, false)?;
         }
@@ -239,24 +250,19 @@ impl State {
             let (catalog, key, at) = (catalog.clone(), key.clone(), self.calendar.now);
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }
+        commit.withdrawal.iter().for_each(|of| self.conclude_withdrawal(catalog, of));
         entry.own_segments().iter().for_each(|segment| self.tiling.refine_to(segment.cell));
         Ok(version)
     }
 
     /// Adds `log` to the catalog called `name`, if any of its batches was stored.
     pub(crate) fn add_log(&mut self, name: &str, log: &Segment, progress: &Progress) {
-        let Progress { outcome: Outcome { numbering, .. }, void_rows, stored, .. } = progress;
-        let Some(((key, newest), catalog)) = stored.as_ref().zip(self.catalogs.get(name)) else {
-            return;
-        };
+        let first = progress.stored.as_ref().zip(self.catalogs.get(name));
+        let Some((((key, _), catalog), log)) = first.zip(progress.numbered(log)) else { return };
         let shape =
             catalog.unfiled.get(key.as_str()).and_then(|batch| batch.shapes.first().copied());
-        let footprint = log.log.as_ref().map(|of| of.footprint.clone()).unwrap_or_default();
-        let logged = Logged { footprint, numbering: numbering.clone(), void_rows: *void_rows };
-        let (versions, shape) =
-            (Versions { oldest: numbering.first, newest: *newest }, shape.unwrap_or_default());
         if let Some(segments) = self.catalogs.segments_mut(catalog.id()) {
-            segments.insert(Segment { versions, shape, log: Some(logged.into()), ..log.clone() });
+            segments.insert(Segment { shape: shape.unwrap_or_default(), ..log });
         }
     }
 }

@@ -116,6 +116,7 @@ fn segment(nodes: &[u32]) -> Segment {
         margin_rows: 0,
         bytes: 50,
         holders: holders(nodes),
+        sifted: Default::default(),
     }
 }
 
@@ -364,7 +365,8 @@ fn batches_that_are_retracted_in_a_row_are_one_stretch_but_only_from_then_on() {
         cluster.apply(Entry::change(retract, Version(6))).unwrap();
     }
     let stretches = |at, oldest, newest| {
-        let snapshot = cluster.0.catalogs.get("stars").unwrap().at(Version(at));
+        let catalogs = &cluster.0.catalogs;
+        let snapshot = catalogs.rows_at(catalogs.get("stars").unwrap(), Version(at));
         let among = Versions { oldest: Version(oldest), newest: Version(newest) };
         Vec::from_iter(snapshot.retracted_among(among).iter().map(|of| (of.oldest.0, of.newest.0)))
     };
@@ -387,8 +389,8 @@ fn batches_that_are_replaced_together_give_the_stretches_that_a_checkpoint_does(
     replace(&mut cluster, "between", (2..=4).step_by(2));
     replace(&mut cluster, "in a row", 600..=900);
     let read = Checkpoint::of(&cluster.0).unwrap().read().unwrap();
-    let [ours, theirs] =
-        [&cluster.0, &read].map(|state| state.catalogs.get("stars").unwrap().at(state.version()));
+    let [ours, theirs] = [&cluster.0, &read]
+        .map(|state| state.catalogs.rows_at(state.catalogs.get("stars").unwrap(), state.version()));
     assert_eq!((&ours.retracted, ours.most_rows), (&theirs.retracted, Some(400)));
     assert_eq!(ours.retracted_among(Versions::through(Version(1000))).len(), 298);
 }
@@ -411,7 +413,7 @@ fn a_retention_that_runs_for_long_takes_no_more_room_in_the_ledger() {
         assert_eq!(cluster.0.digest_at(horizon), digest);
     }
     let catalog = cluster.0.catalogs.get("stars").unwrap();
-    assert_eq!(catalog.at(cluster.0.version()).most_rows, Some(1));
+    assert_eq!(cluster.0.catalogs.rows_at(catalog, cluster.0.version()).most_rows, Some(1));
     assert!(catalog.retracted.is_empty() && catalog.segments.count() <= 11);
     assert!(skyweave_encoding::to_bytes(&catalog.retention).unwrap().len() < 200);
 }

@@ -261,7 +261,7 @@ impl StorageNode {
     pub(super) async fn fetch_damaged(&self, work: &Work, strays: &Strays<'_>) -> Result<Fetched> {
         let mut seen = BTreeSet::new();
         let slices = slices_of(&work.units)
-            .filter(|(_, slice)| slice.numbering.is_none() && !strays.contains_key(&slice.segment));
+            .filter(|(_, slice)| !slice.is_excerpted() && !strays.contains_key(&slice.segment));
         let stored = slices.filter(|(_, of)| !of.holders.is_empty() && seen.insert(of.segment));
         let stored: Vec<_> =
             stored.map(|(side, of)| (of, work.task.columns_of(side, of))).collect();

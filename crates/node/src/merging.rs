@@ -55,7 +55,7 @@ type Followed = (Vec<Option<Vec<Made>>>, Vec<(SegmentId, NewSegment)>);
 impl StorageNode {
     /// Fetches whichever old segments are not sound on this disk.
     pub(super) async fn prepare_merges(&self, errand: Errand<Recipe>) -> Result<Merging> {
-        let old = || errand.items.iter().flat_map(|recipe| &recipe.old);
+        let old = || errand.items.iter().flat_map(Recipe::sources);
         let names = Vec::from_iter(old().map(|segment| segment.id));
         let check = move |store: &Store| Ok(Vec::from_iter(names.iter().map(|&id| store.has(id))));
         let lacking = old().zip(self.on_disk(0, check).await?).filter(|(_, is_here)| !is_here);
@@ -120,6 +120,6 @@ impl OldSegments for Merging {
 }
 
 fn describe(new: &Recut) -> Made {
-    let Recut { cell, id, versions, home_rows, margin_rows, bytes, checksum, .. } = *new;
-    Made { id, cell, versions, home_rows, margin_rows, bytes, checksum }
+    let Recut { cell, id, versions, home_rows, margin_rows, bytes, checksum, sifted, .. } = *new;
+    Made { id, cell, versions, home_rows, margin_rows, bytes, checksum, sifted }
 }

@@ -27,7 +27,7 @@ impl StorageNode {
     pub(super) fn strays_of<'a>(&self, work: &'a Work) -> Strays<'a> {
         let mut strays = Strays::new();
         for (side, slice) in slices_of(&work.units) {
-            let is_of_a_cell = slice.numbering.is_none() && !slice.holders.is_empty();
+            let is_of_a_cell = !slice.is_excerpted() && !slice.holders.is_empty();
             if is_of_a_cell && !self.store.may_have(slice.segment) {
                 strays.entry(slice.segment).or_insert((side, slice));
             }

@@ -95,7 +95,7 @@ impl StorageNode {
             Some((side, first)) => {
                 first.has_blocks_to_choose() && !task.binding().layouts[*side as usize].is_saved()
             }
-            None => slice.numbering.is_some() && !slice.holders.is_empty(),
+            None => slice.is_excerpted() && !slice.holders.is_empty(),
         };
         let mut wanted: BTreeMap<SegmentId, Want<'_>> = BTreeMap::new();
         for Need { side, slice, areas } in task.needs(&work.units, is_excerpted) {

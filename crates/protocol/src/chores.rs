@@ -74,6 +74,9 @@ pub struct Made {
     pub bytes: u64,
     /// A hash of its rows.
     pub checksum: u64,
+    /// What is known of which of its rows are hidden.
+    #[serde(default)]
+    pub sifted: skyweave_ledger::Sifted,
 }
 
 /// What is garbage on a disk. It stays garbage, so no delay makes this unsafe.

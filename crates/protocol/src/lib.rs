@@ -66,7 +66,7 @@ pub use running::Running;
 pub use seal::{Seal, Sealable, Sealed};
 pub use service::{
     CatalogSummary, Entrance, Heading, Ingest, MOST_BATCHES, MOST_KEYS_AT_ONCE,
-    MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want,
+    MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want, Withdraws,
 };
 pub use skyweave_ledger::{Principal, Right, TokenId, check_user_name};
 pub use steering::{Alternative, GatewayMark, Steering, TIME_TO_MOVE_A_PATCH};

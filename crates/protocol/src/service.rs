@@ -242,6 +242,21 @@ pub struct Ingest {
     /// What decides when it is let in.
     #[serde(default)]
     pub hints: Hints,
+    /// Which earlier rows go in the version that first shows this batch.
+    #[serde(default)]
+    pub withdraws: Withdraws,
+}
+
+/// Which of a catalog's rows a batch takes out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Withdraws {
+    /// None.
+    #[default]
+    Nothing,
+    /// Those that have any of its own ids. It is then an upsert.
+    SameIds,
+    /// Those with the ids that are its table's only column. It brings no rows.
+    Listed,
 }
 
 impl Ingest {
@@ -268,6 +283,7 @@ impl Ingest {
             author: None,
             call: None,
             hints: Hints::default(),
+            withdraws: Withdraws::Nothing,
         }
     }
 }

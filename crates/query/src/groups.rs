@@ -184,7 +184,10 @@ impl Chains {
             self.components.grow(first, if counted.insert(earliest) { size } else { 0 });
         }
         for &node in round.rows.iter().flat_map(|(.., nodes)| nodes) {
-            *self.parts.entry(round.components.member(node).first_of_part()).or_default() += 1;
+            // This goes by places, for a batch may have lost rows from its midst.
+            let member = round.components.member(node);
+            let rows = self.parts.entry(member.first_of_part()).or_default();
+            *rows = (member.place - member.first_of_part().place + 1).max(*rows);
         }
     }
 

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skyweave_batch::Area;
-use skyweave_ledger::{Segment, Snapshot};
+use skyweave_ledger::{Segment, Snapshot, Tombstones};
 use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
 use crate::parts::add_nearest_of_mutual;
-use crate::unit::{bundled, naming_bytes};
+use crate::unit::{bundled, cell_of, naming_bytes};
 use crate::widened::widened_for;
-use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
+use crate::{Find, Hiding, Keep, Shown, Side, Slice, Task, Unit, Usage};
 
 /// A cell that is so many orders deeper than another is a 256th of it.
 const ORDERS_TO_A_TINY_PART: u8 = 4;
@@ -196,28 +196,49 @@ impl Plan {
         let snapshot = &self.sources[side as usize];
         let carried = self.task.carried_places().filter(|_| side == Side::Left);
         let slice = |segment: &Segment| {
-            let versions = snapshot.versions.shared_with(segment.versions)?;
+            let (versions, keys) = (snapshot.versions_of(segment)?, keys(segment));
             let retracted = snapshot.retracted_among(versions);
-            let numbering = segment.log.as_ref().map(|log| Box::new(log.numbering.clone()));
+            if retracted.first().is_some_and(|of| of.spanning(versions) == *of) {
+                return None;
+            }
+            let hiding = snapshot.tombstones.as_ref().and_then(|all| hiding(all, segment, &keys));
             let is_whole = versions == segment.versions
                 && retracted.is_empty()
-                && numbering.as_ref().is_none_or(|numbering| numbering.void.is_empty());
-            let is_gone = retracted.first().is_some_and(|of| of.spanning(versions) == *of);
-            (!is_gone).then(|| Slice {
-                segment: segment.id,
-                versions: segment.versions,
-                shown: (!is_whole).then(|| Box::new(Shown { versions, retracted })),
-                near: None,
-                keys: keys(segment),
-                rows: 0..segment.rows(),
-                holders: segment.holders.clone(),
+                && hiding.is_none()
+                && segment.log.as_ref().is_none_or(|log| log.numbering.void.is_empty());
+            Some(Slice {
+                shown: (!is_whole).then(|| Box::new(Shown { versions, retracted, hiding })),
+                keys,
                 places: carried.cloned().or_else(|| snapshot.shapes.places(segment.shape)),
-                numbering,
-                usage: None,
+                ..all_of(segment)
             })
         };
         segments.filter_map(slice).collect()
     }
+}
+
+/// The slice that has every row of `segment`.
+fn all_of(segment: &Segment) -> Slice {
+    Slice {
+        segment: segment.id,
+        versions: segment.versions,
+        shown: None,
+        near: None,
+        keys: EVERY_KEY,
+        rows: 0..segment.rows(),
+        holders: segment.holders.clone(),
+        places: None,
+        numbering: segment.log.as_ref().map(|log| Box::new(log.numbering.clone())),
+        usage: None,
+    }
+}
+
+/// Those of `all` tombstones that may hide the rows of `segment` with these `keys`, if there are any.
+fn hiding(all: &Tombstones, segment: &Segment, keys: &Range<Key>) -> Option<Arc<Hiding>> {
+    let over = all.over(segment, (*keys != EVERY_KEY).then(|| cell_of(keys)));
+    let usage = Some((!over.is_empty()).then(|| Arc::new(Usage::Tombstones))?);
+    let tombstones = over.into_iter().map(|of| Slice { usage: usage.clone(), ..all_of(of) });
+    Some(Arc::new(Hiding { through: all.through, tombstones: tombstones.collect() }))
 }
 
 /// The keys that select a segment's rows without its margin.

@@ -368,6 +368,9 @@ impl Task {
 
     /// [`Self::columns_read`] by the numbers of one slice's segment, which may lack some, or have versions too.
     pub fn columns_of(&self, side: Side, slice: &Slice) -> Vec<usize> {
+        if slice.is_tombstones() {
+            return Layout::TOMBSTONE_COLUMNS[..2 + usize::from(slice.has_version_column())].into();
+        }
         let mut columns = self.columns_read(side);
         columns.extend(slice.has_version_column().then(|| self.layout(side).version()));
         let stored = columns.into_iter().filter_map(|of| slice.stored(of, self.layout(side)));

@@ -54,11 +54,11 @@ pub struct Slice {
     pub places: Option<Arc<Places>>,
     /// Set if it is a log segment, whose rows have the numbers of their batches and no versions.
     pub numbering: Option<Box<Numbering>>,
-    /// What more a node must know, if the rows of the match move or have errors.
+    /// What more a node must know, if the rows of the match move or have errors, or these are tombstones.
     pub usage: Option<Arc<Usage>>,
 }
 
-/// The part that a slice has in a match whose rows move or have errors.
+/// The part that a slice has in a match whose rows move or have errors, or in hiding rows.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Usage {
     /// It is searched for partners.
@@ -70,12 +70,29 @@ pub enum Usage {
         /// How many of them have been sent, from the likeliest.
         pairs_sent: usize,
     },
+    /// Its rows are tombstones, which hide those of another slice.
+    Tombstones,
 }
 
 impl Slice {
     pub(crate) fn widening(&self) -> Option<&Widening> {
         let Usage::Widened(widening) = self.usage.as_deref()? else { return None };
         Some(widening)
+    }
+
+    /// Whether its rows only hide those of another slice.
+    pub fn is_tombstones(&self) -> bool {
+        self.usage.as_deref() == Some(&Usage::Tombstones)
+    }
+
+    /// Whether it is of a log segment, of which a node fetches only the rows that it needs.
+    pub fn is_excerpted(&self) -> bool {
+        self.numbering.is_some() && !self.is_tombstones()
+    }
+
+    /// The slices of the tombstones that may hide any of its rows.
+    pub(crate) fn tombstones(&self) -> &[Slice] {
+        self.shown.as_ref().and_then(|of| of.hiding.as_ref()).map_or(&[], |of| &of.tombstones)
     }
 
     /// Whether it is worth working out which blocks to read.
@@ -101,6 +118,18 @@ pub struct Shown {
     pub versions: Versions,
     /// but not these, which are in order and apart.
     pub retracted: Vec<Versions>,
+    /// And of their rows, none that these hide.
+    #[serde(default)]
+    pub hiding: Option<Arc<Hiding>>,
+}
+
+/// The tombstones that may hide rows of one slice.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hiding {
+    /// The version that is asked for. Later tombstones hide nothing yet.
+    pub through: Version,
+    /// Their segments, each of which is read whole.
+    pub tombstones: Vec<Slice>,
 }
 
 impl Shown {
@@ -154,13 +183,16 @@ pub(crate) fn cell_of(keys: &Range<Key>) -> Cell {
     Cell::containing(keys.start, Cell::DEEPEST_ORDER.saturating_sub(spare_orders))
 }
 
-/// Every slice that `units` read, with the side whose source it is from. Neighbours that search alike
-/// give those slices once.
+/// Every slice that `units` read, with the side whose source it is from, and with its tombstones.
+/// Neighbours that search alike give those slices once.
 pub fn slices_of(units: &[Unit]) -> impl Iterator<Item = (Side, &Slice)> {
-    units.chunk_by(Unit::searches_like).flat_map(|alike| {
+    let of_rows = units.chunk_by(Unit::searches_like).flat_map(|alike| {
         let left = alike.iter().map(|unit| &unit.left).chain(&*alike[0].rivals);
         left.map(|slice| (Side::Left, slice))
             .chain(alike[0].right.iter().map(|slice| (Side::Right, slice)))
+    });
+    of_rows.flat_map(|(side, slice)| {
+        std::iter::once(slice).chain(slice.tombstones()).map(move |slice| (side, slice))
     })
 }
 

@@ -37,6 +37,7 @@ impl Plan {
     pub fn check_size(&self) -> Result<()> {
         let rows = || {
             let segments = self.sources[Side::Right as usize].segments.iter();
+            let segments = segments.filter(|segment| segment.sifted.gone_by.is_none());
             segments.map(|segment| u64::from(segment.home_rows)).sum::<u64>()
         };
         if self.task.binding().has_no_radius() && rows() > MOST_RIGHT_ROWS {

@@ -74,6 +74,8 @@ pub struct Shelf {
     in_use: RefCell<HashMap<Part, Values, DefaultHashBuilder>>,
     outlines: RefCell<Outlines>,
     copied_bytes: Cell<usize>,
+    /// How many values have been read in all, of any columns.
+    values_read: Cell<usize>,
     /// Whether copies have been let go of. Whoever read them may still hold them.
     has_overflowed: Cell<bool>,
     readings: RefCell<Vec<Reading>>,
@@ -101,6 +103,7 @@ impl Shelf {
             copied_bytes,
             has_overflowed,
             readings,
+            values_read: Cell::default(),
             last_read: Cell::default(),
             abandoned,
             is_memory_short: budget::is_short,
@@ -135,9 +138,14 @@ impl Shelf {
         let piece = catch_unwind(AssertUnwindSafe(|| {
             task.answer(units, &WithObjectIds::new(&self, units))
         }));
+        metrics::counter!("skyweave_values_read_total").increment(self.values_read.get() as u64);
         self.readings.take().iter().try_for_each(Reading::confirm)?;
         self.fetched.values().try_for_each(|(_, kept)| kept.scratch.confirm())?;
         piece.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    fn count(&self, read: &ArrayRef) {
+        self.values_read.set(self.values_read.get() + read.len());
     }
 
     /// The store, if that is where `segment` is to be read from.
@@ -171,6 +179,7 @@ impl Shelf {
                 ));
             }
             let arrays = read(&unread)?;
+            arrays.iter().for_each(|values| self.count(&values.array));
             let copies = arrays.iter().filter(|values| values.is_copy);
             let copied_bytes: usize = copies.map(|values| array_bytes(&values.array)).sum();
             self.copied_bytes.set(self.copied_bytes.get() + copied_bytes);
@@ -236,7 +245,11 @@ impl Segments for Shelf {
         selection: &Selection,
     ) -> Result<Vec<ArrayRef>> {
         match self.store_of(segment) {
-            Some(store) => store.copy_some(segment, columns, selection),
+            Some(store) => {
+                let read = store.copy_some(segment, columns, selection)?;
+                read.iter().for_each(|column| self.count(column));
+                Ok(read)
+            }
             None => self.read_some(segment, columns, selection),
         }
     }

@@ -2,19 +2,21 @@
 //!
 //! Only the order of the entries, and which of them made a version, is taken from the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skyweave_ledger::{
     Change, ChangeRequest, Commit, Entry, NodeId, Outcome, Part, Position, Publish, Staged, State,
     Status, Verdict, Version, companion_name,
 };
+use skyweave_protocol::Withdraws;
 use skyweave_reference::Source;
 use skyweave_store::Epoch;
 
 use crate::asked::Asked;
 use crate::checkers::{self, objects::ObjectIds, saving::Saving};
 use crate::extras::Extra;
+use crate::stars::id;
 use crate::world::World;
 
 /// What one ingest sends. Two under the same key and part differ in their number of rows.
@@ -25,13 +27,17 @@ pub(crate) struct Parcel {
     pub(crate) rows: Vec<Source>,
     pub(crate) extras: Vec<Extra>,
     pub(crate) replaces: Vec<String>,
+    pub(crate) withdraws: Withdraws,
+    /// The ids that it withdraws, if it has no rows of its own.
+    pub(crate) listed: Vec<i64>,
 }
 
 type ParcelName = (String, Option<u32>, u64);
 
 impl Parcel {
     pub(crate) fn new(catalog: String, key: String, part: Option<Part>, rows: Vec<Source>) -> Self {
-        Self { catalog, key, part, rows, extras: Vec::new(), replaces: Vec::new() }
+        let (extras, replaces, withdraws, listed) = Default::default();
+        Self { catalog, key, part, rows, extras, replaces, withdraws, listed }
     }
 
     pub(crate) fn name(&self) -> ParcelName {
@@ -55,18 +61,30 @@ pub(crate) struct Keepsake {
 }
 
 /// A batch, a saved result, or as much of a bulk load as is in.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Batch {
     /// When it became visible or, until then, when its first part came.
     pub(crate) version: Version,
     pub(crate) parcels: Vec<Arc<Parcel>>,
     pub(crate) saved: Option<Arc<Keepsake>>,
     pub(crate) is_retracted: bool,
+    /// The ids whose earlier rows it withdrew, in order, and those of its own that have been withdrawn since.
+    pub(crate) withdrew: Vec<i64>,
+    lost: imbl::OrdSet<i64>,
 }
 
 impl Batch {
     pub(crate) fn rows(&self) -> impl Iterator<Item = &Source> {
         self.parcels.iter().flat_map(|parcel| &parcel.rows)
+    }
+
+    /// Whether its row with this id is neither retracted nor withdrawn.
+    pub(crate) fn shows(&self, id: i64) -> bool {
+        !self.is_retracted && !self.lost.contains(&id)
+    }
+
+    pub(crate) fn shown_rows(&self) -> impl Iterator<Item = &Source> {
+        self.rows().filter(|row| self.shows(id(row)))
     }
 }
 
@@ -115,8 +133,7 @@ impl History {
 
     pub(crate) fn rows(&self, catalog: &str, version: Version) -> Vec<Source> {
         let batches = self.at(version).get(catalog).cloned().unwrap_or_default();
-        let shown = batches.values().filter(|batch| !batch.is_retracted);
-        shown.flat_map(Batch::rows).cloned().collect()
+        batches.values().flat_map(Batch::shown_rows).cloned().collect()
     }
 
     /// The question whose answer `name` was at `version`, if it was a saved result.
@@ -151,7 +168,7 @@ impl History {
     /// Adds the version that `step` has made, with the objects that it has `founded`.
     fn add_version(&mut self, step: &Step, founded: Option<Parcel>) {
         let (version, mut catalogs) = (self.state.version(), self.latest());
-        let empty = Batch { version, parcels: Vec::new(), saved: None, is_retracted: false };
+        let empty = Batch { version, ..Batch::default() };
         if let Some(objects) = founded {
             let (name, key) = (objects.catalog.clone(), objects.key.clone());
             let batch = Batch { parcels: vec![objects.into()], ..empty.clone() };
@@ -176,6 +193,7 @@ impl History {
                     self.loads.insert(name, batch);
                 } else {
                     let batches = catalogs.entry(name.0).or_default();
+                    batch.withdrew = withdraw(batches, &batch.parcels[0]);
                     for old in batch.parcels.iter().flat_map(|parcel| &parcel.replaces) {
                         batches.get_mut(old).into_iter().for_each(|old| old.is_retracted = true);
                     }
@@ -214,6 +232,22 @@ impl History {
         self.times.push(timeline.began().map(|_| timeline.latest()));
         self.versions.push(catalogs);
     }
+}
+
+/// Takes the rows that `parcel` withdraws out of `batches`, and gives the ids that had any.
+fn withdraw(batches: &mut imbl::OrdMap<String, Batch>, parcel: &Parcel) -> Vec<i64> {
+    if parcel.withdraws == Withdraws::Nothing {
+        return Vec::new();
+    }
+    let sought = BTreeSet::from_iter(parcel.rows.iter().map(id).chain(parcel.listed.clone()));
+    let mut found = BTreeSet::new();
+    for (key, batch) in &batches.clone() {
+        for id in batch.shown_rows().map(id).filter(|id| sought.contains(id)) {
+            batches[key].lost.insert(id);
+            found.insert(id);
+        }
+    }
+    found.into_iter().collect()
 }
 
 /// An entry or one of its batches, and what that did.

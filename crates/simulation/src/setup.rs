@@ -22,6 +22,9 @@ pub const SEEDS_WITH_OBJECTS: Range<u64> = 500_000..FIRST_LARGE_SEED;
 /// With these too, and their entries are late, so that groups keep losing and join the queue.
 pub const SEEDS_WITH_TURNS: Range<u64> = 900_000..FIRST_LARGE_SEED;
 
+/// With these seeds, clients also withdraw and upsert rows. Every third has objects too.
+pub const SEEDS_WITH_WITHDRAWALS: Range<u64> = 400_000..450_000;
+
 /// With these seeds, an entry is always held up, and filings and resent batches may overtake it.
 pub const SEEDS_WITH_OVERTAKING: Range<u64> = 498_000..SEEDS_SHORT_OF_RACKS.start;
 

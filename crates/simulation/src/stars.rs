@@ -103,8 +103,15 @@ pub(crate) fn table(rows: &[Source], extras: &[Extra]) -> Rows {
     ];
     let usual = usual.into_iter().map(|(name, column)| (name.to_owned(), column));
     let extras = extras.iter().map(|extra| extra.column(rows.iter().map(id)));
-    let batch =
-        RecordBatch::try_from_iter(usual.chain(extras)).expect("the columns are of one length");
+    rows_of(usual.chain(extras))
+}
+
+pub(crate) fn table_of_ids(ids: &[i64]) -> Rows {
+    rows_of([("id".into(), Arc::new(Int64Array::from(ids.to_vec())) as ArrayRef)].into_iter())
+}
+
+fn rows_of(columns: impl Iterator<Item = (String, ArrayRef)>) -> Rows {
+    let batch = RecordBatch::try_from_iter(columns).expect("the columns are of one length");
     let heading = Heading { schema: batch.schema(), names: ColumnNames::default() };
     Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
 }

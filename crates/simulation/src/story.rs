@@ -94,6 +94,10 @@ impl Story {
             if world.has_revisions && dice.one_in(12) {
                 dice.pick(&self.clients).revise(&mut self.cluster);
             }
+            if world.has_withdrawals && dice.one_in(3) {
+                let change = |client: Arc<Client>| async move { client.change_rows().await };
+                dice.pick(&self.clients).begin(&mut self.cluster, change);
+            }
             if !faults.is_empty() && dice.one_in(calls_per_fault) {
                 // A call takes some tens of milliseconds, so this strikes in the midst of one.
                 self.pass(dice.within(0..50));

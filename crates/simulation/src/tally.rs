@@ -81,6 +81,7 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
             trace.note("changes", format_args!("{change:?}, {version}"))
         }
         Entry::Close(..) => trace.note("calls closed", position),
+        Entry::Reserve(_) => trace.note("reservations of ids", position),
         Entry::Hold(_) => trace.count("holds", 1),
         Entry::Lapse(_) => trace.note("lapses", version),
         Entry::Tick => trace.count("ticks", 1),

@@ -18,7 +18,8 @@ use crate::network::Network;
 use crate::requests::Requests;
 use crate::setup::{
     FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, Scenario, Setup,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS,
+    Scenario, Setup,
 };
 use crate::trace::Trace;
 use crate::{Bug, Night};
@@ -35,6 +36,8 @@ pub(crate) struct World {
     pub(crate) has_retention: bool,
     /// Whose clock is wrong, and whether it is ahead.
     pub(crate) wrong_clock: Option<(Host, bool)>,
+    /// Whether clients withdraw and upsert rows.
+    pub(crate) has_withdrawals: bool,
     /// Whether the batches of "night" and "scratch" ask for objects.
     has_objects: bool,
     /// Whether a visit's handover is sometimes late. It is not where visits' waits are measured.
@@ -91,9 +94,12 @@ impl World {
         Arc::new(Self {
             has_followers: bug.map_or(seed % 4 == 3, |bug| bug == Bug::SkipsPages),
             has_revisions: bug.map_or(seed % 4 >= 2, |bug| of_revisions.contains(&bug)),
+            has_withdrawals: SEEDS_WITH_WITHDRAWALS.contains(&seed),
             has_objects: SEEDS_WITH_OBJECTS.contains(&seed)
+                || (SEEDS_WITH_WITHDRAWALS.contains(&seed) && seed.is_multiple_of(3))
                 || bug.is_some_and(|bug| of_objects.contains(&bug)),
-            has_retention: SEEDS_WITH_RETENTION.contains(&seed),
+            has_retention: SEEDS_WITH_RETENTION.contains(&seed)
+                || (SEEDS_WITH_WITHDRAWALS.contains(&seed) && seed % 5 == 1),
             wrong_clock: Some((
                 [Host::Gateway(0), Host::Gateway(1), Host::Node(0)][(seed % 3) as usize],
                 seed % 5 < 3,
@@ -136,6 +142,7 @@ impl World {
             has_revisions: false,
             has_retention: false,
             wrong_clock: None,
+            has_withdrawals: false,
             has_objects: false,
             has_late_handovers: false,
             has_overtaking: false,

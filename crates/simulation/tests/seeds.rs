@@ -8,7 +8,8 @@ use std::process::Command;
 
 use skyweave_simulation::{
     Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, reach, run, run_all, run_peak,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS, reach,
+    run, run_all, run_peak,
 };
 
 #[global_allocator]
@@ -158,6 +159,20 @@ fn catalogs_with_objects_keep_every_promise_too() {
         SEEDS_WITH_OBJECTS.start..SEEDS_WITH_OBJECTS.start + 100,
         &reached,
     );
+}
+
+#[test]
+fn withdrawals_and_upserts_keep_every_promise_too() {
+    let reached = [
+        ("withdrawals", 50),
+        ("upserts", 50),
+        ("withdrawals of unknown ids", 40),
+        ("reservations of ids", 30),
+        ("hidden rows put apart", 30),
+        ("segments of tombstones let go", 40),
+    ];
+    let first = SEEDS_WITH_WITHDRAWALS.start;
+    assert_keep_promises_and_reach(first..first + 120, &reached);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use skyweave_client::{
 
 use crate::answer::Answer;
 use crate::call::{Waiter, guarded, raise};
-use crate::history::{BatchFields, Following, batch_fields};
+use crate::history::{BatchFields, Following, Ids, batch_fields};
 use crate::receipt::receipt_fields;
 use crate::region::Region;
 use crate::table::Table;
@@ -37,10 +37,10 @@ impl Outgoing {
         keys: (Option<String>, String),
         matches: Vec<(String, Question<'_>)>,
         part: Option<(u32, u32)>,
-        changes: (bool, Vec<String>),
+        changes: (bool, Vec<String>, bool),
         associate: Option<f64>,
     ) -> PyResult<Self> {
-        let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
+        let ((key, spare_key), (may_evolve, replaces, upserts)) = (keys, changes);
         let matches = matches.into_iter().map(|(name, question)| question.into_match(name));
         let batch = Batch {
             catalog,
@@ -51,6 +51,7 @@ impl Outgoing {
             part: part.map(|(index, count)| Part { index, count }),
             may_evolve,
             replaces,
+            upserts,
             associate: associate.map(radius).transpose()?,
         };
         Ok(Self { batch, spare_key, is_keyed_later: false })
@@ -216,6 +217,21 @@ impl Sky {
         waiter: Waiter,
     ) -> PyResult<u64> {
         Ok(waiter.wait_for_change(python, || self.0.retract(catalog, key, waiter.call()))?.0)
+    }
+
+    fn withdraw(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        ids: Ids,
+        keys: (Option<String>, String),
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        let withdraw = || {
+            let ids = client::RowIds::from(ids).into_table()?;
+            self.0.withdraw_with_spare_key((catalog, ids), keys, waiter.call())
+        };
+        Ok(waiter.wait_for_change(python, withdraw)?.0)
     }
 
     fn drop(&self, python: Python<'_>, catalog: &str, waiter: Waiter) -> PyResult<u64> {

@@ -2,15 +2,15 @@
 
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use skyweave_client::{BatchSummary, Version};
+use skyweave_client::{BatchSummary, RowIds, Version};
 use skyweave_error::Result;
 
 use crate::arguments::StoreOptions;
 use crate::terminal;
 
 const FOLLOW_EXAMPLES: &str = "\
-Each batch and each retraction is one line of JSON, in the order of versions. To resume, give --since
-the version of the last line that you dealt with and that had \"ends_version\": true.
+Each batch, withdrawal and retraction is one line of JSON, in the order of versions. To resume, give
+--since the version of the last line that you dealt with and that had \"ends_version\": true.
 
 It waits for a catalog that does not exist yet, and runs until Ctrl-C or --timeout. If the catalog is
 dropped, it prints all that came before, and fails with exit code 3.
@@ -76,11 +76,17 @@ impl Follow {
         }
         loop {
             for (event, ends_version) in following.events() {
+                let withdrawn: Value = match RowIds::of(&event.withdrawn)? {
+                    RowIds::Signed(ids) => ids.into(),
+                    RowIds::Unsigned(ids) => ids.into(),
+                    RowIds::Text(ids) => ids.into(),
+                };
                 let line = json!({
                     "key": event.key,
                     "version": event.version.0,
                     "rows": event.rows,
                     "retracted": event.is_retraction,
+                    "withdrawn": withdrawn,
                     "ends_version": ends_version,
                 });
                 if !terminal::print_if_read(line)? {

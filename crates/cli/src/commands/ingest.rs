@@ -54,6 +54,9 @@ pub(crate) struct Ingest {
     /// Retract the batch with this key in the same version; may be repeated
     #[arg(long, value_name = "KEY")]
     replaces: Vec<String>,
+    /// Withdraw the rows that have these rows' ids, in the same version
+    #[arg(long, conflicts_with = "part")]
+    upsert: bool,
     /// Give each row a lasting object_id: that of an object within RADIUS, or else a new one
     #[arg(long, value_name = "RADIUS", value_parser = values::radius)]
     associate: Option<Radius>,
@@ -103,6 +106,7 @@ impl Ingest {
         signals::defer();
         let whole =
             Batch { associate: self.associate, ..Batch::new(&self.catalog, file.input.clone()) };
+        let whole = Batch { upserts: self.upsert, ..whole };
         let (may_evolve, replaces) = (self.evolve, self.replaces);
         let batch =
             Batch { key: self.key, matches, part: self.part, may_evolve, replaces, ..whole };

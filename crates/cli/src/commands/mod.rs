@@ -20,6 +20,7 @@ mod sql;
 mod synth;
 mod upgrade;
 mod verify;
+mod withdraw;
 
 use std::process::ExitCode;
 
@@ -41,6 +42,7 @@ pub(crate) enum Command {
     Cancel(queries::Cancel),
     Retract(change::Retract),
     Retain(change::Retain),
+    Withdraw(withdraw::Withdraw),
     Drop(change::Drop),
     Expire(change::Expire),
     Rename(owning::Rename),
@@ -86,6 +88,7 @@ impl Command {
             Self::Cancel(command) => command.run()?,
             Self::Retract(command) => command.run()?,
             Self::Retain(command) => command.run()?,
+            Self::Withdraw(command) => command.run()?,
             Self::Drop(command) => command.run()?,
             Self::Expire(command) => command.run()?,
             Self::Rename(command) => command.run()?,

@@ -40,7 +40,7 @@ fn a_follower_prints_what_other_processes_do_until_the_catalog_is_dropped() {
         folder.succeed(&format!("{arguments} --store sky"));
         assert_eq!(
             serde_json::from_str::<Value>(&lines.next().unwrap().unwrap()).unwrap(),
-            json!({"key": "k", "version": version, "rows": 4, "retracted": retracted, "ends_version": true})
+            json!({"key": "k", "version": version, "rows": 4, "retracted": retracted, "withdrawn": [], "ends_version": true})
         );
     }
     folder.succeed("drop night --store sky");

@@ -92,7 +92,7 @@ impl Reader {
             let catalog = state.catalogs.at(name, version)?;
             catalog.check_has_positions()?;
             layouts.push(catalog.layout_at(version).clone());
-            snapshots.push(catalog.at(version));
+            snapshots.push(state.catalogs.rows_at(catalog, version));
             for (batch, rows) in catalog.rows_retracted_by(version) {
                 chains.add_retracted(number, batch, rows);
             }

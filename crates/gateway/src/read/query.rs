@@ -377,8 +377,10 @@ pub(crate) fn snapshot(
 ) -> Result<Snapshot> {
     let catalog = catalog_in(&task.binding().query, name, state, version)?;
     Ok(match (&task.binding().query.batch, side) {
-        (Some(key), Side::Left) => catalog.only(batch_in(catalog, key)?),
-        _ => catalog.having(task.ids(side), version),
+        (Some(key), Side::Left) => {
+            state.catalogs.rows_of_batch(catalog, batch_in(catalog, key)?, version)
+        }
+        _ => state.catalogs.rows_having(catalog, task.ids(side), version),
     })
 }
 

@@ -77,7 +77,7 @@ pub(crate) struct GroupMatches {
     /// The rows of the log segment, which end with their keys, places and numbers.
     log: RecordBatch,
     numbering: Numbering,
-    /// A retraction in the midst of the group gives its batches different rows of their own catalog.
+    /// A retraction or an upsert in the midst of the group gives its batches different rows of their own catalog.
     has_retraction: bool,
     /// Whether any but the first batch founded objects.
     pub(crate) has_later_objects: bool,
@@ -93,7 +93,7 @@ impl GroupMatches {
     /// Asks for the matches of the batch with this `number`, unless it was stored before.
     pub(crate) fn add(&mut self, number: u64, commit: &Commit) -> Vec<SharedPairs> {
         let Some(version) = self.numbering.version(number) else { return Vec::new() };
-        self.has_retraction |= !commit.replaces.is_empty();
+        self.has_retraction |= !commit.replaces.is_empty() || commit.withdrawal.is_some();
         let ask = |wanted: &Match| {
             let (sender, pairs) = oneshot::channel();
             self.wanted.add(wanted, version, sender);
@@ -311,7 +311,7 @@ impl Receipts {
             (state.catalogs.at(catalog, at)?, state.catalogs.at(&wanted.catalog, at)?);
         let task = self.task_of(catalog, wanted, [own, right].map(|of| of.layout_at(at))).await?;
         let (task, shapes) = (task.for_group()?, own.shapes.clone());
-        let mut right = right.at(at);
+        let mut right = state.catalogs.rows_at(right, at);
         if let Some(radii) = self.radii_for(&task, (state, at)).await? {
             right.shapes.extremes = Some(radii);
         }

@@ -148,7 +148,10 @@ impl Finding {
         let Self { state, tables: Tables { catalog, batch, tasks }, .. } = self;
         let [own, right] = [catalog, &batch.matches[number].catalog]
             .map(|name| state.catalogs.at(name, batch.version));
-        let sources = vec![own?.only(batch), right?.at(batch.version)];
+        let sources = vec![
+            state.catalogs.rows_of_batch(own?, batch, batch.version),
+            state.catalogs.rows_at(right?, batch.version),
+        ];
         let mut plan = Plan { task: tasks[number].clone()?, tiling: state.tiling.clone(), sources };
         if let Some(radii) = self.radii[number].clone()? {
             plan.sources[1].shapes.extremes = Some(radii);

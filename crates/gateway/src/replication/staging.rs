@@ -102,6 +102,20 @@ impl Staging {
         tokio::spawn(async move { peer.watch(call).await.inspect(|_| drop(settlement)) })
     }
 
+    /// Notes that it is about to be named by the entry of another staging.
+    pub(crate) fn note_proposed(&self) {
+        self.meet(Fate::InDoubt);
+    }
+
+    /// Notes that the ledger has refused that entry, or has taken it by some `position`.
+    pub(crate) fn note_refused(&self) {
+        self.meet(Fate::Garbage);
+    }
+
+    pub(crate) fn note_committed(&self, position: Position) {
+        self.meet(Fate::Committed(position));
+    }
+
     pub(super) fn meet(&self, fate: Fate) {
         *self.settlement.fate.lock() = fate;
     }

@@ -317,7 +317,8 @@ impl Guarded {
     /// Ends a batch that is far too large for its private space, before it has filled any disk.
     /// Only the latest state can say so, for the quota may just have been raised.
     fn within_quota(&self, ingest: &Ingest, rows: Rows) -> Rows {
-        let space = split_name(&ingest.catalog).0.and_then(|_| {
+        let brings_rows = ingest.withdraws != skyweave_protocol::Withdraws::Listed;
+        let space = split_name(&ingest.catalog).0.filter(|_| brings_rows).and_then(|_| {
             let known = self.gateway.view.roster.ledger.known();
             known.catalogs.limiting_space(ingest.author.as_ref(), &ingest.catalog)
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Named, State, Version};
+use skyweave_ledger::{Event, Named, State, Version};
 use skyweave_protocol::{Cursor, Page, Poll, Start};
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 /// While any calls wait, the gateway asks the ledger this often, once for all of them.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// A page ends with the version in which its withdrawn ids come to so much.
+const MOST_BYTES_OF_IDS: usize = 8 << 20;
 
 /// When a waiting call last asked the ledger.
 #[derive(Default)]
@@ -90,6 +93,16 @@ impl Gateway {
                 is_last &= is_whole && are_all;
             }
             events = self.view.keys.events(&state, catalog, &versions, read).await?;
+            let mut bytes = 0;
+            let is_full = |event: &Event| {
+                bytes += event.withdrawn.bytes();
+                bytes > MOST_BYTES_OF_IDS
+            };
+            // Only the last event of a version has ids.
+            if let Some(last) = events.iter().position(is_full).filter(|at| at + 1 < events.len()) {
+                events.truncate(last + 1);
+                is_last = false;
+            }
         }
         let version = match (events.last(), named.filter(|named| named.until.is_some())) {
             (None, Some(ended)) => return Err(end_of(&poll.catalog, ended)),

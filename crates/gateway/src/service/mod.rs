@@ -194,7 +194,7 @@ impl Service for Gateway {
         let (roster, workers) = (self.view.roster.clone(), self.view.workers.clone());
         let sum = move || {
             let catalogs = roster.ledger.known().catalogs;
-            Ok(catalogs.iter().map(|catalog| summarise(catalog, &catalogs)).collect())
+            Ok(catalogs.listed().map(|catalog| summarise(catalog, &catalogs)).collect())
         };
         let mut all = self.summaries.join(async move { workers.in_background(sum).await }).await?;
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));

@@ -25,9 +25,13 @@ impl Keeper {
     /// Flushes and merges `catalog` if that is worthwhile, while other calls and processes use it.
     pub async fn tidy_in_use(self: &Arc<Self>, catalog: &Catalog) {
         self.flushing.waiting.lock().own.clear();
-        self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
-        if let Err(error) = self.steward().merge_while_in_use(catalog.id()).await {
-            tracing::warn!(%error, "cannot merge");
+        // A merge applies only the tombstones that have been flushed.
+        let catalogs = self.known_state().catalogs;
+        for catalog in catalogs.tombstones_of(catalog).into_iter().chain([catalog]) {
+            self.flush_tail(catalog, ENOUGH_SEGMENTS_IF_EMBEDDED).await;
+            if let Err(error) = self.steward().merge_while_in_use(catalog.id()).await {
+                tracing::warn!(%error, "cannot merge");
+            }
         }
     }
 
@@ -49,13 +53,15 @@ impl Keeper {
         let state = self.view.roster.ledger.known();
         let has_garbage = state.has_retired();
         for catalog in state.catalogs.iter() {
-            // The rows of an expired retraction leave a log segment only by a flush.
+            // Expired rows leave a log segment only by a flush.
+            let horizon = state.calendar.horizon;
+            let tombstones = state.catalogs.tombstones_at(catalog, horizon);
             let has_expired_rows = catalog.segments.tail().any(|log| {
                 let mut later = catalog.retracted_after(log.versions.oldest);
-                log.versions.oldest <= catalog.retention.lapsed_by(state.calendar.horizon).through
-                    || later.any(|(at, batch)| {
-                        at <= state.calendar.horizon && log.versions.contains(batch)
-                    })
+                log.versions.oldest <= catalog.retention.lapsed_by(horizon).through
+                    || later.any(|(at, batch)| at <= horizon && log.versions.contains(batch))
+                    || tombstones.as_ref().is_some_and(|all| !all.over(log, None).is_empty())
+                    || catalog.is_tombstones() && log.versions.oldest <= horizon
             });
             let enough =
                 if has_garbage || has_expired_rows { 1 } else { ENOUGH_SEGMENTS_IF_EMBEDDED };

@@ -70,7 +70,12 @@ impl Keeper {
         metrics::gauge!("skyweave_unfiled_record_bytes").set(bytes as f64);
         let is_pressing = bytes >= self.view.settings.limits.most_record_bytes() / PRESSING_PART;
         let kept = if is_pressing { 1 } else { self.view.settings.upkeep.unfiled_batches.max(1) };
-        let due = state.catalogs.kept().map(|of| (of.id(), records_due(of, kept, settled)));
+        // One record may have a million ids, so not even the last is kept then if it has any.
+        let kept = |catalog: &Catalog| match catalog.unfiled_records().next_back() {
+            Some(last) if is_pressing && last.batch.hidden.ids.is_some() => 0,
+            _ => kept,
+        };
+        let due = state.catalogs.kept().map(|of| (of.id(), records_due(of, kept(of), settled)));
         for (owner, records) in Vec::from_iter(due.filter(|(_, records)| !records.is_empty())) {
             let filed = records.len();
             let make = move |staging| KeyFile::of(owner, &records, staging);

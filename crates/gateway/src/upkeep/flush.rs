@@ -84,9 +84,9 @@ impl Keeper {
             ((cell, staging.id.segment(number)), share.logs)
         };
         let (new, sources) = (0..).zip(shares).map(named).unzip();
-        let (places, purged) = Default::default();
-        let recipe =
-            Recipe { layout, shape, places, old: logs.clone(), new, purged, purged_through: None };
+        let (places, purged, purged_through, sifting) = Default::default();
+        let old = logs.clone();
+        let recipe = Recipe { layout, shape, places, old, new, purged, purged_through, sifting };
 
         // Each step keeps what the last has done, and only its priority may differ.
         let priority = || self.flushing.priority(due.is_pressing);

@@ -139,6 +139,7 @@ impl Steps {
                 new,
                 purged,
                 purged_through: None,
+                sifting: Default::default(),
             });
             race(
                 peers,
@@ -173,7 +174,18 @@ impl Steps {
         let describe = |&Flushed { id, digest, bytes, .. }: &Flushed| {
             let (Digest { versions, home_rows, margin_rows, .. }, cell) = (digest, cells[&id]);
             let (holders, log) = (Holders::new(), None);
-            Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log }
+            Segment {
+                id,
+                cell,
+                versions,
+                shape,
+                home_rows,
+                margin_rows,
+                bytes,
+                holders,
+                log,
+                sifted: Default::default(),
+            }
         };
         let segments = Vec::from_iter(made.iter().map(describe));
         let carried = in_time(self.read_small(&made, &segments)).await?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use skyweave_batch::{Columns, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout, Match, State, Target, Version, conflict};
-use skyweave_protocol::{Heading, Ingest};
+use skyweave_protocol::{Heading, Ingest, Withdraws};
 use skyweave_sky::Radius;
 
 use super::fits::Fits;
@@ -141,7 +141,11 @@ fn admit(
             state.catalogs.check_room(ingest.author.as_ref(), catalog, 0)?;
             state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?
         }
-        Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
+        Some(_) => {
+            state.catalogs.check_has_replaced((catalog, key), &replaces)?;
+            let withdraws = ingest.withdraws != Withdraws::Nothing;
+            state.catalogs.check_has_withdrawn((catalog, key), withdraws)?
+        }
     }
     reruns::check_key(&state, ingest)?;
     Ok(Admitted { state, intake, earlier })

@@ -36,7 +36,8 @@ pub(super) fn is_local(
 ) -> bool {
     let mut left = Snapshot::default();
     left.shapes.extremes = assumed_of(own);
-    let (sources, tiling) = (vec![left, right.at(state.version())], state.tiling.clone());
+    let (sources, tiling) =
+        (vec![left, state.catalogs.rows_at(right, state.version())], state.tiling.clone());
     let mut plan = Plan { task: task.clone(), tiling, sources };
     cells.all(|cell| {
         plan.tiling.refine_to(cell);

@@ -137,7 +137,8 @@ impl Writer {
         if known.left[0].len() > MOST_ROWS_AT_ONCE {
             return Ok(None);
         }
-        let (version, mut right) = (state.version(), objects.at(state.version()));
+        let (version, mut right) =
+            (state.version(), state.catalogs.rows_at(objects, state.version()));
         if let Some(since) = since {
             right.versions = Versions { oldest: Version(since.0 + 1), newest: version };
         }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use skyweave_batch::Cuts;
 use skyweave_error::Result;
-use skyweave_ledger::{Entry, State};
+use skyweave_ledger::{Entry, Segment, State};
 use skyweave_protocol::{Ingest, Stopwatch};
 
 use super::Writer;
 use super::commit::Route;
+use super::pacing::Credit;
 use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
 
@@ -26,11 +27,30 @@ impl Writer {
     ) -> Result<Route<'a>> {
         // A slow sender may have taken any time.
         let state = self.view.roster.ledger.known();
-        let staging = Staging::new(self.view.roster.lease(&state), state.position);
-        let layout = &sorted.layout;
         let is_first = state.catalogs.get(&ingest.catalog).is_none();
         let is_load = is_first || sorted.fingerprint.rows >= LEAST_ROWS_OF_A_LOAD;
-        if !sorted.is_visit || (is_load && ingest.matches.is_empty()) {
+        let is_packed = !sorted.is_visit || (is_load && ingest.matches.is_empty());
+        self.stage_in_cells((ingest, sorted), state, is_packed, stopwatch).await.map(
+            |(staging, segments, _credit)| Route::Alone {
+                epoch: staging.lease.epoch,
+                staging,
+                segments,
+                _credit,
+            },
+        )
+    }
+
+    /// The same for any rows that `ingest` brings. They are compressed if `is_packed` is set.
+    pub(super) async fn stage_in_cells<'a>(
+        &'a self,
+        (ingest, sorted): (&'a Ingest, &Sorted),
+        state: State,
+        is_packed: bool,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<(Arc<Staging>, Vec<Segment>, Credit<'a>)> {
+        let staging = Staging::new(self.view.roster.lease(&state), state.position);
+        let layout = &sorted.layout;
+        if is_packed {
             let packing = layout.compressed();
             staging.pack_with(move |_| packing);
         }
@@ -45,7 +65,7 @@ impl Writer {
             self.stager.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
         self.sorter.confirm(sorted).await?;
         stopwatch.lap("stage");
-        Ok(Route::Alone { epoch: staging.lease.epoch, staging, segments, _credit: credit })
+        Ok((staging, segments, credit))
     }
 
     /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.

@@ -1,6 +1,6 @@
 //! Changes that bring no rows: retracting, dropping, sharing, draining and the like.
 
-use skyweave_error::{Result, Stale};
+use skyweave_error::{Result, Stale, invalid};
 use skyweave_ledger::{Author, CallOutcome, Change, ChangeRequest, Entry, State, Version};
 use skyweave_protocol::Moment;
 
@@ -61,7 +61,13 @@ impl Writer {
     pub(crate) fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
         let after = state.clone().after(change, as_of)?;
         match change {
-            Change::Retract { .. } => {
+            Change::Retract { catalog, key } => {
+                let batch = state.catalogs.get(catalog).and_then(|of| of.batch(key).ok()?);
+                if batch.is_some_and(|of| of.fingerprint.rows == 0 && of.hidden.rows > 0) {
+                    return Err(invalid!(
+                        "'{key}' is a withdrawal, which cannot be undone; search an earlier version for its rows, and ingest them again"
+                    ));
+                }
                 let added = retractions(&after) - retractions(&state);
                 self.view.check_room_for_retractions(&state, added)
             }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use skyweave_batch::Noted;
 use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Outcome, Publish, Segment, Staged, State, Target,
-    columns_changed,
+    Commit, Entry, Fingerprint, Fit, IdList, Outcome, Publish, Segment, Staged, State, Target,
+    Version, columns_changed,
 };
 use skyweave_protocol::{Ingest, Stopwatch};
 use skyweave_store::Epoch;
@@ -17,6 +17,7 @@ use skyweave_store::Epoch;
 use super::Writer;
 use super::admit::replaced_by;
 use super::group::Small;
+use super::look_ups::LookUp;
 use super::pacing::Credit;
 use crate::receipt::Stored;
 use crate::replication::staging::Staging;
@@ -31,6 +32,11 @@ pub(super) struct Pending<'a> {
     pub(super) commit: Commit,
     /// What kinds of value its columns have.
     seen: &'a Noted,
+    /// The ids whose earlier rows it withdraws, if it is a withdrawal or an upsert.
+    sought: Option<IdList>,
+    /// Set if its own rows were worked out from those, as this version had them. If they have
+    /// changed since, its verdict is [`Stale::Rows`].
+    pub(super) read_at: Option<Version>,
 }
 
 /// How the rows of a batch get onto the nodes.
@@ -63,13 +69,19 @@ impl<'a> Pending<'a> {
             author,
             call,
             look,
+            withdrawal: None,
         };
-        Self { ingest, target, commit, seen }
+        Self { ingest, target, commit, seen, sought: None, read_at: None }
+    }
+
+    /// The same, in whose version the earlier rows with these `ids` are withdrawn.
+    pub(super) fn withdrawing(self, ids: IdList) -> Self {
+        Self { sought: Some(ids), ..self }
     }
 
     /// How it fits the columns that `state` has.
     fn fit_in(&self, state: &State) -> Result<Fit> {
-        let Self { ingest: Ingest { catalog, may_evolve, .. }, target, commit, seen } = self;
+        let Self { ingest: Ingest { catalog, may_evolve, .. }, target, commit, seen, .. } = self;
         let Commit { key, part, as_of, .. } = commit;
         state.check_attempt(catalog, key, *part, *as_of)?;
         state.catalogs.check_name(catalog, false)?;
@@ -109,15 +121,36 @@ pub(super) fn entry_of(
 }
 
 impl Writer {
-    /// Fits `batch` to its catalog and publishes it, again if the fit turns out to be stale.
+    /// Fits `batch` to its catalog, looks up any rows that it withdraws, and publishes it. Whichever
+    /// of that turns out to be stale is done again.
     pub(super) async fn commit<'a>(
+        self: &'a Arc<Self>,
+        batch: Pending<'a>,
+        route: Route<'a>,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Stored> {
+        let (name, mut look_up) = (&batch.ingest.catalog, LookUp::default());
+        let verdict = self.keep_committing(batch, route, &mut look_up, stopwatch).await;
+        if let Some(own) = look_up.reservation {
+            Box::pin(self.end_own_reservation(name, own)).await;
+        }
+        verdict
+    }
+
+    async fn keep_committing<'a>(
         self: &'a Arc<Self>,
         mut batch: Pending<'a>,
         mut route: Route<'a>,
+        look_up: &mut LookUp,
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
         let ingest = batch.ingest;
         for _ in 0..MOST_FITTINGS {
+            if let Some(sought) = &batch.sought {
+                let withdrawal = Box::pin(self.look_up(&batch, sought, look_up)).await?;
+                batch.commit.withdrawal = Some(withdrawal);
+                stopwatch.lap("look up");
+            }
             batch.commit.fit = Some(self.fit(&batch).await?);
             let verdict = match &route {
                 Route::Alone { staging, segments, epoch, .. } => {
@@ -140,9 +173,11 @@ impl Writer {
                     }
                 },
             };
-            let stale = verdict.as_ref().err().and_then(Error::what_is_stale);
-            if !matches!(stale, Some(Stale::Columns | Stale::KeyLookup)) {
-                return verdict;
+            look_up.note(&verdict);
+            match verdict.as_ref().err().and_then(Error::what_is_stale) {
+                Some(Stale::Columns | Stale::KeyLookup) => {}
+                Some(Stale::Rows) => Box::pin(self.give_way(&batch, look_up)).await?,
+                _ => return verdict,
             }
         }
         Err(columns_changed(&ingest.catalog))

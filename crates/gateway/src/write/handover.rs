@@ -127,7 +127,7 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
         });
         right.created <= brief.planned
             && has_same_columns(name)
-            && !right.has_retracted_between(brief.planned, version)
+            && !right.has_lost_rows(brief.planned, version)
             && near.all(|of| of.versions.newest <= brief.planned || of.versions.oldest > version)
     };
     // A catalog forgets the segments that only expired versions had.

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use skyweave_batch::needs_latest_columns;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, columns_changed, conflict};
-use skyweave_protocol::{Acknowledgement, Ingest, Rows, Stopwatch};
+use skyweave_protocol::{Acknowledgement, Ingest, Rows, Stopwatch, Withdraws};
 use skyweave_runtime::turns::Asker;
 
 use super::Writer;
 use super::admit::{Admitted, check};
 use super::commit::{Pending, Route};
 use super::objects::with_object_column;
+use super::withdrawing::{ids_of, within_limits};
 use crate::receipt::Stored;
 use crate::sorting::Incoming;
 
@@ -47,9 +48,12 @@ impl Writer {
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
         check(ingest)?;
-        let rows = with_object_column(ingest, rows)?;
+        let rows = with_object_column(ingest, within_limits(ingest, rows)?)?;
         self.view.enrol().await?;
         self.view.check_era(ingest.as_of, ingest.era).await?;
+        if ingest.withdraws == Withdraws::Listed {
+            return Box::pin(self.withdraw(ingest, rows, stopwatch)).await;
+        }
         let hopeful = match self
             .view
             .roster
@@ -116,7 +120,10 @@ impl Writer {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
         stopwatch.lap("sort");
-        let batch = Pending::new(ingest, target, sorted.fingerprint, &sorted.seen);
+        let mut batch = Pending::new(ingest, target, sorted.fingerprint, &sorted.seen);
+        if ingest.withdraws == Withdraws::SameIds {
+            batch = batch.withdrawing(ids_of(&sorted).await?);
+        }
         let route = match self.fit_for_a_group(&batch, &sorted).await? {
             Some(small) => Route::InGroup(small),
             None => Box::pin(self.stage_alone(ingest, &sorted, stopwatch)).await?,

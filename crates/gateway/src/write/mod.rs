@@ -8,6 +8,7 @@
 //! | small batches | [`admit`] | [`group`], in a shared log segment |
 //! | batches that ask for objects | [`admit`] | [`group`], after their [`association`] |
 //! | a visit that goes straight to the nodes | [`orders`] | its sender, who brings vouchers to [`handover`] |
+//! | a withdrawal, and what an upsert withdraws | [`withdrawing`] | [`look_ups`], as tombstones |
 //! | an answer that is saved | [`save`] | the nodes that make it |
 //!
 //! All are published by [`commit`], and a batch then gets its [receipt](crate::receipt).
@@ -25,6 +26,7 @@ mod group_line;
 mod handover;
 mod headings;
 mod ingest;
+mod look_ups;
 mod objects;
 mod orders;
 mod pacing;
@@ -36,6 +38,7 @@ mod save;
 mod settling;
 mod shares;
 mod turns;
+mod withdrawing;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

@@ -145,6 +145,8 @@ impl Writer {
         };
         let mut tiling = state.tiling.clone();
         cuts.iter().for_each(|&(cell, ..)| tiling.refine_to(cell));
+        let rows = |right: Option<_>| Some(state.catalogs.rows_at(right?, brief.planned));
+        let rights = rights.into_iter().map(rows).collect();
         let orders = orders(&brief, groups, (tasks, rights), &tiling, members, is_suspect)?;
         let orders = orders.map(|order| seal.close(&order)).collect::<Result<_>>()?;
         Ok(Route { finer, orders: Some((seal.close(&brief)?, orders)) })
@@ -191,6 +193,7 @@ fn group<'a>(
             bytes,
             holders,
             log: None,
+            sifted: Default::default(),
         };
         let chooser = Chooser { cell, own, members: &state.members, is_suspect };
         let stops = chooser.to_complete(Nodes::new(), &[]);
@@ -231,7 +234,7 @@ fn matched_on_nodes<'a>(
 fn orders(
     brief: &Brief,
     groups: Groups<'_>,
-    (tasks, rights): (Vec<Arc<Task>>, Vec<Option<&Catalog>>),
+    (tasks, rights): (Vec<Arc<Task>>, Vec<Option<Snapshot>>),
     tiling: &Tiling,
     members: &Members,
     is_suspect: impl Fn(NodeId) -> bool + Copy,
@@ -239,8 +242,8 @@ fn orders(
     let segments = groups.values().flatten().cloned().collect();
     let mut left = Snapshot { segments, ..Snapshot::default() };
     left.shapes.extremes = brief.assumed.clone();
-    let plan = |(task, right): (_, Option<&Catalog>)| {
-        let sources = vec![left.clone(), right?.at(brief.planned)];
+    let plan = |(task, right): (_, Option<Snapshot>)| {
+        let sources = vec![left.clone(), right?];
         Some(Plan { task, tiling: tiling.clone(), sources })
     };
     let plans: Vec<_> = tasks.into_iter().zip(rights).map(plan).collect();

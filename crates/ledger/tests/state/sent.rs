@@ -47,6 +47,7 @@ fn entry(rows: Staged, batches: Vec<Sent>) -> Publish {
             author,
             call,
             look,
+            withdrawal: Default::default(),
         }
     };
     let batches = batches.into_iter().map(commit).collect();

@@ -58,10 +58,11 @@ impl<'a> Gathered<'a> {
         // Each row's key and version, and where it is.
         let mut rows = Vec::new();
         for (number, run) in runs.iter().enumerate() {
-            let (Slice { versions, shown, .. }, of_rows) = (run.slice, run.versions()?);
+            let (versions, of_rows, mut shown) = (run.slice.versions, run.versions()?, None);
+            run.keep_shown(&mut shown)?;
             for (row, &key) in run.points().keys.iter().enumerate() {
                 let version = of_rows.as_ref().map_or(versions.oldest, |of| Version(of[row]));
-                if shown.as_ref().is_none_or(|shown| shown.contains(version)) {
+                if shown.as_ref().is_none_or(|shown| shown[row]) {
                     rows.push((key, version, (number, row)));
                 }
             }

@@ -11,6 +11,7 @@ mod rank;
 mod run;
 mod scouting;
 mod searched;
+mod shown;
 mod stacked;
 mod stored;
 

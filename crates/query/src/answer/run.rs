@@ -10,7 +10,6 @@ use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Float64Type, UInt64Type};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Version;
 use skyweave_sky::join::pairs_within;
 use skyweave_sky::{Angle, Key, Points, Region, rows_in};
 use skyweave_store::{BLOCK_ROWS, Outline, Selection, array_bytes};
@@ -33,10 +32,10 @@ const PAIRS_AT_ONCE: usize = PIECE_BYTES / BYTES_PER_PAIR;
 pub(super) const ROWS_PER_PICKED: usize = 4;
 
 pub(super) struct Run<'a> {
-    task: &'a Task,
+    pub(super) task: &'a Task,
     pub(super) side: Side,
     pub(super) slice: &'a Slice,
-    segments: &'a dyn Segments,
+    pub(super) segments: &'a dyn Segments,
     /// Which part of the segment is read, if not all.
     part: Option<Selection>,
     /// Which of the rows that are read these are. Everything else counts from the first of them.
@@ -172,15 +171,7 @@ impl<'a> Run<'a> {
         // Only its own side's filters can fail on a row.
         let narrow = if side == self.side { Filter::narrow } else { Filter::narrow_leniently };
         let mut passing = self.selected.clone();
-        if let Some(shown) = &self.slice.shown
-            && let Some(versions) = self.versions()?
-        {
-            let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
-            passing
-                .iter_mut()
-                .zip(&versions)
-                .for_each(|(is, &of)| *is &= shown.contains(Version(of)));
-        }
+        self.keep_shown(&mut passing)?;
         in_any_order(self.task.filters(side), |filter| {
             let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
             self.with_inputs(filter, |rows, inputs| match &mut passing[rows] {

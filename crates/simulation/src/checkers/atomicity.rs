@@ -9,6 +9,7 @@ use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Ingest, Receipt};
 
 use super::Promise;
+use super::withdrawals::lacks_an_id;
 use crate::history::{Parcel, Sending, Step};
 use crate::world::World;
 
@@ -100,6 +101,11 @@ pub(crate) fn on_result(
         }
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,
+        Err(Error::NotFound(why)) if why.contains("nothing was withdrawn") => {
+            let mut versions = (asked_at.0..=history.state.version().0).map(Version);
+            world.trace.count("withdrawals of unknown ids", 1);
+            !is_stored && versions.any(|at| lacks_an_id(&history, parcel, at))
+        }
         Err(Error::NotFound(_) | Error::OutcomeUnknown(_)) => true,
         Err(Error::InvalidInput(_)) => {
             // A batch that is sent again is matched as of its own version.
@@ -121,6 +127,7 @@ pub(crate) fn on_result(
     // A part that lingers may begin its load again, if that has been given up meanwhile.
     let is_final = match result {
         Ok(_) | Err(Error::Unavailable(_) | Error::Cancelled(_)) => parcel.part.is_none(),
+        Err(Error::NotFound(_)) => !parcel.listed.is_empty(),
         Err(_) => false,
     };
     history.sendings.entry(parcel.name()).and_modify(|sending| sending.may_commit = !is_final);

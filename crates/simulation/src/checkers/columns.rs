@@ -25,8 +25,12 @@ pub(crate) fn on_rows(
     let history = world.history.lock();
     let stored = history.at(version).get(catalog).cloned().unwrap_or_default();
     let parcels = Vec::from_iter(stored.values().flat_map(|batch| &batch.parcels));
-    let rows = parcels.iter().flat_map(|of| of.rows.iter().map(|row| (id(row), &of.extras)));
-    let extras_of: HashMap<_, _> = rows.collect();
+    let mut extras_of = HashMap::new();
+    for (batch, parcel) in stored.values().flat_map(|of| of.parcels.iter().map(move |it| (of, it)))
+    {
+        let shown = parcel.rows.iter().map(id).filter(|&id| batch.shows(id));
+        extras_of.extend(shown.map(|id| (id, &parcel.extras)));
+    }
     let owed = BTreeSet::from_iter(parcels.iter().flat_map(|of| &of.extras).map(|of| of.number));
     // A new catalog takes the columns of an unfinished load, so any part that is in may count.
     let is_in = |of: &&Sending| {

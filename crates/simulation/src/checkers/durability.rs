@@ -59,6 +59,10 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
                 .own_segments()
                 .iter()
                 .for_each(|new| check(world, after, new, &excused(entry.epoch)));
+            if let Some(withdrawal) = step.batch().and_then(|(_, of)| of.withdrawal.as_ref()) {
+                let excused = excused(withdrawal.epoch);
+                withdrawal.tombstones.iter().for_each(|new| check(world, after, new, &excused));
+            }
         }
         Entry::Publish(_) => {
             for (epoch, log) in logs_taken(step, after) {

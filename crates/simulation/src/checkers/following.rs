@@ -1,6 +1,9 @@
 //! A follower is given every batch and retraction after its version, once each and in order.
 
-use skyweave_ledger::{Event, Version};
+use std::sync::Arc;
+
+use arrow::array::Int64Array;
+use skyweave_ledger::{Event, IdList, Version};
 use skyweave_protocol::Page;
 
 use super::Promise;
@@ -77,7 +80,11 @@ impl Follower {
                 let given = self.given.get(events.len()).filter(|_| batch.saved.is_some());
                 let rows = given.map_or(batch.rows().count() as u64, |event| event.rows);
                 let time = history.time_of(batch.version);
-                events.push(Event { version, key, rows, is_retraction: batch.is_retracted, time });
+                let ids = if batch.is_retracted { Vec::new() } else { batch.withdrew };
+                let withdrawn =
+                    IdList::of(&[Arc::new(Int64Array::from(ids))]).expect("they are ids");
+                let is_retraction = batch.is_retracted;
+                events.push(Event { version, key, rows, is_retraction, time, withdrawn });
             }
         }
         (events, None)

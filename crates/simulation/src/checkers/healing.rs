@@ -61,6 +61,9 @@ fn garbage(world: &World, state: &State) -> Option<String> {
     if state.has_retired() {
         return Some("replaced copies are still kept".into());
     }
+    if let Some(tombstones) = super::withdrawals::left_over(state) {
+        return Some(format!("{tombstones:?} has expired, and is still kept"));
+    }
     let kept = collection::kept(world, state);
     state.members.serving().find_map(|node| {
         let node = node_called(&state.members.get(node).name);

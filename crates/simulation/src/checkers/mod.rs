@@ -20,6 +20,7 @@ pub(crate) mod rollback;
 pub(crate) mod saving;
 pub(crate) mod tails;
 pub(crate) mod times;
+pub(crate) mod withdrawals;
 
 use crate::history::Step;
 use crate::world::World;
@@ -71,6 +72,7 @@ pub(crate) fn on_step(world: &World, step: &Step) {
     saving::on_step(world, step);
     tails::on_step(world, step);
     times::on_step(world, step);
+    withdrawals::on_step(world, step);
     durability::on_step(world, step);
     patience::on_step(world, step);
     racks::on_step(world, step);

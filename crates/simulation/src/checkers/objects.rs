@@ -96,7 +96,9 @@ pub(crate) fn on_rows(
     }
     let history = world.history.lock();
     let stored = history.at(version).get(catalog).cloned().unwrap_or_default();
-    let expected = stored.values().filter_map(|batch| history.object_ids.get(&batch.version));
+    let expected = stored.values().filter_map(|batch| {
+        Some(history.object_ids.get(&batch.version)?.iter().filter(|(row, _)| batch.shows(**row)))
+    });
     let expected = BTreeMap::from_iter(expected.flatten());
     for (row, object) in pairs_in(batches, prefix) {
         world.trace.count("object ids checked", 1);

@@ -8,7 +8,7 @@ use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
 use skyweave_ledger::{Change, Condition, Find, Keep, Match, Part, Side};
-use skyweave_protocol::{Hints, Ingest};
+use skyweave_protocol::{Hints, Ingest, Withdraws};
 use skyweave_reference::Source;
 use skyweave_sky::Cell;
 use tokio::time::sleep;
@@ -17,7 +17,7 @@ use super::queries::PATIENCE;
 use super::{Client, within};
 use crate::checkers::{atomicity, exactness, freshness, objects};
 use crate::history::Parcel;
-use crate::stars::{position, table};
+use crate::stars::{position, table, table_of_ids};
 
 impl Client {
     pub(super) async fn send_visit(&self) {
@@ -189,8 +189,10 @@ impl Client {
         parcel: Arc<Parcel>,
         matches: Vec<Match>,
     ) -> bool {
-        let (world, Parcel { catalog, key, part, rows, extras, replaces }) =
+        let (world, Parcel { catalog, key, part, rows, extras, replaces, withdraws, listed }) =
             (&self.world, &*parcel);
+        let is_withdrawal = *withdraws == Withdraws::Listed;
+        let matches = if is_withdrawal { Vec::new() } else { matches };
         let patch = rows.first().filter(|_| world.busy_until_ms.is_some());
         let patch = patch.map(|row| Cell::containing(position(row).key(), 6));
         let ingest = Ingest {
@@ -199,7 +201,8 @@ impl Client {
             part: *part,
             may_evolve: world.has_revisions,
             replaces: replaces.clone(),
-            associate: world.association_radius(&parcel),
+            associate: world.association_radius(&parcel).filter(|_| !is_withdrawal),
+            withdraws: *withdraws,
             ..Ingest::new(catalog, key)
         };
         let doubt = Doubt::default();
@@ -208,8 +211,8 @@ impl Client {
         atomicity::on_send(world, &parcel);
         let asked_at = world.history.lock().state.version();
         let count = Some(rows.len() as u64);
-        let sending =
-            self.session.send(&ingest, &doubt, || table(rows, extras), count, Some(patience));
+        let table = || if is_withdrawal { table_of_ids(listed) } else { table(rows, extras) };
+        let sending = self.session.send(&ingest, &doubt, table, count, Some(patience));
         let sent = within(patience, sending).await;
         let result = self.session.conclude(ingest.clone(), true, doubt, sent).await;
         let what = match &result {
@@ -224,7 +227,9 @@ impl Client {
         atomicity::on_result(world, &parcel, &ingest, asked_at, &result);
         if let Ok(receipt) = &result {
             freshness::on_acknowledgement(world, receipt.version);
-            objects::on_receipt(world, &parcel, receipt);
+            if !is_withdrawal {
+                objects::on_receipt(world, &parcel, receipt);
+            }
             let mut receipt = receipt.clone();
             if exactness::was_cancelled(world, &parcel) {
                 self.read_unread(&parcel.catalog, &mut receipt).await;

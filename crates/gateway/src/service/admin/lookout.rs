@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::Result;
-use skyweave_ledger::{Arrival, Catalog, Member, NodeId, Segment, State, Status};
+use skyweave_ledger::{Arrival, Catalog, Member, NodeId, Segment, Snapshot, State, Status};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::{SegmentId, Usage};
 use tokio::sync::Mutex;
@@ -111,7 +111,7 @@ fn overview(
     }
     nodes.retain(|node| node.status != Status::Left);
     let mut catalogs: Vec<_> =
-        state.catalogs.iter().filter_map(|catalog| catalog_overview(catalog, &lost)).collect();
+        state.catalogs.listed().filter_map(|catalog| catalog_overview(catalog, &lost)).collect();
     catalogs.sort_unstable_by(|a, b| a.name.cmp(&b.name));
     let saved = state.catalogs.iter().filter(|catalog| catalog.layout.is_saved());
     let saved = BTreeSet::from_iter(saved.map(|result| result.name.clone()));
@@ -164,18 +164,22 @@ fn homes(catalog: &Catalog) -> impl Iterator<Item = &Segment> {
     let is_retracted = |segment: &Segment| {
         !segment.versions.is_mixed() && catalog.is_retracted(segment.versions.oldest)
     };
-    catalog.segments.iter().filter(move |segment| segment.home_rows > 0 && !is_retracted(segment))
+    let is_gone =
+        move |segment: &Segment| segment.sifted.gone_by.is_some() || is_retracted(segment);
+    catalog.segments.iter().filter(move |segment| segment.home_rows > 0 && !is_gone(segment))
 }
 
-/// The ledger knows how many rows are retracted, but not which merged segment has them. So those that
+/// The ledger knows how many rows are retracted or hidden, but not which merged segment has them. So those that
 /// may have some share the rows that the others leave.
-fn rows_shown_by_segment(catalog: &Catalog) -> impl Iterator<Item = (&Segment, f64)> {
-    let latest = catalog.at(catalog.last_changed());
+fn rows_shown_by_segment(
+    catalog: &Catalog,
+    latest: Snapshot,
+) -> impl Iterator<Item = (&Segment, f64)> {
     let (mut whole, mut mixed) = (Vec::new(), Vec::new());
     for segment in homes(catalog) {
         let sized = (segment, f64::from(segment.committed_rows()));
         match latest.retracted_among(segment.versions)[..] {
-            [] => whole.push(sized),
+            [] if !catalog.has_tombstones() => whole.push(sized),
             [gone] if gone.shared_with(segment.versions) == Some(segment.versions) => {}
             _ => mixed.push(sized),
         }
@@ -189,7 +193,9 @@ fn density(state: &State, name: &str) -> Result<Density> {
     let catalog = state.catalogs.at(name, state.version())?;
     catalog.check_has_positions()?;
     let mut totals: BTreeMap<Cell, f32> = BTreeMap::new();
-    for (segment, rows) in rows_shown_by_segment(catalog) {
+    for (segment, rows) in
+        rows_shown_by_segment(catalog, state.catalogs.rows_at(catalog, state.version()))
+    {
         for &home in segment.homes() {
             // The footprint of a log segment may be finer than the tiling.
             let whole = home.min(state.tiling.home(home.keys().start));

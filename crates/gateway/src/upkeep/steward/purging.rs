@@ -15,7 +15,7 @@ use skyweave_store::StagingId;
 use tokio::time::Instant;
 
 use super::Steward;
-use super::plan::ToPurge;
+use super::plan::{ToPurge, to_sift};
 
 /// So many of a catalog's retractions are taken up in a round, and none while so many are pending.
 const BATCHES_PER_ROUND: usize = 1024;
@@ -45,6 +45,8 @@ pub(super) struct Purging {
     /// The segments that are due for what a retention has taken, and when to look for those again.
     lapsed: ToPurge,
     next_look: Option<Instant>,
+    /// Whether the last look found segments to sift.
+    has_hidden_rows: bool,
 }
 
 impl Purging {
@@ -67,10 +69,11 @@ impl Purging {
     pub(super) fn is_done(&self, state: &State) -> bool {
         self.pending.is_empty()
             && self.lapsed.is_empty()
+            && !self.has_hidden_rows
             && state.catalogs.kept().all(|catalog| self.waiting(state, catalog).is_empty())
     }
 
-    /// The segments to rewrite.
+    /// The segments to rewrite, for their retracted rows or for their hidden ones.
     pub(super) async fn due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
         if state.catalogs.kept().any(|catalog| catalog.retention.lapsed().batches > 0)
             && self.next_look.is_none_or(|next| next <= Instant::now())
@@ -84,6 +87,18 @@ impl Purging {
     }
 
     async fn found_due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
+        let mut due = self.with_retracted_rows(steward, state).await?;
+        self.has_hidden_rows = state.catalogs.iter().any(Catalog::has_tombstones);
+        if self.has_hidden_rows {
+            let state = state.clone();
+            let to_sift = steward.workers.in_background(move || Ok(to_sift(&state))).await?;
+            self.has_hidden_rows = !to_sift.is_empty();
+            due.extend(to_sift);
+        }
+        Ok(due)
+    }
+
+    async fn with_retracted_rows(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
         for catalog in state.catalogs.kept() {
             // A key file that cannot be read must not stop merging.
             if let Err(error) = self.take_up(steward, state, catalog).await {

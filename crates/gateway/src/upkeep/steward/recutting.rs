@@ -157,7 +157,7 @@ impl Shift<'_> {
     /// What `node` has made for the first of `jobs`, and for at least one, unless it has failed.
     async fn run(&self, node: NodeId, jobs: &[Arc<Job>]) -> Option<Vec<Option<Vec<Made>>>> {
         let (state, _) = &*jobs.last()?.planned;
-        let old = |count| jobs.iter().take(count).flat_map(|job| &job.rewrite.recipe.old);
+        let old = |count| jobs.iter().take(count).flat_map(|job| job.rewrite.recipe.sources());
         let recipes = jobs.iter().map(|job| job.rewrite.recipe.clone()).collect();
         let is_pressing = jobs.iter().any(|job| job.rewrite.is_pressing);
         let errand = Errand { is_pressing, ..errand(state, node, recipes, old(jobs.len())) };
@@ -217,7 +217,8 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
     let first = made.first().filter(|_| made.len() == nodes.len())?;
     let rows_before: u64 = recipe.old.iter().map(|old| u64::from(old.home_rows)).sum();
     let rows_after: u64 = first.iter().map(|new| u64::from(new.home_rows)).sum();
-    let shape = |made: &Made| (made.id, made.home_rows, made.margin_rows, made.checksum);
+    let shape =
+        |made: &Made| (made.id, made.home_rows, made.margin_rows, made.checksum, made.sifted);
     if made.iter().any(|other| !other.iter().map(shape).eq(first.iter().map(shape)))
         || (!recipe.purges() && rows_after != rows_before)
     {
@@ -225,11 +226,23 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
         tracing::error!(cell = ?recipe.old[0].cell, "rewritten segments do not tally, and are not used");
         return None;
     }
-    let segment = |&Made { id, cell, versions, home_rows, margin_rows, bytes, .. }: &Made| {
-        let holders = nodes.iter().map(|&node| state.members.holder(node)).collect();
-        let shape = recipe.shape;
-        Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log: None }
-    };
+    let segment =
+        |&Made { id, cell, versions, home_rows, margin_rows, bytes, sifted, .. }: &Made| {
+            let holders = nodes.iter().map(|&node| state.members.holder(node)).collect();
+            let shape = recipe.shape;
+            Segment {
+                id,
+                cell,
+                versions,
+                shape,
+                home_rows,
+                margin_rows,
+                bytes,
+                holders,
+                log: None,
+                sifted,
+            }
+        };
     let old = recipe.old.iter().map(Segment::key).collect();
     Some(Replacement { owner: *owner, old, new: first.iter().map(segment).collect() })
 }
@@ -267,6 +280,7 @@ mod tests {
                 margin_rows: 0,
                 bytes: 8,
                 checksum,
+                sifted: Default::default(),
             }]
         };
         let (layout, old) = (
@@ -282,6 +296,7 @@ mod tests {
             new: vec![(cell, id)],
             purged,
             purged_through: None,
+            sifting: Default::default(),
         };
         let rewrite = Rewrite {
             owner: skyweave_ledger::OwnerId(1),

@@ -102,7 +102,7 @@ impl Backlog {
 }
 
 pub(super) fn sorters(state: &State) -> BTreeMap<OwnerId, Sorter<'_>> {
-    cut_by_the_tiling(state).map(|owner| (owner.id, Sorter::new(owner))).collect()
+    cut_by_the_tiling(state).map(|owner| (owner.id, Sorter::new(owner, &state.catalogs))).collect()
 }
 
 /// Whether `cell` has split, and `owner` is a catalog that is still worth dividing.

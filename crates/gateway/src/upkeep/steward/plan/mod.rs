@@ -8,6 +8,7 @@ mod of_cell;
 mod rearrange;
 mod recut;
 mod repair;
+mod sifting;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ pub(super) use self::recut::{
     recut,
 };
 pub(super) use self::repair::{Mend, out_of_reach, repair};
+pub(super) use self::sifting::to_sift;
 use super::Upkeep;
 use crate::view::census::Census;
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
 use skyweave_batch::Growth;
-use skyweave_ledger::{Layout, Owner, Segment, Shape};
+use skyweave_ledger::{Catalog, Catalogs, Layout, Owner, Segment, Shape};
 
+use super::sifting::is_of_the_past;
 use crate::view::debt::{FEWEST_MERGED, SMALL_BYTES};
 
 /// A cell that is still getting rows is left alone until it has this many to merge.
@@ -33,13 +34,21 @@ pub(super) struct OfCell<'a> {
 /// Sorts out the cells of one catalog or load.
 pub(super) struct Sorter<'a> {
     pub(super) owner: Owner<'a>,
+    /// If these are tombstones, the catalog whose rows they hide.
+    hidden: Option<&'a Catalog>,
     overhead_bytes: usize,
     growths: BTreeMap<Shape, Growth>,
 }
 
 impl<'a> Sorter<'a> {
-    pub(super) fn new(owner: Owner<'a>) -> Self {
-        Self { owner, overhead_bytes: owner.layout.overhead_bytes(), growths: BTreeMap::new() }
+    pub(super) fn new(owner: Owner<'a>, all: &'a Catalogs) -> Self {
+        let hidden = owner.catalog.and_then(|catalog| all.hidden_by(catalog));
+        Self {
+            owner,
+            hidden,
+            overhead_bytes: owner.layout.overhead_bytes(),
+            growths: BTreeMap::new(),
+        }
     }
 
     /// The `segments` of one cell, in as many kinds as must be merged apart. That is nearly always one.
@@ -50,7 +59,10 @@ impl<'a> Sorter<'a> {
             let growth = self.growths.entry(shape).or_insert_with(|| growth(self.owner, shape));
             let grown_bytes = bytes.saturating_add(growth.most_bytes(segment.rows(), bytes));
             let is_swollen = grown_bytes > SWOLLEN_BYTES.max(SWOLLEN_TIMES * bytes);
-            kinds.entry(is_swollen.then_some(shape)).or_default().push((segment, grown_bytes));
+            kinds
+                .entry((is_of_the_past(segment, self.hidden), is_swollen.then_some(shape)))
+                .or_default()
+                .push((segment, grown_bytes));
         }
         let sorted = |mut kind: Vec<(&'a Segment, u64)>| {
             kind.sort_by_key(|(segment, _)| segment.bytes);

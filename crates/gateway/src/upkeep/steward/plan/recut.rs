@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skyweave_batch::Recipe;
+use skyweave_batch::{Recipe, Sifting};
 use skyweave_ledger::{NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{SegmentId, StagingId};
@@ -11,6 +11,7 @@ use skyweave_store::{SegmentId, StagingId};
 use super::Scene;
 use super::backlog::{Backlog, Place, awaits_division, sorters};
 use super::of_cell::{BYTES_PER_NODE, MOST_UNMERGED, OVERHEAD_PER_NODE, OfCell};
+use super::sifting::sifting;
 use crate::view::debt::{Debt, FEWEST_MERGED};
 
 /// The most that one plan has.
@@ -183,8 +184,12 @@ pub(in crate::upkeep::steward) fn recut(
             }
             let cells =
                 if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
-            let new = cells.into_iter().zip(&mut names).collect();
-            let (recipe, share) = recipe(state, owner, (&kind, old), new);
+            let new = Vec::from_iter(cells.into_iter().zip(&mut names));
+            let sifting = sifting(state, owner, old, names.by_ref().take(new.len()));
+            let (recipe, share) = recipe(state, owner, (&kind, old), (new, sifting));
+            if !recipe.sources().skip(old.len()).all(|tombstones| scene.can_rewrite(tombstones)) {
+                continue;
+            }
             nodes.iter().for_each(|&node| shares.entry(node).or_default().add(share));
             let is_pressing = is_crowded
                 || nodes.iter().any(|node| behind.contains(node))
@@ -207,7 +212,7 @@ fn recipe(
     state: &State,
     owner: Owner<'_>,
     (kind, old): (&OfCell<'_>, &[&Segment]),
-    new: Vec<(Cell, SegmentId)>,
+    (new, sifting): (Vec<(Cell, SegmentId)>, Option<Sifting>),
 ) -> (Recipe, Share) {
     let shape = merged_shape(owner, old);
     let are_alike = old.iter().all(|segment| segment.shape == shape);
@@ -224,6 +229,7 @@ fn recipe(
         new,
         purged: Vec::new(),
         purged_through: None,
+        sifting,
     };
     if let Some(catalog) = owner.catalog {
         let lapsed = catalog.retention.lapsed_by(state.calendar.horizon).through;

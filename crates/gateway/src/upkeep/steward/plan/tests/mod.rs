@@ -86,6 +86,7 @@ impl Scene {
                 margin_rows: 0,
                 bytes,
                 holders,
+                sifted: Default::default(),
             }
         };
         let schema =
