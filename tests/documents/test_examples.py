@@ -49,6 +49,7 @@ def reader():
         "docs/start/matching.md",
         "docs/start/tutorial.md",
         "docs/guides/night.md",
+        "docs/guides/changing-rows.md",
         "docs/reference/motion.md",
         "docs/start/same-star.md",
     ],

@@ -1,0 +1,52 @@
+"""An embedded store puts hidden rows apart as it merges, and frees them once they have expired."""
+
+import numpy as np
+
+import skyweave
+from tests.changing_rows import Replay, assert_has
+from tests.embedded.test_freeing import is_in_a_pack, rows_with_notes
+from tests.skies import all_sky, crowds, with_column
+
+
+def bytes_of_packs(folder):
+    return sum(pack.stat().st_size for pack in folder.rglob("*.pack"))
+
+
+def test_the_space_of_withdrawn_rows_comes_back_once_they_have_expired(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", all_sky(1, 100_000))
+        whole = bytes_of_packs(tmp_path)
+        version = sky.withdraw("stars", range(5000, 100_000))
+    with skyweave.open(tmp_path) as sky:
+        assert sky.search("stars", at=version - 1).count() == 100_000
+        sky.expire(version)
+    with skyweave.open(tmp_path) as sky:
+        assert sorted(sky.search("stars").to_arrow()["id"].to_pylist()) == list(range(5000))
+        assert bytes_of_packs(tmp_path) < whole / 10
+
+
+def test_no_byte_of_a_withdrawn_row_outlasts_the_opening_after_it_has_expired(tmp_path):
+    random = np.random.default_rng(1)
+    notes = [random.bytes(8192), *(random.bytes(24) for _ in range(3000))]
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", rows_with_notes(notes, 1))
+        sky.expire(sky.withdraw("stars", [0]))
+    assert is_in_a_pack(notes[0][:24], tmp_path)
+    with skyweave.open(tmp_path) as sky:
+        assert not is_in_a_pack(notes[0][:24], tmp_path)
+        assert len(sky.search("stars").to_arrow()) == 3000
+
+
+def test_every_version_stays_as_it_was_while_many_edits_are_merged(tmp_path):
+    replay, versions, random = Replay(), {}, np.random.default_rng(2)
+    with skyweave.open(tmp_path, rows_per_cell=200) as sky:
+        for number in range(150):
+            ids = random.choice(300, 60, replace=False)
+            edits = with_column(crowds(number, rows=60, spread_arcsec=20), "id", ids)
+            replay.ingest(number, edits, upsert=True)
+            versions[sky.ingest("watched", edits, upsert=True).version] = replay.rows()
+        kept = sorted(versions)[75]
+        sky.expire(kept)
+    with skyweave.open(tmp_path) as sky:
+        for version in sorted(versions)[75::6]:
+            assert_has(sky, "watched", versions[version], version)
