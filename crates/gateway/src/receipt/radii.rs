@@ -52,7 +52,7 @@ impl Receipts {
         let (scouted, changed) =
             (self.radii.of((catalog.id(), key)), at.min(catalog.last_changed()));
         let mut known = scouted.lock().await;
-        let (mut rows, mut extremes) = (catalog.at(at), Extremes::default());
+        let (mut rows, mut extremes) = (state.catalogs.rows_at(catalog, at), Extremes::default());
         match &*known {
             Some((version, earlier)) if *version == changed => return Ok(Some(earlier.clone())),
             // A retraction may bring back rows that its batch had hidden.
