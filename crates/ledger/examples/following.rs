@@ -18,6 +18,21 @@ use skyweave_store::{DiskId, StagingId};
 
 const BATCHES: u64 = 20_000;
 
+/// A field has this many patches, whose groups are all matched before the first is committed.
+const PATCHES: u64 = 16;
+
+/// The keys of so many `rows` in the patch of a `group`, in order. Each patch borders on others.
+fn keys_of(group: u64, rows: u64, seed: u64) -> Vec<u64> {
+    let patch = Cell::new(6, group % (12 << 12)).unwrap().keys();
+    let key = |row: u64| {
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&row.to_le_bytes(), seed);
+        patch.start + hash % (patch.end - patch.start)
+    };
+    let mut keys = Vec::from_iter((0..rows).map(key));
+    keys.sort_unstable();
+    keys
+}
+
 fn next(state: &State) -> Position {
     Position(state.position.0 + 1)
 }
@@ -86,9 +101,13 @@ fn main() {
         catalogs: Vec::new(),
         takes_ownership: true,
     };
-    let (mut took, mut bytes) = (Duration::ZERO, 0);
+    let (mut took, mut bytes, mut matched_at) = (Duration::ZERO, 0, state.version());
     for group in 0..BATCHES / size {
-        let (as_of, place) = (state.version(), group << 44);
+        let (as_of, keys) = (state.version(), keys_of(group, 60 * size, group));
+        let (place, new_keys) = (keys[0], keys_of(group, 12 * size, group));
+        if group % PATCHES == 0 {
+            matched_at = as_of;
+        }
         let commit = |number| Commit {
             key: format!("visit-{group}/{number}"),
             as_of,
@@ -104,14 +123,13 @@ fn main() {
             call: Some(u64::MAX - group * size - number),
             ..Commit::default()
         };
-        let spots = Spots::of(&[place], radius);
         let objects = Some(NewObjects {
             column: 109,
-            founded: Some(log_at(place, size as u32)),
-            founded_counts: vec![1; size as usize],
-            founded_at: spots.clone(),
-            matched_at: as_of,
-            spots,
+            founded: Some(log_at(place, 12 * size as u32)),
+            founded_counts: vec![12; size as usize],
+            founded_at: Spots::of(&new_keys, radius),
+            matched_at,
+            spots: Spots::of(&keys, radius),
             turn: 0,
         });
         let target = (&catalogs.to_string()[..], Target::Existing(Version(catalogs), as_of));
@@ -121,8 +139,10 @@ fn main() {
         let encoded = Entry::Publish(entry.into()).encode().unwrap();
 
         // A gateway's calls hold earlier states, so whatever an entry changes is copied.
-        let (_held, began) = (state.clone(), Instant::now());
-        state.apply(next(&state), Entry::decode(next(&state), &encoded).unwrap()).unwrap();
+        let (held, began) = (state.clone(), Instant::now());
+        // Rows of two patches are now and then neighbours, which voids the second entry.
+        let _ = state.apply(next(&state), Entry::decode(next(&state), &encoded).unwrap());
+        drop(held);
         (took, bytes) = (took + began.elapsed(), bytes + encoded.len() as u64);
     }
     println!(

@@ -23,6 +23,9 @@ pub(super) struct LocalOptions {
     /// How many racks to spread them over
     #[arg(long, value_name = "N", default_value_t = 5, requires = "local_nodes")]
     racks: usize,
+    /// How many gateways to start [default: one in each of up to five racks]
+    #[arg(long, value_name = "N", requires = "local_nodes")]
+    gateways: Option<usize>,
     // This makes each process behave as on a machine of one core, a gain that was not measured. It
     // is off because it needs taskset, and leaves a process waiting while other cores are idle.
     // Turn it on to compare timings, as journal/0036-small-queries-first.md did.
@@ -65,7 +68,7 @@ impl LocalOptions {
 
     /// Starts the cluster, if one is asked for.
     pub(super) fn start(&self) -> Result<Option<Local>> {
-        let Self { local_nodes: Some(nodes), racks, pin, server_cores, kill_rack_at } = *self
+        let Self { local_nodes: Some(nodes), racks, gateways, pin, server_cores, kill_rack_at } = *self
         else {
             return Ok(None);
         };
@@ -73,6 +76,7 @@ impl LocalOptions {
         let shape = |usual| Shape {
             nodes,
             racks,
+            gateways,
             tls: true,
             is_pinned: pin,
             accepts_weaker_promise: true,
