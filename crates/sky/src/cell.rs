@@ -148,12 +148,38 @@ impl Cell {
 
     /// This cell, and then the cells of its order that touch it, each once.
     pub fn with_neighbours(self) -> impl Iterator<Item = Self> {
-        let order = self.order;
-        let mut around = cdshealpix::nested::neighbours(order, self.index(), false).values_vec();
+        let (order, (mut indices, count)) = (self.order, self.indices_around());
+        indices[..count].sort_unstable();
+        let cell = move |at: usize| Self { first_key: indices[at] << spare_bits(order), order };
+        std::iter::once(self).chain((0..count).map(cell))
+    }
+
+    /// The indices of the cells that touch it, and how many those are.
+    fn indices_around(self) -> ([u64; 8], usize) {
+        // An index has the bits of the cell's column and its row in turn, below those of its face.
+        let (index, in_face) = (self.index(), (1_u64 << (2 * self.order)) - 1);
+        let steps = |bits: u64| {
+            let at = index & bits;
+            (at != 0 && at != bits).then(|| [(at - 1) & bits, at, ((at | !bits) + 1) & bits])
+        };
+        let columns = in_face & 0x5555_5555_5555_5555;
+        if let Some(([left, x, right], [down, y, up])) = steps(columns).zip(steps(columns << 1)) {
+            let around = [
+                left | down,
+                x | down,
+                right | down,
+                left | y,
+                right | y,
+                left | up,
+                x | up,
+                right | up,
+            ];
+            return (around.map(|place| index & !in_face | place), 8);
+        }
+        let mut around = cdshealpix::nested::neighbours(self.order, index, false).values_vec();
         around.sort_unstable();
         around.dedup();
-        let around = around.into_iter().map(move |index| index << spare_bits(order));
-        std::iter::once(self).chain(around.map(move |first_key| Self { first_key, order }))
+        (std::array::from_fn(|at| around.get(at).copied().unwrap_or_default()), around.len())
     }
 }
 
@@ -192,5 +218,25 @@ const fn spare_bits(order: u8) -> u8 {
 impl fmt::Debug for Cell {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}/{}", self.order, self.index())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_within_a_face_are_those_that_the_library_finds() {
+        for order in [0, 1, 2, 4, 17, Cell::DEEPEST_ORDER] {
+            let count = 12_u64 << (2 * order);
+            let scattered = (0..4000_u64).map(|at| at.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            for index in (0..4000).chain(scattered).map(|index| index % count) {
+                let mut expected = cdshealpix::nested::neighbours(order, index, false).values_vec();
+                expected.sort_unstable();
+                expected.dedup();
+                let found = Cell::new(order, index).unwrap().with_neighbours().map(Cell::index);
+                assert!(found.eq([index].into_iter().chain(expected)), "{order}/{index}");
+            }
+        }
     }
 }
