@@ -2,7 +2,7 @@
 //!
 //! Every follower of the ledger compares these, so the comparison uses only integers.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
@@ -11,14 +11,30 @@ use skyweave_sky::{Cell, Key, Radius, rows_in};
 /// At two or three bytes each, this keeps an entry under 100 kB.
 const MOST_CELLS: usize = 16_384;
 
+/// Two sets are first compared in cells of this order, which are about half as wide as a detector.
+const ROUGH_ORDER: u8 = 9;
+
+/// Three in four cells have all their neighbours in their ancestor of so many orders up.
+const ORDERS_TO_A_BLOCK: u8 = 4;
+
 /// Cells of one order that hold some rows. Each is wider than the radius that they were made for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "Steps", try_from = "Steps")]
 pub struct Spots {
     order: u8,
     /// The first key of each cell, in order.
     keys: Arc<[Key]>,
+    /// Rough cells that hold those and their neighbours, in order, once a comparison has needed them.
+    around: OnceLock<Arc<[Cell]>>,
 }
+
+impl PartialEq for Spots {
+    fn eq(&self, other: &Self) -> bool {
+        (self.order, &self.keys) == (other.order, &other.keys)
+    }
+}
+
+impl Eq for Spots {}
 
 /// The order, and how far each cell's index is from the one before.
 type Steps = (u8, Vec<u64>);
@@ -37,7 +53,7 @@ impl Spots {
             keys.iter_mut().for_each(|key| *key = Cell::containing(*key, order).keys().start);
             keys.dedup();
             if keys.len() <= most || order == 0 {
-                return Self { order, keys: keys.into() };
+                return Self { order, keys: keys.into(), around: OnceLock::new() };
             }
             order -= 1;
         }
@@ -54,7 +70,7 @@ impl Spots {
 
     /// A few hundred cells that hold everything within the radius of the rows.
     pub(crate) fn rough_surroundings(&self) -> Vec<Cell> {
-        let Self { order, keys } = self.in_at_most(64);
+        let Self { order, keys, .. } = self.in_at_most(64);
         let around = keys.iter().flat_map(|&key| Cell::containing(key, order).with_neighbours());
         let mut around = Vec::from_iter(around);
         around.sort_unstable();
@@ -63,33 +79,63 @@ impl Spots {
     }
 
     /// False only if no row of these is within either's radius of a row of the `other`.
+    ///
+    /// The two lists leap over each other, so the work grows only with their common border.
+    /// If one set is compared with many, it should be `self`.
     pub fn are_near(&self, other: &Self) -> bool {
-        let order = self.order.min(other.order);
-        Cell::faces().any(|face| touch(face, &other.keys, &self.keys, order))
+        if other.order < self.order {
+            return other.are_near(self);
+        }
+        let (mut around, mut theirs) = (self.around(), &other.keys[..]);
+        while let Some(&next) = theirs.first() {
+            around = &around[around.partition_point(|cell| cell.keys().end <= next)..];
+            let Some(cell) = around.first() else { break };
+            let inside = rows_in(theirs, cell.keys());
+            if theirs[inside.clone()].iter().any(|&key| self.touches(key)) {
+                return true;
+            }
+            theirs = &theirs[inside.end..];
+        }
+        false
+    }
+
+    /// Whether the cell of its order that has `key` is one of its own, or touches one.
+    fn touches(&self, key: Key) -> bool {
+        let has_any = |cell: Cell| !rows_in(&self.keys, cell.keys()).is_empty();
+        let cell = Cell::containing(key, self.order);
+        surrounding(cell, self.order.saturating_sub(ORDERS_TO_A_BLOCK)).is_none_or(has_any)
+            && cell.with_neighbours().any(has_any)
+    }
+
+    fn around(&self) -> &[Cell] {
+        self.around.get_or_init(|| {
+            let (order, mut around) = (self.order.min(ROUGH_ORDER), Vec::new());
+            for cell in self.keys.iter().map(|&key| Cell::containing(key, self.order)) {
+                let rough = |near: Cell| Cell::containing(near.keys().start, order);
+                match surrounding(cell, order) {
+                    Some(own) if around.last() == Some(&own) => {}
+                    Some(own) => around.push(own),
+                    None => around.extend(cell.with_neighbours().map(rough)),
+                }
+            }
+            around.sort_unstable();
+            around.dedup();
+            around.into()
+        })
     }
 }
 
-/// Whether, inside `cell`, a cell of `order` with one of `theirs` is or touches one with one of `ours`.
-///
-/// It descends only where both have rows nearby, so the work grows with their common border.
-fn touch(cell: Cell, theirs: &[Key], ours: &[Key], order: u8) -> bool {
-    let theirs = &theirs[rows_in(theirs, cell.keys())];
-    let has_ours = |near: Cell| !rows_in(ours, near.keys()).is_empty();
-    // Finding a cell's neighbours is most of the work, and the cell itself usually settles it.
-    let is_beside_ours = |cell: Cell| has_ours(cell) || cell.with_neighbours().any(has_ours);
-    match theirs {
-        [] => false,
-        &[only] => is_beside_ours(Cell::containing(only, order)),
-        _ => {
-            is_beside_ours(cell)
-                && (cell.order() == order
-                    || cell.children().any(|child| touch(child, theirs, ours, order)))
-        }
-    }
+/// The ancestor of `cell` that has this `order`, if all the cell's neighbours are in that too.
+fn surrounding(cell: Cell, order: u8) -> Option<Cell> {
+    // An index has the bits of the cell's column and its row in turn.
+    let last = 0x5555_5555_5555_5555 & ((1_u64 << (2 * (cell.order() - order))) - 1);
+    let is_at_an_edge = |bits: u64| bits & last == 0 || bits & last == last;
+    let is_inside = !is_at_an_edge(cell.index()) && !is_at_an_edge(cell.index() >> 1);
+    is_inside.then(|| Cell::containing(cell.keys().start, order))
 }
 
 impl From<Spots> for Steps {
-    fn from(Spots { order, keys }: Spots) -> Self {
+    fn from(Spots { order, keys, .. }: Spots) -> Self {
         let indices = keys.iter().map(|&key| Cell::containing(key, order).index());
         let steps = indices.scan(0, |last, index| Some(index - std::mem::replace(last, index)));
         (order, steps.collect())
@@ -100,12 +146,15 @@ impl TryFrom<Steps> for Spots {
     type Error = Error;
 
     fn try_from((order, steps): Steps) -> Result<Self> {
-        let mut index = 0_u64;
+        // The cells are in order, so if the last exists, all do.
+        let last = steps.iter().fold(0, |sum, &step| step.saturating_add(sum));
+        let keys = Cell::new(order, last)?.keys();
+        let (width, mut index) = (keys.end - keys.start, 0);
         let key = |step| {
-            index = index.saturating_add(step);
-            Ok(Cell::new(order, index)?.keys().start)
+            index += step;
+            index * width
         };
-        Ok(Self { order, keys: steps.into_iter().map(key).collect::<Result<_>>()? })
+        Ok(Self { order, keys: steps.into_iter().map(key).collect(), around: OnceLock::new() })
     }
 }
 
@@ -133,6 +182,27 @@ mod tests {
         keys.sort_unstable();
         let spots = Spots::of(&keys, Radius::from_arcsec(radius_arcsec).unwrap());
         Spots::try_from(Steps::from(spots)).unwrap()
+    }
+
+    #[test]
+    fn cells_are_near_just_if_they_touch_even_at_the_edges_of_rough_cells_and_faces() {
+        let mut counts = [0; 2];
+        for (order, index) in [(0, 4), (3, 77), (9, 4095), (12, 1 << 24), (17, (9 << 30) - 1)] {
+            let mut cells = vec![Cell::new(order, index).unwrap()];
+            for _ in 0..4 {
+                cells = cells.into_iter().flat_map(Cell::with_neighbours).collect();
+                cells.sort_unstable();
+                cells.dedup();
+            }
+            for (ours, theirs) in cells.iter().flat_map(|a| cells.iter().map(move |b| (a, b))) {
+                let do_touch = ours.with_neighbours().any(|near| near == *theirs);
+                let ours = Spots::within(&[ours.keys().start], order, 1);
+                let theirs = Spots::within(&[theirs.keys().end - 1], order + 2, 1);
+                assert_eq!([ours.are_near(&theirs), theirs.are_near(&ours)], [do_touch; 2]);
+                counts[usize::from(do_touch)] += 1;
+            }
+        }
+        assert!(counts.iter().all(|&count| count > 1000), "{counts:?}");
     }
 
     #[test]
