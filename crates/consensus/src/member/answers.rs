@@ -9,7 +9,7 @@ use super::Member;
 use super::allowance::appended_by;
 use super::waiting::PATIENCE;
 use crate::log::page;
-use crate::protocol::{Answer, Ask, Copy, Failure, Reply, Request, Said, refused};
+use crate::protocol::{Answer, Ask, Copy, Failure, Reply, Request, Said, Wanted, refused};
 use crate::record::{Identity, Mark};
 
 /// How many pieces' worth of slots are copied in one answer.
@@ -24,6 +24,12 @@ impl Member {
         let mut said = match request.0 {
             Ask::Propose(proposal) => self.propose(proposal, false).await,
             Ask::Forwarded(proposal) => self.propose(proposal, true).await,
+            // A client that begins needs the newest checkpoint, of which only the leader is sure.
+            Ask::Read { seen: Some(seen), wanted: wanted @ Wanted::Between(1.., through) }
+                if through <= seen.head =>
+            {
+                self.read_committed(seen, wanted).await
+            }
             Ask::Read { seen, wanted } => self.read(seen, wanted).await,
             Ask::Follow { seen, after, wanted } => self.follow(seen, after, wanted).await,
             Ask::Piece(mark) => self.piece(mark).await,

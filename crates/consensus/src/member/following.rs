@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use super::Member;
 use super::running::Running;
 use super::serving::recognise;
+use super::{Core, Member};
 use crate::protocol::{Failure, Said, Seen, Wanted};
 
 /// A follower's request is held for this long if there is nothing new.
@@ -31,15 +31,47 @@ impl Member {
             (has_news || core.running().is_none()).then_some(())
         });
         let _ = timeout(LONGEST_POLL, news).await;
+        self.read_recent(seen, wanted).await
+    }
+
+    /// Gives entries that the client knows to be committed, as it does those before its own.
+    ///
+    /// A mark stands for all that precedes it. So a member that has the client's newest slot has
+    /// those entries, and need not wait for the leader to say that they are committed.
+    pub(super) async fn read_committed(&self, seen: Seen, wanted: Wanted) -> Result<Said, Failure> {
+        let has_them = self.until(|core| {
+            if !core.is_recently_confirmed() || core.log().ledger != Some(seen.ledger) {
+                return Some(false);
+            }
+            let running = core.running_mut().filter(|running| running.log().has(seen.mark))?;
+            if running.log().view.applied >= seen.mark.index {
+                return Some(true);
+            }
+            if running.hear_of_commit(seen.mark.index, running.term_at(seen.mark.index)) {
+                self.stirred.notify_one();
+            }
+            None
+        });
+        match timeout(self.settings.tuning.tick, has_them).await {
+            Ok(true) => self.read_recent(seen, wanted).await,
+            _ => self.read(Some(seen), wanted).await,
+        }
+    }
+
+    async fn read_recent(&self, seen: Seen, wanted: Wanted) -> Result<Said, Failure> {
         {
             let core = self.core.lock();
-            if core.caught_up_at.is_some_and(|at| at.elapsed() < CONFIRMATION_KEEPS_FOR)
-                && core.running().is_some_and(Running::is_serving)
-                && recognise(core.log(), seen).is_ok()
-            {
+            if core.is_recently_confirmed() && recognise(core.log(), seen).is_ok() {
                 return Ok(Said::Read(self.news(core.log(), wanted)));
             }
         }
         self.read(Some(seen), wanted).await
+    }
+}
+
+impl Core {
+    fn is_recently_confirmed(&self) -> bool {
+        self.caught_up_at.is_some_and(|at| at.elapsed() < CONFIRMATION_KEEPS_FOR)
+            && self.running().is_some_and(Running::is_serving)
     }
 }

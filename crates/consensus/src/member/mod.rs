@@ -10,6 +10,7 @@ mod cold_start;
 mod following;
 mod office;
 mod pace;
+mod rounds;
 mod running;
 mod saving;
 mod serving;

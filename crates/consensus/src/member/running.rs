@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::office::{NEVER, Office};
 use super::pace::Pace;
+use super::rounds::Rounds;
 use super::{Core, Member, Seat};
 use crate::log::Log;
 use crate::protocol::{Ask, Request, RunningStatus};
@@ -41,6 +42,7 @@ pub(super) struct Running {
     /// Proposals that wait to go into the log together.
     queue: Vec<Entry>,
     pub(super) queued: BTreeSet<Name>,
+    rounds: Rounds,
     /// The bytes that are queued, or that had been put in the log when it was last all committed.
     queued_bytes: usize,
     committed_bytes: VecDeque<(u64, usize)>,
@@ -153,6 +155,7 @@ impl Running {
     pub(super) fn enqueue(&mut self, name: Name, record: &Record, data: Bytes) {
         self.queued_bytes += data.len();
         self.queued.insert(name);
+        self.rounds.note_client(name.0);
         self.queue.push(Entry { context: record.encode(), data, ..Entry::default() });
     }
 
@@ -160,9 +163,11 @@ impl Running {
         self.node.read_index(context.to_le_bytes().into());
     }
 
-    /// Takes note of a read index, as the library would if it had passed on the request itself.
-    pub(super) fn hear_of_commit(&mut self, index: u64, term: u64) {
-        self.told_committed = self.told_committed.max((index, term));
+    /// Takes note of a committed slot, as the library would if the leader had told it. Says whether that is news.
+    pub(super) fn hear_of_commit(&mut self, index: u64, term: u64) -> bool {
+        let known = self.told_committed;
+        self.told_committed = known.max((index, term));
+        self.told_committed != known
     }
 
     /// The term of the slot at `index`, or 0 if that has been cut away.
@@ -188,8 +193,9 @@ impl Running {
         let _ = self.node.propose_conf_change(record.encode().into(), change);
     }
 
-    /// Hands the library all that has come since it was last asked for its orders.
-    fn feed(&mut self) {
+    /// Hands the library all that has come since it was last asked for its orders. If proposals
+    /// are left to wait for the next round, this says until when.
+    fn feed(&mut self) -> Option<Instant> {
         // What it refuses is from an identity that it does not know, or is for a leader that it is not.
         for message in self.inbox.drain(..) {
             let _ = self.node.step(message);
@@ -198,7 +204,11 @@ impl Running {
             // This does nothing until the log has that very slot.
             self.node.raft.raft_log.maybe_commit(index, term);
         }
-        if !self.queue.is_empty() && self.is_leader() {
+        let next_round = self.rounds.next();
+        if next_round.is_some() && !self.queue.is_empty() && self.is_in_office() {
+            return next_round;
+        } else if !self.queue.is_empty() && self.is_leader() {
+            self.rounds.begin();
             let (msg_type, from) = (MessageType::MsgPropose, self.node.raft.id);
             let entries = std::mem::take(&mut self.queue).into();
             let _ = self.node.step(Message { msg_type, from, entries, ..Message::default() });
@@ -206,6 +216,7 @@ impl Running {
         self.queue.clear();
         self.queued.clear();
         self.queued_bytes = 0;
+        None
     }
 
     fn tick(&mut self, ticks: u32) {
@@ -287,6 +298,7 @@ impl Member {
             inbox: Vec::new(),
             queue: Vec::new(),
             queued: BTreeSet::new(),
+            rounds: Rounds::default(),
             queued_bytes: 0,
             committed_bytes: VecDeque::new(),
             held: VecDeque::new(),
@@ -304,10 +316,12 @@ impl Member {
     pub(super) async fn drive(&self) {
         let (tick, mut ticks) = (self.settings.tuning.tick, 0_u32);
         let mut next_tick = std::pin::pin!(sleep_until(Instant::now() + tick));
+        let mut next_round = None;
         loop {
             tokio::select! {
                 biased;
                 () = &mut next_tick => {}
+                () = sleep_until(next_round.unwrap_or_else(Instant::now)), if next_round.is_some() => {}
                 () = self.stirred.notified() => {}
             }
             let core = &mut *self.core.lock();
@@ -317,7 +331,7 @@ impl Member {
             // If this process is short of time, those that it waits for may well be too.
             let late_ticks = next_tick.deadline().elapsed().div_duration_f32(tick) as u32;
             running.pace.remember(late_ticks);
-            running.feed();
+            next_round = running.feed();
             self.obey(core);
             if next_tick.is_elapsed() {
                 // After a pause there is one tick, and not all that were missed.

@@ -275,10 +275,9 @@ impl Member {
                 Said::Confirmed(index, term) => {
                     let core = &mut *self.core.lock();
                     let is_same = core.log().ledger == Some(ledger);
-                    core.running_mut()
-                        .filter(|_| is_same)
-                        .into_iter()
-                        .for_each(|of| of.hear_of_commit(index, term));
+                    if let Some(running) = core.running_mut().filter(|_| is_same) {
+                        running.hear_of_commit(index, term);
+                    }
                     self.stirred.notify_one();
                     Ok((number, index))
                 }

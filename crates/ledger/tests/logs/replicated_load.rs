@@ -229,3 +229,20 @@ async fn a_follower_leaves_a_member_that_has_fallen_behind_and_fails_without_a_q
     (0..5).filter(|place| *place != other).for_each(|place| members.kill(place));
     assert!(log.follow(appended).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn entries_that_a_gateway_knows_to_be_committed_are_read_without_asking_the_leader() {
+    let members = Members::start(5).await;
+    let (log, _) = members.log_at(&[(members.leader() + 1) % 5]);
+    let first = log.append("a".into()).await.unwrap();
+    log.pin().await.unwrap();
+    let (began, calls) = (Instant::now(), members.between.calls.load(Relaxed));
+    for count in 1..=100 {
+        // These entries are behind those that the client keeps, so it must ask for them.
+        let last = log.append("b".into()).await.unwrap();
+        assert_eq!(log.read(first, last).await.unwrap().entries.len(), count);
+    }
+    // Each append is passed on to the leader, and a member confirms four times a second.
+    let calls = members.between.calls.load(Relaxed) - calls;
+    assert!(calls < 150, "{calls} calls in {:?}", began.elapsed());
+}
