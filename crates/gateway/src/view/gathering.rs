@@ -7,6 +7,8 @@
 //! That alone would cut a burst into many small groups, if groups end quickly. So where items have
 //! lately come in a crowd, the first of them waits for as long as others keep coming.
 //!
+//! A busy gateway also has its items [linger](super::load), so that several visits share a group.
+//!
 //! A group has the items of one field, for the nodes of every field in it would have to read it.
 
 use std::collections::BTreeMap;
@@ -62,6 +64,8 @@ pub(crate) struct Traits {
     pub(crate) field: Option<Field>,
     pub(crate) bytes: usize,
     pub(crate) is_backlog: bool,
+    /// How long it may be kept for others, even if none are coming just now.
+    pub(crate) linger: Duration,
 }
 
 struct Kinds<Kind, Item> {
@@ -87,6 +91,7 @@ struct Queue<Item> {
     present: usize,
     crowd: Crowd,
     is_backlog: bool,
+    linger: Duration,
     /// Tells that task that a group may be due sooner than it thought.
     news: Arc<Notify>,
 }
@@ -199,11 +204,12 @@ impl<Item> Lot<Item> {
 
 impl<Item> Queue<Item> {
     fn new(crowd: Option<Crowd>) -> Self {
-        let (lots, under_way, present, is_backlog, news) = Default::default();
-        Self { lots, under_way, present, crowd: crowd.unwrap_or(Crowd::of(0)), is_backlog, news }
+        let (lots, under_way, present, is_backlog, linger, news) = Default::default();
+        let crowd = crowd.unwrap_or(Crowd::of(0));
+        Self { lots, under_way, present, crowd, is_backlog, linger, news }
     }
 
-    fn push(&mut self, item: Item, Traits { field, bytes, is_backlog }: Traits) {
+    fn push(&mut self, item: Item, Traits { field, bytes, is_backlog, linger }: Traits) {
         let (now, open) = (Instant::now(), |lot: &Lot<_>| lot.field == field && !lot.is_full());
         let at = self.lots.iter().position(open).unwrap_or_else(|| {
             let items = Vec::new();
@@ -213,7 +219,7 @@ impl<Item> Queue<Item> {
         let lot = &mut self.lots[at];
         lot.items.push(item);
         (lot.bytes, lot.last_came) = (lot.bytes + bytes, now);
-        (self.present, self.is_backlog) = (self.present + 1, is_backlog);
+        (self.present, self.is_backlog, self.linger) = (self.present + 1, is_backlog, linger);
         let present = Crowd::of(self.present);
         let have_all_come = present.items >= self.crowd.items || !self.crowd.is_recent();
         if have_all_come {
@@ -237,6 +243,9 @@ impl<Item> Queue<Item> {
         let few = || self.lots.iter().filter(|lot| !lot.is_worth_a_group());
         let (items_of_few, last_of_few) =
             (few().map(|lot| lot.items.len()).sum(), few().map(|lot| lot.last_came).max());
+        // Once a whole crowd is waiting, its senders may have no more to send until they are answered.
+        let waiting: usize = self.lots.iter().map(|lot| lot.items.len()).sum();
+        let linger = if waiting < self.crowd.items { self.linger } else { Duration::ZERO };
         let due = |lot: &Lot<Item>| {
             if lot.is_full() {
                 return now;
@@ -248,7 +257,7 @@ impl<Item> Queue<Item> {
             let others = if items < self.crowd.items { self.crowd.items - 1 } else { 0 };
             let pause = times * (PAUSE_PER_ITEM * others as u32).min(LONGEST_PAUSE);
             let gathered = (last_came + pause).min(lot.first_came + times * LONGEST_WAIT);
-            [has_room, self.end_of_gap(field, times)]
+            [has_room, self.end_of_gap(field, times), Some(lot.first_came + linger)]
                 .into_iter()
                 .flatten()
                 .fold(gathered, Instant::max)

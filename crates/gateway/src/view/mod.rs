@@ -13,6 +13,7 @@ mod lateness;
 pub(crate) mod latest;
 pub(crate) mod leases;
 pub(crate) mod listing;
+mod load;
 pub(crate) mod names;
 mod retention;
 pub(crate) mod room;
@@ -45,6 +46,7 @@ pub(crate) struct View {
     pub(crate) keys: Arc<Keys>,
     pub(crate) workers: Workers,
     pub(crate) settings: Settings,
+    load: load::Load,
     enrolled: OnceCell<()>,
     /// Only an embedded store has this.
     opening: OnceLock<Opening>,
@@ -67,6 +69,7 @@ impl View {
             keys,
             workers,
             settings,
+            load: load::Load::default(),
             enrolled: OnceCell::new(),
             opening: OnceLock::new(),
             last_retracted: Mutex::default(),

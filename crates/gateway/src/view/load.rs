@@ -1,0 +1,86 @@
+//! How busy the threads that serve visits are, and so how long batches wait for a larger group.
+//!
+//! A group costs as much as several batches. A gateway with time to spare sends each off at once, and
+//! a busy one saves that time by keeping batches until more have come. The measure is the time for
+//! which its threads are awake, for on a small machine the network takes from the same core.
+//! See journal/0942-a-busy-gateway-makes-larger-groups.md.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use skyweave_protocol::Priority;
+use tokio::time::Instant;
+
+use super::View;
+
+/// Batches linger once the threads are awake for the first part of the time, and for longest at the second.
+const BUSY: f64 = 0.35;
+const FULL: f64 = 0.75;
+
+/// A camera that fills its gateways comes back to a field twice in this time.
+const LONGEST_LINGER: Duration = Duration::from_millis(320);
+
+/// A visit's batches come at once, so the load is averaged over about this long.
+const MEMORY: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Load(Mutex<Option<Look>>);
+
+#[derive(Clone, Copy)]
+struct Look {
+    at: Instant,
+    /// How long the average thread had ever been awake.
+    awake: Duration,
+    /// The part of the time for which it had lately been.
+    share: f64,
+}
+
+impl Load {
+    /// The recent share of the time for which the threads were `awake`.
+    fn share(&self, awake: impl FnOnce() -> Duration) -> f64 {
+        let (mut last, at) = (self.0.lock(), Instant::now());
+        if let Some(last) = last.filter(|last| at - last.at < LOOK_EVERY) {
+            return last.share;
+        }
+        let awake = awake();
+        let share = last.map_or(0.0, |last| {
+            let latest = awake.saturating_sub(last.awake).div_duration_f64(at - last.at).min(1.0);
+            latest + (last.share - latest) * (-(at - last.at).div_duration_f64(MEMORY)).exp()
+        });
+        metrics::gauge!("skyweave_gateway_load").set(share);
+        last.insert(Look { at, awake, share }).share
+    }
+}
+
+impl View {
+    /// How long a batch may be kept for a larger group. A simulation has no load.
+    pub(crate) fn linger(&self) -> Duration {
+        linger_at(self.load.share(|| {
+            let threads = Priority::High.runtime().metrics();
+            let each = (0..threads.num_workers()).map(|of| threads.worker_total_busy_duration(of));
+            let mean = || each.sum::<Duration>() / threads.num_workers() as u32;
+            self.workers.clock().map(|_| mean()).unwrap_or_default()
+        }))
+    }
+}
+
+fn linger_at(share: f64) -> Duration {
+    LONGEST_LINGER.mul_f64(((share - BUSY) / (FULL - BUSY)).clamp(0.0, 1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_linger_under_a_lasting_load_but_not_after_one_burst_or_a_rest() {
+        let (load, mut awake, mut lingers) = (Load::default(), Duration::ZERO, Vec::new());
+        for (took_ms, awake_ms) in [(0, 0), (100, 100), (3000, 2900), (3000, 10)] {
+            tokio::time::advance(Duration::from_millis(took_ms)).await;
+            awake += Duration::from_millis(awake_ms);
+            lingers.push(linger_at(load.share(|| awake)));
+        }
+        assert_eq!(lingers, [Duration::ZERO, Duration::ZERO, LONGEST_LINGER, Duration::ZERO]);
+    }
+}
