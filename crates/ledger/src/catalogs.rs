@@ -137,6 +137,8 @@ impl Catalogs {
 
     /// The unfinished bulk load of `catalog` that has `key`.
     pub fn load(&self, catalog: &str, key: &str) -> Option<&Load> {
+        // There is usually none, and every follower asks several times for each batch.
+        self.loads.get_min()?;
         self.loads.get(&(catalog.to_owned(), key.to_owned()))
     }
 

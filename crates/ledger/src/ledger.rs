@@ -6,10 +6,12 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
 use skyweave_error::{Error, Result};
+use skyweave_store::SegmentId;
 
 use crate::codec::{decode, decode_with_trailer, encode};
+use crate::latest_logs::LatestLogs;
 use crate::{
-    Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, Stamp, State, WriteError,
+    Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, Spots, Stamp, State, WriteError,
 };
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
@@ -28,6 +30,7 @@ pub struct Ledger {
     growth: Mutex<Growth>,
     /// The newest checkpoint that anybody has stored, and the bytes of the entries read since that was heard of.
     unfolded: Mutex<(Position, usize)>,
+    latest_logs: Mutex<LatestLogs>,
 }
 
 /// The size of the last checkpoint that this process read or wrote, and of the entries since.
@@ -40,8 +43,8 @@ struct Growth {
 impl Ledger {
     /// Starts to follow `log` from its newest checkpoint.
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (state, reading, verdicts, growth, unfolded) = Default::default();
-        Self { log, state, reading, verdicts, growth, unfolded }
+        let (state, reading, verdicts, growth, unfolded, latest_logs) = Default::default();
+        Self { log, state, reading, verdicts, growth, unfolded, latest_logs }
     }
 
     /// Appends `entry`. Gives what it did, and a state that has it.
@@ -86,6 +89,11 @@ impl Ledger {
     /// so `look` must be brief, and must not use this ledger.
     pub fn look_at<T>(&self, look: impl FnOnce(&State) -> T) -> T {
         look(&self.state.read())
+    }
+
+    /// Where the rows of a `log` segment are, if it is one of the latest and its entry said so.
+    pub fn spots_of(&self, log: SegmentId) -> Option<Spots> {
+        self.latest_logs.lock().get(log)
     }
 
     /// A state that has every entry acknowledged before this call began.
@@ -195,6 +203,7 @@ impl Ledger {
         for &(position, ref bytes) in &stretch.entries {
             let (entry, stamp) = Entry::decode_stamped(position, bytes)?;
             stamp.into_iter().for_each(|stamp| state.hear_time(stamp));
+            self.latest_logs.lock().note(&entry);
             let verdict = state.judge(position, entry);
             state.level.check_known()?;
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;

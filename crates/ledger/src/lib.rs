@@ -24,6 +24,7 @@ mod ids;
 mod key_files;
 mod key_rows;
 mod keys;
+mod latest_logs;
 mod layout;
 mod leaps;
 mod ledger;

@@ -268,11 +268,9 @@ impl State {
         let companion = next.catalogs.companion(name, version).map(Catalog::id);
         if let Some((founded, companion)) = new.founded.as_ref().zip(companion) {
             next.add_log(&companion_name(name), founded, &of_objects);
-            next.latest_logs.note(founded.id, new.founded_at.clone());
             next.foundings.note(Founding { companion, version, spots: new.founded_at.clone() });
         }
         next.add_log(name, log, &of_batches);
-        next.latest_logs.note(log.id, new.spots.clone());
         *self = next;
         self.turns.end(new.turn);
         of_batches.end()

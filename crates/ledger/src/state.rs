@@ -14,7 +14,6 @@ use crate::objects::Foundings;
 use crate::proofs::Proofs;
 use crate::service_orders::LastOrders;
 use crate::starts::Starts;
-use crate::tail::LatestLogs;
 use crate::{
     Calendar, Catalog, Catalogs, Contents, Decision, Entry, Holders, Leaps, Level, Lookup, Members,
     Move, NodeId, Origin, Outcome, Part, Placement, Position, Queueing, Replacement, Segment,
@@ -55,9 +54,6 @@ pub struct State {
     /// Checkpoints leave these out, for no entry's effect depends on them.
     #[serde(skip)]
     pub(crate) calls: LatestCalls,
-    /// Nor on these.
-    #[serde(skip)]
-    pub(crate) latest_logs: LatestLogs,
     /// Where objects have lately been founded.
     pub(crate) foundings: Foundings,
     /// Who is waiting to found more.

@@ -4,14 +4,13 @@
 //! that it [has nodes](crate::State::own_nodes). A catalog's log segments are its *tail*, which queries read like any other
 //! segments. A flush later puts ordinary segments in their place.
 
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Key};
-use skyweave_store::{Epoch, SegmentId};
+use skyweave_store::Epoch;
 
 use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
-use crate::{ObjectNumbers, Position, Replacement, Segment, Spots, State, Version};
+use crate::{ObjectNumbers, Position, Replacement, Segment, State, Version};
 
 /// Every gateway keeps each of these in an index, and every query near one reads the segment.
 const MOST_CELLS_OF_A_LOG: usize = 256;
@@ -84,28 +83,7 @@ impl Footprint {
     }
 }
 
-/// Where the rows are of the latest log segments that have objects, far more finely than their footprints tell.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LatestLogs(Vector<(SegmentId, Spots)>);
-
-impl LatestLogs {
-    /// A camera writes so many in about a second, which is longer than a commit takes.
-    const MOST: usize = 128;
-
-    pub(crate) fn note(&mut self, log: SegmentId, spots: Spots) {
-        self.0.push_front((log, spots));
-        if self.0.len() > Self::MOST {
-            self.0.pop_back();
-        }
-    }
-}
-
 impl State {
-    /// Where the rows of a `log` segment are, if it is one of the latest and its entry said so.
-    pub fn spots_of(&self, log: SegmentId) -> Option<&Spots> {
-        self.latest_logs.0.iter().find(|(id, _)| *id == log).map(|(_, spots)| spots)
-    }
-
     /// Puts the `new` segments in the place of `old` log segments, all at once or not at all.
     pub(crate) fn flush(
         &mut self,

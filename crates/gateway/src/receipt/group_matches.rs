@@ -283,7 +283,7 @@ impl Receipts {
         };
         let mut left = Left::new(group.log.columns().to_vec(), group.numbering.clone());
         let mut searches = Searches::new(self, state, self.desk.issue_for_receipt(None));
-        let mut tables = BTreeMap::new();
+        let (mut tables, mut whole) = (BTreeMap::new(), BTreeMap::new());
         for (number, (wanted, versions)) in asked.into_iter().enumerate() {
             // No other entry comes between a group's batches, and none of them changes any columns.
             let newest = versions[versions.len() - 1];
@@ -291,12 +291,19 @@ impl Receipts {
                 self.search_for((&group.catalog, &wanted), versions, (state, newest)).await;
             let Ok(mut search) = search else { continue };
             if let Some(answers) = earlier.take(&wanted, &mut search, (state, &group.numbering))? {
+                // A reference catalog has usually gained nothing since the head start.
+                let changed = state.catalogs.at(&wanted.catalog, newest)?.last_changed();
+                let is_whole = search.is_supplement && changed < search.right.versions.oldest;
+                let tables = if is_whole { &mut whole } else { &mut tables };
                 tables.insert(number, (search.task.clone(), answers));
-                searches.add(number, &mut left, search).await;
+                if !is_whole {
+                    searches.add(number, &mut left, search).await;
+                }
             }
         }
         let (mut found, room) = searches.make().await?;
         tables.retain(|number, (_, all)| found.remove(number).map(|new| all.extend(new)).is_some());
+        tables.append(&mut whole);
         Ok((tables, room))
     }
 

@@ -143,14 +143,13 @@ impl Receipts {
             // One that is in memory already takes no more, however many groups are reading it.
             self.tail.has(log.id) || ticket.hold_rows(bytes).map(|room| held.push(room)).is_some()
         };
-        // What came meanwhile is mostly from neighbouring detectors, which share no star with these.
+        // Most log segments nearby are of neighbouring detectors, which share no star with these.
         let (keys, own_spots) = (keys_in(&left.rows), OnceLock::new());
-        let radius =
-            plan.task.plain_radius().filter(|of| is_supplement && of.angle() <= WIDEST_SPOTS);
+        let radius = plan.task.plain_radius().filter(|of| of.angle() <= WIDEST_SPOTS);
         let may_be_near = |log: &Segment| {
-            let theirs = radius.filter(|_| !self.tail.has(log.id)).zip(state.spots_of(log.id));
+            let theirs = radius.zip(self.view.roster.ledger.spots_of(log.id));
             theirs.is_none_or(|(radius, theirs)| {
-                own_spots.get_or_init(|| Spots::of(keys, radius)).are_near(theirs)
+                own_spots.get_or_init(|| Spots::of(keys, radius)).are_near(&theirs)
             })
         };
         let units = plan.take_logs(keys, may_be_near, has_room);

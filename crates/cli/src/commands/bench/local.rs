@@ -68,7 +68,8 @@ impl LocalOptions {
 
     /// Starts the cluster, if one is asked for.
     pub(super) fn start(&self) -> Result<Option<Local>> {
-        let Self { local_nodes: Some(nodes), racks, gateways, pin, server_cores, kill_rack_at } = *self
+        let Self { local_nodes: Some(nodes), racks, gateways, pin, server_cores, kill_rack_at } =
+            *self
         else {
             return Ok(None);
         };
