@@ -1,7 +1,7 @@
 //! The embedded store: a gateway, a node and a ledger in one process, over one folder.
 //!
 //! Several processes may have the folder open at once. They are then simply several gateways.
-//! Nothing runs in the background: a batch now and then waits for a flush and for merges, and
+//! Unless it is served, nothing runs in the background: a batch now and then waits for a flush and for merges, and
 //! garbage is deleted by whichever process writes to the store, or opens it alone.
 
 mod closing;
@@ -89,7 +89,7 @@ pub async fn open_embedded_with(
     limits: Limits,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
     let Opened { gateway, lock, node, ledger_check, .. } =
-        open(folder, tiling, limits, Purpose::Use).await?;
+        open(folder, tiling, limits, Purpose::Serve).await?;
     tokio::spawn(async move { ledger_check.keep_running().await });
     tokio::spawn(async move { node.keep_scrubbing().await });
     Ok((gateway, lock))
@@ -112,6 +112,8 @@ pub async fn examine_embedded(folder: &Path) -> Result<Health> {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Use,
+    /// As for use, but the store is tidied in the background.
+    Serve,
     /// The store may be damaged, so it is not tidied.
     Examine,
     Temporary,
@@ -175,7 +177,7 @@ async fn open(
     }
     let tidies = is_alone
         && is_home
-        && purpose == Purpose::Use
+        && matches!(purpose, Purpose::Use | Purpose::Serve)
         && state.cluster.is_some()
         && !on_disk(&folder.join(LEDGER_FILE), |path| Ok(hard_links::would_change_hands(path)))
             .await?;
@@ -218,12 +220,12 @@ async fn open(
     let now = gateway.keeper().known_state().calendar.now;
     let (its_store, its_lock) = (store.clone(), lock.clone());
     let collector = on_disk(&folder, move |_| Ok(Collector::new(its_store, log, &its_lock, now)));
-    gateway.be_hosted_by(Tidying::new(
-        folder.clone(),
-        gateway.keeper().clone(),
-        collector.await?,
-        ledger_check.clone(),
-    ));
+    let keeper = gateway.keeper().clone();
+    let tidying = Tidying::new(folder.clone(), keeper, collector.await?, ledger_check.clone());
+    match purpose {
+        Purpose::Serve => gateway.be_hosted_by(tidying.in_background()),
+        _ => gateway.be_hosted_by(tidying),
+    }
     Ok(Opened { gateway, lock, node, store, ledger_check })
 }
 

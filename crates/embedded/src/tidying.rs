@@ -26,6 +26,13 @@ const MOST_ENTRIES_BESIDE_A_TIDYING: u64 = 256;
 /// The store reads up to so much before it says how it is. More is left to its scrub.
 const MOST_BYTES_CHECKED_FOR_HEALTH: u64 = 256 << 20;
 
+/// The host of a store that is served. Its process outlives its calls, so no batch need wait for upkeep.
+pub(crate) struct InBackground {
+    tidying: Arc<Tidying>,
+    /// This is held while upkeep runs.
+    turn: Arc<Mutex<()>>,
+}
+
 pub(crate) struct Tidying {
     folder: PathBuf,
     keeper: Arc<Keeper>,
@@ -54,12 +61,20 @@ impl Tidying {
         }
     }
 
+    pub(crate) fn in_background(self) -> InBackground {
+        InBackground { tidying: self.into(), turn: Arc::default() }
+    }
+
+    fn is_far_behind(&self) -> bool {
+        let position = self.keeper.known_state().position.0;
+        position > self.since.load(Relaxed) + MOST_ENTRIES_BESIDE_A_TIDYING
+    }
+
     /// Now and then flushes and merges the catalog called `name`, unless the batch `is_a_part`.
     async fn tidy(&self, name: &str, is_a_part: bool) {
         self.ledger_check.run_if_due().await;
         let Ok(mut last_tidied) = self.last_tidied.try_lock() else {
-            let position = self.keeper.known_state().position.0;
-            if position > self.since.load(Relaxed) + MOST_ENTRIES_BESIDE_A_TIDYING {
+            if self.is_far_behind() {
                 drop(self.last_tidied.lock().await);
             }
             return;
@@ -119,5 +134,32 @@ impl Host for Tidying {
         let mut health = self.assess(gateway).await?;
         health.faulty_disks.extend(fault.map(|error| format!("ledger: {error}")));
         Ok(health)
+    }
+}
+
+#[async_trait]
+impl Host for InBackground {
+    async fn before_batch(&self, ingest: &Ingest) {
+        let tidying = self.tidying.clone();
+        // Without room on the disk or for its record, a batch would be refused until that is done.
+        if tidying.collector.is_short_of_room() || !tidying.keeper.has_room_for_records() {
+            tidying.before_batch(ingest).await;
+        } else if let Ok(turn) = self.turn.clone().try_lock_owned() {
+            let ingest = ingest.clone();
+            tokio::spawn(async move {
+                tidying.before_batch(&ingest).await;
+                drop(turn);
+            });
+        } else if tidying.is_far_behind() {
+            drop(tidying.last_tidied.lock().await);
+        }
+    }
+
+    async fn close_to_others(&self) -> Result<()> {
+        self.tidying.close_to_others().await
+    }
+
+    async fn health(&self, gateway: &Gateway) -> Result<Health> {
+        self.tidying.health(gateway).await
     }
 }

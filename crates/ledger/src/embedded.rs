@@ -18,7 +18,7 @@ mod writers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use rusqlite::Connection;
@@ -45,6 +45,9 @@ pub struct EmbeddedLog {
     /// Its name among the [`writers`].
     writer: u64,
     is_tidying: AtomicBool,
+    pins_begun: AtomicU64,
+    /// The last pin to succeed: its number among those begun, and its answer.
+    last_pin: tokio::sync::Mutex<(u64, Position)>,
 }
 
 impl EmbeddedLog {
@@ -92,7 +95,8 @@ impl EmbeddedLog {
     }
 
     fn on(files: Files) -> Self {
-        Self { files, writer: fresh_id().as_u64_pair().1 & !1, is_tidying: AtomicBool::default() }
+        let (is_tidying, pins_begun, last_pin) = Default::default();
+        Self { files, writer: fresh_id().as_u64_pair().1 & !1, is_tidying, pins_begun, last_pin }
     }
 
     /// Succeeds if the ledger and its spare are both sound and whole, if need be after mending either.
@@ -213,8 +217,15 @@ impl Log for EmbeddedLog {
         spawn_blocking(append).await.map_err(Error::internal)?
     }
 
+    /// Callers that wait together share one look at the file, which begins after they all did.
     async fn pin(&self) -> Result<Position> {
-        Ok(self.with(Read, Files::pin).await?.position)
+        let begun_before = self.pins_begun.load(Ordering::SeqCst);
+        let mut last_pin = self.last_pin.lock().await;
+        if last_pin.0 <= begun_before {
+            let number = self.pins_begun.fetch_add(1, Ordering::SeqCst) + 1;
+            *last_pin = (number, self.with(Read, Files::pin).await?.position);
+        }
+        Ok(last_pin.1)
     }
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {

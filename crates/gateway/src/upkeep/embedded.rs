@@ -22,6 +22,11 @@ impl Keeper {
         self.view.roster.latest().await
     }
 
+    /// Whether a batch can be taken without any records being filed first.
+    pub fn has_room_for_records(&self) -> bool {
+        self.view.check_room_for_record().is_ok()
+    }
+
     /// Flushes and merges `catalog` if that is worthwhile, while other calls and processes use it.
     pub async fn tidy_in_use(self: &Arc<Self>, catalog: &Catalog) {
         self.flushing.waiting.lock().own.clear();
