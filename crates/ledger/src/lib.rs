@@ -18,6 +18,7 @@ mod embedded;
 mod endings;
 mod entry;
 mod fill;
+mod footprints;
 mod history;
 mod id_list;
 mod ids;

@@ -1,14 +1,15 @@
 //! What the ledger knows of segments, and how a catalog's are found by cell.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use skyweave_sky::{Angle, Cell};
 use skyweave_store::{SegmentId, batch_bytes};
 
+use crate::footprints::{Block, Footprints};
 use crate::{Holders, Logged, Shape, Sifted, Versions};
 
 /// Some rows of one cell, and of its margin. The segments of a cell share no row.
@@ -89,8 +90,7 @@ impl Segment {
 pub struct SegmentIndex {
     pub(crate) cut: OrdMap<SegmentKey, Segment>,
     pub(crate) tail: OrdMap<SegmentKey, Segment>,
-    /// Each cell of each log segment's footprint.
-    footprints: OrdSet<(Cell, Option<SegmentKey>)>,
+    footprints: Footprints,
 }
 
 impl SegmentIndex {
@@ -100,7 +100,7 @@ impl SegmentIndex {
         if segment.log.is_none() {
             self.cut.insert(key, segment);
         } else {
-            self.footprints.extend(segment.homes().iter().map(|&home| (home, Some(key))));
+            self.footprints.insert(key, segment.homes());
             self.tail.insert(key, segment);
         }
     }
@@ -119,9 +119,7 @@ impl SegmentIndex {
     /// Takes out the segment that `key` finds.
     pub fn remove(&mut self, key: SegmentKey) -> Option<Segment> {
         let Some(log) = self.tail.remove(&key) else { return self.cut.remove(&key) };
-        for &home in log.homes() {
-            self.footprints.remove(&(home, Some(key)));
-        }
+        self.footprints.remove(key, log.homes());
         Some(log)
     }
 
@@ -138,7 +136,7 @@ impl SegmentIndex {
 
     /// Whether any segment may have rows at home in `cell`.
     pub fn overlaps(&self, cell: Cell) -> bool {
-        self.cut_overlapping(cell).next().is_some() || self.footprints_over(cell).next().is_some()
+        self.cut_overlapping(cell).next().is_some() || self.footprints.over(cell).next().is_some()
     }
 
     /// The segments that may have rows at home in `cell`, log segments included.
@@ -148,12 +146,12 @@ impl SegmentIndex {
 
     /// The same, with only log segments.
     pub fn tail_overlapping(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
-        self.logs(self.footprints_over(cell))
+        self.logs(self.footprints.over(cell))
     }
 
     /// Those that overlap any of `cells`, each once.
     pub fn tail_overlapping_any(&self, cells: BTreeSet<Cell>) -> impl Iterator<Item = &Segment> {
-        self.logs(cells.into_iter().flat_map(|cell| self.footprints_over(cell)))
+        self.logs(self.footprints.over_any(cells.into_iter()))
     }
 
     /// The segments that may have rows at home in `cell`, but for log segments.
@@ -166,12 +164,15 @@ impl SegmentIndex {
     /// margins, so whoever relies on the margins of other segments must ask this too.
     pub fn tail_near(&self, cell: Cell, distance: Angle) -> impl Iterator<Item = &Segment> {
         let around = (!self.tail.is_empty()).then(|| cell.surroundings(distance));
-        let homes = around.into_iter().flatten().flat_map(|around| self.footprints_over(around));
-        let mut last = None;
-        self.logs(homes.filter(move |&(home, _)| {
-            last.take_if(|(tested, _)| *tested != home);
-            last.get_or_insert_with(|| (home, home.may_be_within(distance, cell))).1
-        }))
+        let mut tested = BTreeMap::new();
+        self.logs(self.footprints.over_any(around.into_iter().flatten()).filter(
+            move |(block, _)| {
+                let is_near = |home: Cell| {
+                    *tested.entry(home).or_insert_with(|| home.may_be_within(distance, cell))
+                };
+                block.cells().any(is_near)
+            },
+        ))
     }
 
     /// How many segments there are. This takes no time.
@@ -203,20 +204,11 @@ impl SegmentIndex {
         self.cut.range((cell, SegmentId::LOWEST)..).map(|(_, segment)| segment)
     }
 
-    /// The cells of footprints that share any key with `cell`, each with its log segment.
-    fn footprints_over(&self, cell: Cell) -> impl Iterator<Item = (Cell, Option<SegmentKey>)> {
-        let from = |cell| self.footprints.range((cell, None)..).copied();
-        let ancestors = cell.ancestors().filter(|_| !self.tail.is_empty());
-        let around =
-            ancestors.flat_map(move |of| from(of).take_while(move |(home, _)| *home == of));
-        around.chain(from(cell).take_while(move |(home, _)| cell.contains(*home)))
-    }
-
     fn logs(
         &self,
-        homes: impl Iterator<Item = (Cell, Option<SegmentKey>)>,
+        found: impl Iterator<Item = (Block, SegmentKey)>,
     ) -> impl Iterator<Item = &Segment> {
-        let keys = BTreeSet::from_iter(homes.filter_map(|(_, key)| key));
+        let keys = BTreeSet::from_iter(found.map(|(_, key)| key));
         keys.into_iter().filter_map(|key| self.tail.get(&key))
     }
 }
