@@ -8,13 +8,15 @@
 use tokio::time::Instant;
 
 use super::Member;
-use super::running::Running;
 use crate::protocol::{Ask, Proposal, Said, Wanted};
 
 /// So many gateways never go without, however busy they are.
 const COPIES_OF_AN_ENTRY: usize = 6;
 
-/// Nor do more, while they need under 4 MiB a second besides. These are in pieces.
+/// Those copies would serve few of more gateways than this, and so the leader saves them.
+const MOST_CLIENTS: usize = 2 * COPIES_OF_AN_ENTRY;
+
+/// No gateway goes without while they all need under 4 MiB a second besides. These are in pieces.
 const PIECES_PER_SECOND: f64 = 16.0;
 const MOST_PIECES_SAVED_UP: f64 = 8.0;
 
@@ -40,13 +42,12 @@ impl Member {
     pub(super) fn ration(&self, (appended_bytes, wanted): (usize, Wanted), said: &mut Said) {
         let (Said::Proposed { news, .. } | Said::Read(news)) = said else { return };
         let core = &mut *self.core.lock();
-        if !core.running().is_some_and(Running::is_leader) {
-            return;
-        }
+        let Some(running) = core.running().filter(|running| running.is_leader()) else { return };
+        let copies = if running.rounds.clients() <= MOST_CLIENTS { COPIES_OF_AN_ENTRY } else { 0 };
         let in_pieces = |bytes: usize| bytes as f64 / self.settings.tuning.piece_bytes as f64;
         let (Allowance { spent_pieces, at }, now) = (&mut core.allowance, Instant::now());
         let seconds = at.replace(now).map_or(0.0, |last| (now - last).as_secs_f64());
-        let earned = seconds * PIECES_PER_SECOND + in_pieces(COPIES_OF_AN_ENTRY * appended_bytes);
+        let earned = seconds * PIECES_PER_SECOND + in_pieces(copies * appended_bytes);
         *spent_pieces = (*spent_pieces - earned).max(0.0);
         let entries = news.page.iter().flat_map(|page| &page.entries);
         let cost = in_pieces(entries.map(|entry| entry.data.len()).sum());

@@ -36,14 +36,18 @@ impl Rounds {
         self.clients.insert(client);
     }
 
+    /// How many clients have lately proposed.
+    pub(super) fn clients(&self) -> usize {
+        self.clients.len().max(self.earlier_clients)
+    }
+
     pub(super) fn begin(&mut self) {
         self.last_began = Some(Instant::now());
     }
 
     /// When the next round may begin, unless it may now.
     pub(super) fn next(&self) -> Option<Instant> {
-        let clients = self.clients.len().max(self.earlier_clients);
-        let gap = Duration::from_millis((clients / CLIENTS_PER_MS) as u64).min(LONGEST_GAP);
+        let gap = Duration::from_millis((self.clients() / CLIENTS_PER_MS) as u64).min(LONGEST_GAP);
         Some(self.last_began? + gap).filter(|&due| due > Instant::now())
     }
 }

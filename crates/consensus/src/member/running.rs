@@ -42,7 +42,7 @@ pub(super) struct Running {
     /// Proposals that wait to go into the log together.
     queue: Vec<Entry>,
     pub(super) queued: BTreeSet<Name>,
-    rounds: Rounds,
+    pub(super) rounds: Rounds,
     /// The bytes that are queued, or that had been put in the log when it was last all committed.
     queued_bytes: usize,
     committed_bytes: VecDeque<(u64, usize)>,
