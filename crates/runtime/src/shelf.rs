@@ -132,8 +132,8 @@ impl Shelf {
         expect_memory_for("another piece")
     }
 
-    /// The piece for `units`, if all that it was made from is still sound when it is done.
-    fn confirmed(self, task: &Task, units: &[Unit]) -> Result<Piece> {
+    /// The piece for `units`, made on this thread, if all that it was made from is still sound when it is done.
+    pub fn confirmed(self, task: &Task, units: &[Unit]) -> Result<Piece> {
         // Damaged numbers may cause a panic. The damage must then be noticed, and be the error.
         let piece = catch_unwind(AssertUnwindSafe(|| {
             task.answer(units, &WithObjectIds::new(&self, units))

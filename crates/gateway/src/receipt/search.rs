@@ -25,6 +25,9 @@ use crate::sharing::{Holding, Room, Ticket};
 /// At a wider radius, nearly any log segment whose footprint is near has a row within reach.
 const WIDEST_SPOTS: Angle = Angle::from_arcsec(60.0);
 
+/// So many left rows are joined in a millisecond or two.
+const MOST_QUICK_ROWS: usize = 4096;
+
 /// One match of some batches.
 pub(crate) struct Search {
     /// It must be [for a group](Task::for_group).
@@ -120,6 +123,20 @@ fn row_bytes(task: &Task) -> Option<usize> {
         None => Some(size_of::<u64>()),
     };
     task.columns_read(Side::Right).into_iter().chain([usize::MAX]).map(width).sum()
+}
+
+/// Whether `units` are answered in about the time that it takes to hand them to another thread.
+fn is_quick(task: &Task, units: &[Unit]) -> bool {
+    let query = &task.binding().query;
+    let rows = |side| slices_of(units).filter(move |(of, _)| *of == side);
+    let [left, right] = [Side::Left, Side::Right]
+        .map(|side| rows(side).map(|(_, slice)| slice.rows.len()).sum::<usize>());
+    // The size of a piece bounds the search for every pair, but not that for the nearest.
+    let finds_all = query.join.as_ref().is_some_and(|join| join.is_every_pair());
+    query.conditions.is_empty()
+        && task.plain_radius().is_some_and(|radius| radius.angle() <= WIDEST_SPOTS)
+        && left <= MOST_QUICK_ROWS
+        && right <= if finds_all { 8 * MOST_QUICK_ROWS } else { 0 }
 }
 
 impl Receipts {
@@ -242,8 +259,12 @@ impl Receipts {
         let (mut all, mut bytes) = (Vec::new(), 0);
         while !units.is_empty() {
             let shelf = Shelf::new(None, part.carried_by(&units), logs.clone());
-            let (lane, task) = (self.reader.lane_of(&part.job), part.job.plan.task.clone());
-            let Piece { batches, rows, rest, .. } = shelf.answer(lane, task, units).await.ok()?;
+            let task = &part.job.plan.task;
+            let piece = match all.is_empty() && is_quick(task, &units) {
+                true => shelf.confirmed(task, &units),
+                false => shelf.answer(self.reader.lane_of(&part.job), task.clone(), units).await,
+            };
+            let Piece { batches, rows, rest, .. } = piece.ok()?;
             bytes += batches.iter().map(batch_bytes).sum::<usize>();
             if !rest.is_empty() && (rows == 0 || bytes > PIECE_BYTES) {
                 return None;

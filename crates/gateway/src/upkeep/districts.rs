@@ -8,7 +8,7 @@
 //! The gateway that wrote the oldest log segment sees to it, which shares the work and takes no
 //! agreement. If that one does nothing, the steward and the writers of the next get their turns.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use skyweave_ledger::{Catalog, Segment, State, district_of};
@@ -103,7 +103,7 @@ impl Due {
 pub(super) struct Waiting {
     /// The log segments that this gateway wrote.
     pub(super) own: BTreeSet<SegmentId>,
-    seen: BTreeMap<SegmentId, Seen>,
+    seen: HashMap<SegmentId, Seen>,
     /// The oldest log segment of each flush that is due, from any gateway, and since when it has been.
     due_since: BTreeMap<SegmentId, Instant>,
 }

@@ -36,8 +36,8 @@ use crate::view::gathering::{Gathering, Traits};
 /// A larger batch is worth segments of its own, and its rows are then written only once.
 const MOST_BYTES: usize = 1 << 20;
 
-/// So much is put together in less time than it may take to get another thread.
-const MOST_BYTES_ON_THIS_THREAD: usize = 256 << 10;
+/// So much is put together in a millisecond, and it may take longer to get another thread.
+const MOST_BYTES_ON_THIS_THREAD: usize = 1 << 20;
 
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
 /// the bits of the radius with which they ask for objects.
