@@ -1,6 +1,6 @@
 # A design for small catalogs
 
-This has not been built. All its figures are estimates, except the first.
+[What was built](0970-small-catalogs-are-coarse.md) differs from this in several ways. All its figures are estimates, except the first.
 
 ## The problem
 

@@ -1,8 +1,11 @@
-//! Making new segments from old: merging those of a cell, or dividing them among its children.
+//! Making new segments from old: merging those of a cell, dividing them among its children, or
+//! gathering those of its descendants.
 //!
 //! This needs no other rows, for a cell's home and margin contain its children's. And it gives the
 //! same rows in the same order on any machine, so each replica can do it for itself.
 
+use std::collections::BTreeSet;
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -45,7 +48,7 @@ pub struct Recipe {
     pub shape: Shape,
     /// Where each old segment has those columns. It is empty if all were written with that layout.
     pub places: Vec<Option<Arc<Places>>>,
-    /// Segments that were all cut for one cell, or else log segments.
+    /// Segments that were all cut for one cell, or all that a catalog has within one, or else log segments.
     pub old: Vec<Segment>,
     /// Cells that tile that cell, or any cells in a flush, and the name of the segment for each.
     pub new: Vec<(Cell, SegmentId)>,
@@ -143,7 +146,11 @@ impl Recipe {
                 && self.purged.binary_search(&version).is_err()
                 && hidden_at(row).is_none_or(|hidden| hidden > horizon)
         };
-        let order: Vec<u32> = order.values().iter().copied().filter(is_kept).collect();
+        let mut order = Vec::from_iter(order.values().iter().copied().filter(is_kept));
+        if let Some(cell) = self.gathered_cell() {
+            let once = self.each_once(cell, [keys, &versions, &words(self.layout.place())?]);
+            order.retain(|&row| once[row as usize]);
+        }
         let keys: Vec<_> = order.iter().map(|&row| keys[row as usize]).collect();
 
         let mut tiling = Tiling::default();
@@ -214,6 +221,24 @@ impl Recipe {
             hidden_at[order_of(place)] = hidden;
         }
         Ok(hidden_at)
+    }
+
+    /// The one cell that it makes a segment for, if the old ones are of several within that.
+    pub fn gathered_cell(&self) -> Option<Cell> {
+        let [(cell, _)] = self.new[..] else { return None };
+        self.old.iter().any(|old| old.cell != cell).then_some(cell)
+    }
+
+    /// Which rows of the old segments to keep, so that `cell` has each once. Those at home stay. Of the
+    /// copies in margins, one stays for each row outside the cell, which several of its parts may have.
+    fn each_once(&self, cell: Cell, [keys, versions, places]: [&[u64]; 3]) -> Vec<bool> {
+        let sources = self.old.iter().flat_map(|old| repeat_n(old.cell, old.rows() as usize));
+        let mut outside = BTreeSet::new();
+        let is_kept = |(row, source): (usize, Cell)| match cell.keys().contains(&keys[row]) {
+            true => source.keys().contains(&keys[row]),
+            false => outside.insert((keys[row], versions[row], places[row])),
+        };
+        sources.enumerate().map(is_kept).collect()
     }
 
     /// How much memory the old segments take, unless that is far more than was planned for.

@@ -33,4 +33,5 @@ pub use service::{
 };
 pub use settings::{DirectRoute, Settings, Upkeep};
 pub use upkeep::Keeper;
+pub use view::coarse::Matched;
 pub use view::{Opening, digests_at};

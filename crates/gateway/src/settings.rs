@@ -60,6 +60,8 @@ pub struct Upkeep {
     /// With this many small segments that cannot be merged, a batch that would scatter over a
     /// thousand more across the sky is refused. Nodes add to this in the same way.
     pub most_scattered: usize,
+    /// Once the cells times the catalogs come to this, one segment of a sparse catalog may serve many cells.
+    pub most_fine_segments: usize,
     /// The rows of small batches are moved to their cells after this long. That is sooner if they are
     /// many, and later while more keep coming to the same place.
     pub flush_after: Duration,
@@ -86,6 +88,7 @@ impl Default for Upkeep {
             most_unfolded_bytes: 512 << 20,
             most_unmerged: 200_000,
             most_scattered: 400_000,
+            most_fine_segments: 100_000,
             flush_after: Duration::from_secs(10),
             unfiled_batches: 1024,
             most_hashes_per_file: 200_000,

@@ -7,15 +7,16 @@ use futures::future::{FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Chunk, Cuts, Intake, Noted, Run, Sharing};
 use skyweave_error::{Error, Result, contain};
-use skyweave_ledger::{Fingerprint, Layout, State};
+use skyweave_ledger::{Fingerprint, Holders, Layout, State};
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Priority};
 use skyweave_runtime::lane::Lane;
 use skyweave_runtime::turns::Asker;
 use skyweave_runtime::workers::start;
-use skyweave_sky::Tiling;
-use skyweave_store::{Footprints, Scratch};
+use skyweave_sky::{Tiling, TilingPolicy};
+use skyweave_store::{Footprints, Scratch, SegmentId};
 
 use crate::view::View;
+use crate::view::coarse::cells_to_gather;
 
 /// Chunks grow with the table: small ones put every core to work at once, and large ones keep the
 /// number of runs that each cell gathers from in the hundreds.
@@ -127,7 +128,40 @@ impl Sorter {
             };
             Ok(policy.refine(&tiling, new_rows, stored_rows))
         };
-        let tiling = lane.compute(refine).await?;
+        self.cut_by(sorted, &lane.compute(refine).await?, policy).await
+    }
+
+    /// The same rows in [coarse](crate::view::coarse) segments, if any of the `fine` ones are worth it.
+    pub(crate) async fn cut_coarsely(
+        &self,
+        sorted: &Sorted,
+        state: &State,
+        fine: &Arc<Cuts>,
+    ) -> Result<Option<Arc<Cuts>>> {
+        let (fine, tiling) = (fine.clone(), state.tiling.clone());
+        let coarsen = move || {
+            let cells = || fine.cuts.iter().map(|cut| cut.cell);
+            let name = |number| SegmentId { number, ..SegmentId::LOWEST };
+            let segments =
+                (0..).zip(&fine.cuts).map(|(at, cut)| cut.as_segment(name(at), Holders::new()));
+            let wide = cells_to_gather((&segments.collect(), usize::MAX), &tiling, cells());
+            let mut coarse = Tiling::default();
+            for cell in cells() {
+                coarse.refine_to(cell.ancestors().find(|of| wide.contains(of)).unwrap_or(cell));
+            }
+            Ok((!wide.is_empty()).then_some(coarse))
+        };
+        let Some(coarse) = sorted.lane.compute(coarsen).await? else { return Ok(None) };
+        self.cut_by(sorted, &coarse, self.view.tiling_policy(state)).await.map(Some)
+    }
+
+    async fn cut_by(
+        &self,
+        sorted: &Sorted,
+        tiling: &Tiling,
+        policy: TilingPolicy,
+    ) -> Result<Arc<Cuts>> {
+        let lane = &sorted.lane;
         let share = |run: Run| {
             let (tiling, margin, scratch) =
                 (tiling.clone(), sorted.layout.margin, sorted.scratch.clone());

@@ -156,8 +156,13 @@ impl SegmentIndex {
 
     /// The segments that may have rows at home in `cell`, but for log segments.
     pub fn cut_overlapping(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
-        let inside = self.from(cell).take_while(move |segment| cell.contains(segment.cell));
-        self.containing(cell).filter(move |segment| segment.cell != cell).chain(inside)
+        let around = self.containing(cell).filter(move |segment| segment.cell != cell);
+        around.chain(self.cut_within(cell))
+    }
+
+    /// The segments that were cut for `cell` or for a cell within it, in order of cell.
+    pub fn cut_within(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
+        self.from(cell).take_while(move |segment| cell.contains(segment.cell))
     }
 
     /// The log segments that may have rows within `distance` of `cell`, each once. They have no

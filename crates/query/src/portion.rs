@@ -40,6 +40,9 @@ const LEAST_COST_PER_CHECKING: u64 = 8;
 /// Less than this many of the least requests is done in a dozen milliseconds.
 const LEAST_REQUESTS_DIVIDED: u64 = 12;
 
+/// A node keeps in memory what it has fetched of a segment up to this size.
+const MOST_BYTES_SHARED: u64 = 1 << 20;
+
 /// Weighing this many cells takes a few milliseconds.
 const MOST_CELLS_WEIGHED: usize = 4096;
 
@@ -83,6 +86,9 @@ impl Plan {
                 carried += segment.bytes / 8;
             }
             let rows_held = &mut rows_held[usize::from(segment.log.is_some())];
+            // A node fetches a small segment once for all the cells that it serves.
+            let is_shared = segment.log.is_none() && segment.bytes <= MOST_BYTES_SHARED;
+            let rows = if is_shared { segment.share_of(rows, cell).max(1) } else { rows };
             for node in members.having(&segment.holders) {
                 match rows_held.iter_mut().find(|(of, _)| *of == node) {
                     Some((_, held)) => *held += rows,

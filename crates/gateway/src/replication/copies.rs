@@ -81,8 +81,8 @@ impl Stager {
                 let cell = group[segment].cell;
                 let own = &match state.own_nodes(&group[segment]) {
                     Some(own) => own,
-                    // A restored segment waits on stand-ins until the steward has divided it,
-                    // and a saved one until its point is in a cell that has nodes.
+                    // A coarse segment may lie anywhere. A restored one waits on stand-ins until the
+                    // steward has divided it, and a saved one until its point is in a cell that has nodes.
                     None if state.tiling.is_split(cell) || cell.is_point() => Nodes::new(),
                     None => return Err(Error::internal("a cell was not placed")),
                 };

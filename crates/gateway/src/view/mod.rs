@@ -3,6 +3,7 @@
 //! Every other part of the gateway holds the [`View`], and reaches the ledger and the nodes through it.
 
 pub(crate) mod census;
+pub(crate) mod coarse;
 pub(crate) mod debt;
 mod enrolment;
 mod eras;

@@ -12,6 +12,7 @@ use super::commit::Route;
 use super::pacing::Credit;
 use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
+use crate::view::coarse::is_crowded;
 
 /// A batch of this many rows that asks for no matches may never be merged, and nor may a catalog's
 /// first. So those are compressed at once.
@@ -55,10 +56,20 @@ impl Writer {
             staging.pack_with(move |_| packing);
         }
         let cuts = self.sorter.cut(sorted, &state, &state.tiling).await?;
-        let credit = self
-            .grant_credit(ingest, cuts.cuts.iter().map(|of| (of.cell, of.bytes as u64)))
-            .await?;
+        // The steward would gather these at once. An embedded store has none to divide them again.
+        let is_plain = state.catalogs.get(&ingest.catalog).is_none()
+            && ingest.matches.is_empty()
+            && ingest.part.is_none()
+            && !self.view.is_embedded();
+        let coarse = match is_plain && is_crowded(&state, &self.view.settings.upkeep) {
+            true => self.sorter.cut_coarsely(sorted, &state, &cuts).await?,
+            false => None,
+        };
+        let sizes =
+            coarse.as_ref().unwrap_or(&cuts).cuts.iter().map(|of| (of.cell, of.bytes as u64));
+        let credit = self.grant_credit(ingest, sizes).await?;
         let (cuts, state) = self.place_cuts(sorted, cuts, state).await?;
+        let cuts = coarse.unwrap_or(cuts);
         stopwatch.lap("cut");
         let overhead_bytes = layout.overhead_bytes();
         let segments =

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skyweave_ledger::{
-    Catalogs, Holder, Holders, Members, NodeId, OwnerId, Segment, SegmentKey, Status,
+    Catalogs, Holder, Holders, Members, NodeId, Nodes, OwnerId, Segment, SegmentKey, Status,
 };
 use skyweave_store::SegmentId;
 
@@ -63,7 +63,15 @@ fn among<'a>(
         // Nearly all are where they should be, and those of one cell come together.
         let place = (segment.cell, segment.log.is_some());
         last.take_if(|(other, _)| *other != place);
-        let (_, proper) = last.get_or_insert_with(|| (place, proper_holders(scene, segment)));
+        let (_, own) = last.get_or_insert_with(|| {
+            (place, scene.state.own_nodes(segment).map(|own| proper_holders(scene, own)))
+        });
+        // A coarse segment whose cells lie apart has no nodes of its own, and stays where it was made.
+        let anywhere = own.is_none().then(|| {
+            let having = scene.state.members.having(&segment.holders);
+            proper_holders(scene, scene.wanted(segment, &having))
+        });
+        let Some(proper) = own.as_ref().or(anywhere.as_ref()) else { return true };
         let is_held = |holder: &Holder| {
             segment.holders.contains(holder) && !scene.census.lacks(holder.node, segment.id)
         };
@@ -72,11 +80,10 @@ fn among<'a>(
     segments.filter(is_amiss).collect()
 }
 
-/// The disks of the own nodes of `segment`, if all of those serve and answer and are safe. Otherwise none.
-fn proper_holders(scene: &Scene, segment: &Segment) -> Holders {
+/// The disks of these `nodes`, if all of those serve and answer and are safe. Otherwise none.
+fn proper_holders(scene: &Scene, nodes: Nodes) -> Holders {
     let members = &scene.state.members;
     let is_well = |&node: &NodeId| scene.answers(node) && members.status(node) == Status::Serving;
-    let own = scene.state.own_nodes(segment);
-    let own = own.filter(|own| own.iter().all(is_well) && members.is_safe(own));
+    let own = Some(nodes).filter(|own| own.iter().all(is_well) && members.is_safe(own));
     own.into_iter().flatten().map(|node| members.holder(node)).collect()
 }

@@ -4,6 +4,7 @@ mod amiss;
 mod backlog;
 mod board;
 mod evening;
+mod gather;
 mod of_cell;
 mod rearrange;
 mod recut;

@@ -51,6 +51,10 @@ impl<'a> Sorter<'a> {
         }
     }
 
+    pub(super) fn most_merged(&self) -> usize {
+        most_merged(self.overhead_bytes)
+    }
+
     /// The `segments` of one cell, in as many kinds as must be merged apart. That is nearly always one.
     pub(super) fn kinds(&mut self, segments: impl Iterator<Item = &'a Segment>) -> Vec<OfCell<'a>> {
         let mut kinds = BTreeMap::<_, Vec<_>>::new();
@@ -103,8 +107,12 @@ impl<'a> OfCell<'a> {
         count
     }
 
-    /// How many segments with so many columns a node can have in memory at once.
     pub(super) fn most_merged(&self) -> usize {
-        (OVERHEAD_PER_NODE / self.overhead_bytes).clamp(FEWEST_MERGED, MOST_MERGED)
+        most_merged(self.overhead_bytes)
     }
+}
+
+/// How many segments with so many columns a node can have in memory at once.
+fn most_merged(overhead_bytes: usize) -> usize {
+    (OVERHEAD_PER_NODE / overhead_bytes).clamp(FEWEST_MERGED, MOST_MERGED)
 }

@@ -9,7 +9,8 @@ use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{SegmentId, StagingId};
 
 use super::Scene;
-use super::backlog::{Backlog, Place, awaits_division, sorters};
+use super::backlog::{Backlog, Place, sorters};
+use super::gather::gather;
 use super::of_cell::{BYTES_PER_NODE, MOST_UNMERGED, OVERHEAD_PER_NODE, OfCell};
 use super::sifting::sifting;
 use crate::view::debt::{Debt, FEWEST_MERGED};
@@ -72,7 +73,7 @@ pub(in crate::upkeep::steward) type ToPurge = BTreeMap<SegmentId, Place>;
 pub(in crate::upkeep::steward) struct Scope {
     /// A cell with rows newer than this may be about to get more.
     pub(in crate::upkeep::steward) settled: Version,
-    /// Whether to divide the segments of cells that have split.
+    /// Whether to divide the segments of cells that have split, and to gather tiny ones.
     pub(in crate::upkeep::steward) divides: bool,
     /// If this is set, only the smaller segments of that catalog are merged, and none newer than `settled`.
     pub(in crate::upkeep::steward) only: Option<OwnerId>,
@@ -111,7 +112,7 @@ impl Urgency {
 pub(in crate::upkeep::steward) struct Share {
     rewrites: usize,
     bytes: u64,
-    overhead_bytes: usize,
+    pub(super) overhead_bytes: usize,
 }
 
 impl Share {
@@ -125,16 +126,20 @@ impl Share {
 /// What to rewrite now, beside what is under way. The new segments are numbered in `staging`.
 pub(in crate::upkeep::steward) fn recut(
     (scene, debt): (&Scene, &Debt),
-    (backlog, UnderWay { places, mut shares }): (&mut Backlog, UnderWay),
+    (backlog, mut under_way): (&mut Backlog, UnderWay),
     scope: Scope,
     to_purge: &ToPurge,
     staging: StagingId,
 ) -> Rewrites {
     let Scene { state, census, now, .. } = scene;
-    backlog.catch_up(state, to_purge.values().copied().collect(), *now);
+    backlog.catch_up(scene, to_purge.values().copied().collect());
     let (behind, mut sorters) = (backlog.behind(), sorters(state));
-    let (mut all, mut names, mut has_more) =
-        (Vec::new(), (0..).map(|at| staging.segment(at)), false);
+    let mut names = (0..).map(|at| staging.segment(at));
+    let (mut all, mut has_more) = match scope.divides {
+        true => gather(scene, (backlog, &mut under_way), &mut sorters, scope.settled, &mut names),
+        false => Default::default(),
+    };
+    let UnderWay { places, mut shares } = under_way;
     let is_full = |shares: &BTreeMap<NodeId, Share>, node: &NodeId| {
         shares.get(node).is_some_and(|share| {
             share.rewrites >= census.of(*node).merging.pace.items
@@ -151,10 +156,10 @@ pub(in crate::upkeep::steward) fn recut(
             has_more = true;
             continue;
         }
-        let is_free = !places.contains(&place) && scope.only.is_none_or(|only| only == id);
+        let is_free = !is_taken(&places, place) && scope.only.is_none_or(|only| only == id);
         let Some(sorter) = sorters.get_mut(&id).filter(|_| is_free) else { continue };
         let (owner, slows_senders) = (sorter.owner, debt.is_pressing(sorter.owner.name));
-        let is_division = scope.divides && awaits_division(state, owner, cell);
+        let is_division = scope.divides && waiting.divides;
         let will_do = |segment: &&Segment| {
             let is_early = segment.versions.newest <= scope.settled;
             (scope.only.is_none() || (is_early && segment.bytes <= LARGEST_MERGED_IN_USE))
@@ -176,7 +181,9 @@ pub(in crate::upkeep::steward) fn recut(
             };
             let is_crowded =
                 owner.catalog.is_some() && kind.segments.len() >= SEGMENTS_OF_A_CROWDED_CELL;
-            let Some(nodes) = nodes_for(scene, old, is_crowded || slows_senders) else { continue };
+            let Some(nodes) = nodes_for(scene, cell, old, is_crowded || slows_senders) else {
+                continue;
+            };
             let has_room = !nodes.iter().any(|node| is_full(&shares, node));
             has_more |= is_crowded || !has_room;
             if !has_room {
@@ -203,12 +210,17 @@ pub(in crate::upkeep::steward) fn recut(
 
 impl Rewrite {
     pub(in crate::upkeep::steward) fn place(&self) -> Place {
-        (self.owner, self.recipe.old[0].cell)
+        (self.owner, self.recipe.gathered_cell().unwrap_or(self.recipe.old[0].cell))
     }
 }
 
+/// Whether one of the `places` that are being rewritten is this one, or contains it.
+pub(super) fn is_taken(places: &BTreeSet<Place>, (owner, cell): Place) -> bool {
+    cell.ancestors().chain([cell]).any(|cell| places.contains(&(owner, cell)))
+}
+
 /// How to make `new` segments of `old` ones of this `kind`, and what that takes of a node.
-fn recipe(
+pub(super) fn recipe(
     state: &State,
     owner: Owner<'_>,
     (kind, old): (&OfCell<'_>, &[&Segment]),
@@ -286,8 +298,13 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
 /// Where `old` are to be rewritten, unless that had better wait for a node to come back. A
 /// merge that `is_pressing`, because senders or matches are slowed, waits for no node: stand-ins do it.
 /// They also do the work of a slow node, wherever there are enough of them.
-fn nodes_for(scene: &Scene, old: &[&Segment], is_pressing: bool) -> Option<Nodes> {
-    let (members, cell) = (&scene.state.members, old[0].cell);
+pub(super) fn nodes_for(
+    scene: &Scene,
+    cell: Cell,
+    old: &[&Segment],
+    is_pressing: bool,
+) -> Option<Nodes> {
+    let (members, new) = (&scene.state.members, Segment { cell, ..old[0].clone() });
     let is_awaited = |&node: &_| !is_pressing && scene.is_awaited(node);
     if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited)) {
         return None;
@@ -296,6 +313,6 @@ fn nodes_for(scene: &Scene, old: &[&Segment], is_pressing: bool) -> Option<Nodes
     [false, true].into_iter().find_map(|may_be_slow| {
         let will_do = |node| scene.is_open(node) && (may_be_slow || !scene.merges_slowly(node));
         let having = Nodes::from_iter(sources.iter().copied().filter(|&node| will_do(node)));
-        Some(scene.wanted_among(old[0], &having, will_do)).filter(|nodes| members.is_safe(nodes))
+        Some(scene.wanted_among(&new, &having, will_do)).filter(|nodes| members.is_safe(nodes))
     })
 }
