@@ -110,6 +110,8 @@ impl Setup {
             flush_after: seconds(&[0, 2, 8]),
             unfiled_batches: dice.pick(&[1, 1, 2, 4]),
             most_hashes_per_file: dice.pick(&[4, 30]),
+            // Stores are crowded from the start, from some time on, or never.
+            most_fine_segments: [0, 1000, usize::MAX][founders % 3],
             ..Upkeep::default()
         };
         let tiling = TilingPolicy {

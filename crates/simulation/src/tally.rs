@@ -141,7 +141,12 @@ fn on_decision(world: &World, decision: &Decision, before: &State, after: &State
         Decision::Replace(_, replacements) => {
             for replacement in replacements {
                 let is_merge = replacement.new.iter().all(|new| new.cell == replacement.old[0].0);
-                count(if is_merge { "merges" } else { "divisions" });
+                let is_gathering = replacement.old.iter().any(|old| old.0 != replacement.old[0].0);
+                count(match (is_gathering, is_merge) {
+                    (true, _) => "gatherings",
+                    (_, true) => "merges",
+                    _ => "divisions",
+                });
             }
         }
         Decision::Assign(cells, _) => {

@@ -30,7 +30,8 @@ pub(crate) fn can_be_lost(world: &World, nodes: &BTreeSet<usize>) -> bool {
 pub(crate) fn placeless_home(state: &State, segment: &Segment) -> Option<Nodes> {
     let (members, holders) = (&state.members, state.members.having(&segment.holders));
     let are_serving = holders.iter().all(|&node| members.status(node) == Status::Serving);
-    (segment.cell.is_point() && holders.len() == 3 && are_serving && members.is_safe(&holders))
+    let is_placeless = segment.cell.is_point() || state.tiling.is_split(segment.cell);
+    (is_placeless && holders.len() == 3 && are_serving && members.is_safe(&holders))
         .then_some(holders)
 }
 

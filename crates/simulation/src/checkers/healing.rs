@@ -1,5 +1,8 @@
 //! Once the faults stop, the cluster heals with nobody watching, tidies up, and comes to rest.
 
+use std::iter::repeat;
+
+use skyweave_gateway::Matched;
 use skyweave_ledger::{Checkpoint, State, Status};
 
 use super::{collection, durability};
@@ -28,12 +31,12 @@ pub(crate) fn unfinished(world: &World) -> Option<String> {
         return Some("copies are lacking".into());
     }
     super::times::unfinished(&state)
-        .or_else(|| misplaced(&state))
+        .or_else(|| misplaced(world, &state))
         .or_else(|| garbage(world, &state))
         .or_else(|| unfolded(world, &state))
 }
 
-fn misplaced(state: &State) -> Option<String> {
+fn misplaced(world: &World, state: &State) -> Option<String> {
     let members = &state.members;
     if let Some((_, node)) = members.iter().find(|(of, _)| members.status(*of) == Status::Draining)
     {
@@ -43,16 +46,16 @@ fn misplaced(state: &State) -> Option<String> {
         return Some(format!("{log:?} has not been flushed"));
     }
     // The segments of a dropped catalog or an unfinished load are not worth dividing.
-    let mut segments = state.catalogs.iter().flat_map(|catalog| catalog.segments.iter());
-    segments.find_map(|segment| {
+    let (all, matched) = (state.catalogs.iter(), Matched::of(state, &world.setup.settings.upkeep));
+    all.flat_map(|of| of.segments.iter().zip(repeat(of))).find_map(|(segment, catalog)| {
         let (own, holders) =
             (state.placement.nodes(segment.cell), members.having(&segment.holders));
-        // A saved result's point may be in no placed cell. Any three racks will do for it then.
+        // A saved result's point may be in no placed cell, and nor may a coarse segment. Any three racks will do then.
         let anywhere = durability::placeless_home(state, segment);
         let is_home = own.or(anywhere.as_ref()).is_some_and(|own| {
             own.len() == segment.holders.len() && own.iter().all(|node| holders.contains(node))
         });
-        (!is_home || state.tiling.is_split(segment.cell))
+        (!is_home || matched.awaits_division(&state.tiling, catalog, segment.cell))
             .then(|| format!("{segment:?} is not in its place, {own:?}"))
     })
 }
