@@ -146,8 +146,12 @@ impl State {
     /// The same, a segment at a time.
     pub fn kept_segments(&self) -> impl Iterator<Item = (SegmentId, &Holders)> {
         let live = self.catalogs.segments().map(|(_, segment)| (segment.id, &segment.holders));
-        let retired = self.retired.iter().map(|(_, id, holders)| (*id, holders));
-        live.chain(retired).chain(self.proofs.kept())
+        live.chain(self.kept_for_a_while())
+    }
+
+    /// Those of them that no catalog or load has there any more.
+    pub fn kept_for_a_while(&self) -> impl Iterator<Item = (SegmentId, &Holders)> {
+        self.retired.iter().map(|(_, id, holders)| (*id, holders)).chain(self.proofs.kept())
     }
 
     /// Whether `node` is draining and holds nothing, nor can have been given any batch in flight.

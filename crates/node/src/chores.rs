@@ -94,6 +94,8 @@ impl StorageNode {
         let Sweep { disk, fence, kept, purged } = sweep;
         self.check_disk(disk)?;
         self.incarnation.forget_before(fence);
+        // After a restart, the next census brings the list that this builds on.
+        let Some(kept) = self.lists.resolve(&self.workers, kept).await? else { return Ok(()) };
         self.swept.fetch_max(fence.0, Relaxed);
         // The next sweep will do whatever this one would have.
         let Ok(mut sweeping) = self.sweeping.clone().try_lock_owned() else { return Ok(()) };

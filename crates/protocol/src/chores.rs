@@ -86,8 +86,8 @@ pub struct Sweep {
     pub disk: DiskId,
     /// Whatever was written before this is garbage,
     pub fence: Epoch,
-    /// unless it is one of these.
-    pub kept: SegmentList,
+    /// unless it is one of these. A node that cannot make out the whole list deletes nothing.
+    pub kept: crate::Expected,
     /// The last retraction or drop that has expired. Files from before that may still have its rows.
     pub purged: Version,
 }

@@ -32,7 +32,7 @@ impl ListDigest {
     }
 }
 
-/// What a node is to take stock of.
+/// What a node is to take stock of, or to keep in a sweep.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Expected {
     /// The list that this changes.
@@ -62,6 +62,14 @@ impl Expected {
             SegmentList::from_iter(list)
         });
         Self { base, gone, come, digest, is_to_be_kept: true }
+    }
+
+    /// The same with `more` segments, for one use.
+    #[must_use]
+    pub fn and(self, more: &SegmentList) -> Self {
+        let [gone, come] =
+            [self.gone.iter().collect(), self.come.iter().chain(more.iter()).collect()];
+        Self { is_to_be_kept: false, ..Self::after(self.base, gone, come) }
     }
 
     /// The whole list, unless that does not follow from `base`.

@@ -145,7 +145,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         let sweep = Sweep {
             disk,
             fence: Epoch(u64::MAX),
-            kept: SegmentList::default(),
+            kept: SegmentList::default().into(),
             purged: Default::default(),
         };
         assert!(matches!(as_node.sweep(sweep).await, Err(Error::Denied(_))));

@@ -176,7 +176,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
             node.sweep(Sweep {
                 disk,
                 fence: epoch,
-                kept: SegmentList::default(),
+                kept: SegmentList::default().into(),
                 purged: Default::default(),
             })
             .await

@@ -14,7 +14,7 @@ use skyweave_fuzz::site::{ingest, rows, stars};
 use skyweave_ledger::{Beat, Change, Decision, Entry, Ids, Member, Part, Version};
 use skyweave_protocol::{
     Brief, Delivery, Era, Handover, Health, Hello, Ingest, Moment, Peer, Receipt, Rows, Run, Save,
-    Seal, Sealed, Service, Stop, Sweep, Voucher, Want,
+    Seal, Sealed, SegmentList, Service, Stop, Sweep, Voucher, Want,
 };
 use skyweave_query::{Query, Source};
 use skyweave_runtime::Workers;
@@ -365,7 +365,7 @@ fn a_copy_that_is_made_again_outlasts_every_sweep_that_its_commit_does() {
         // This sweep was planned before the commit landed, and comes late.
         let connect = connect_to_nodes(racks.secrets.to_nodes());
         for (_, member @ Member { address, .. }) in before.members.iter() {
-            let kept = before.kept_segments().map(|(segment, _)| segment).collect();
+            let kept = SegmentList::from_iter(before.kept_segments().map(|(id, _)| id)).into();
             connect(address)
                 .unwrap()
                 .sweep(Sweep {

@@ -88,7 +88,7 @@ impl Small {
 }
 
 /// Changes a value of a map that leaves out those which are empty.
-fn change<Key: Ord + Clone, Value: Default + PartialEq>(
+pub(crate) fn change<Key: Ord + Clone, Value: Default + PartialEq>(
     map: &mut BTreeMap<Key, Value>,
     key: Key,
     how: impl FnOnce(&mut Value),

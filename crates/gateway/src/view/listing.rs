@@ -7,10 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use skyweave_ledger::{Catalogs, Holder, NodeId, State};
+use skyweave_ledger::{Catalogs, Holder, Holders, NodeId, State};
 use skyweave_protocol::{Expected, ListDigest};
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
+
+use super::census::list_by_node;
+use super::inventory::Inventory;
 
 /// What this gateway last told each node.
 #[derive(Default)]
@@ -25,7 +28,7 @@ pub(crate) struct Told {
 }
 
 impl Listings {
-    pub(super) fn of(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, Told> {
+    pub(crate) fn of(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, Told> {
         let all = self.0.lock();
         nodes.iter().filter_map(|node| Some((*node, all.get(node)?.0.clone()))).collect()
     }
@@ -75,4 +78,25 @@ pub(crate) fn list(
         (expected, Told { holder: members.holder(node), digest, catalogs: now.clone() })
     };
     nodes.iter().map(listed).collect()
+}
+
+/// The same for a sweep: every copy that each of `nodes` [must keep](State::kept).
+pub(crate) fn list_kept(
+    (state, inventory): (&State, &Inventory),
+    nodes: &[NodeId],
+    told: BTreeMap<NodeId, Told>,
+) -> Vec<Expected> {
+    let members = &state.members;
+    // What a node confirmed on an earlier disk is in no list. Repair soon leaves none of that.
+    let is_earlier = |holder: &Holder| members.holder(holder.node) != *holder;
+    let has_any = inventory.at(state, |all| all.by_holders.keys().flatten().any(is_earlier));
+    let live = state.catalogs.segments().take_while(|_| has_any);
+    let earlier = live.map(|(_, of)| {
+        (of.id, of.holders.iter().filter(|of| is_earlier(of)).map(|of| of.node).collect())
+    });
+    let all = |holders: &Holders| holders.iter().map(|holder| holder.node).collect();
+    let replaced = state.kept_for_a_while().map(|(id, holders)| (id, all(holders)));
+    let more = list_by_node(members, replaced.chain(earlier));
+    let lists = list(state, nodes, told).into_iter().zip(nodes);
+    lists.map(|((held, _), node)| held.and(&more[node.0 as usize])).collect()
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use skyweave_error::Result;
 use skyweave_ledger::{
-    Checkpoint, Decision, Entry, Holders, Members, NodeId, Placement, Segment, State,
+    Checkpoint, Decision, Entry, Member, Members, NodeId, Placement, Segment, State,
 };
 use skyweave_protocol::Sweep;
 use skyweave_runtime::stagger::{staggered, staggered_by_size};
@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Steward;
 use super::errands::attend;
 use crate::view::census::{list_by_node, sighted, take_stock};
+use crate::view::listing::{Told, list_kept};
 use crate::view::roster::Sightings;
 
-/// Listing every segment for a sweep gets only this part of the steward's processor time.
+/// Listing the segments for a sweep gets only this part of the steward's processor time.
 const REST_PER_LISTING: u32 = 50;
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
@@ -37,7 +38,7 @@ const WEIGH_STATE_EVERY: Duration = Duration::from_secs(300);
 const LONGEST_BETWEEN_LOOKS_AT_THE_LOG: Duration = Duration::from_secs(30);
 
 impl Steward {
-    /// Apart from the rounds, since a sweep names every segment and nothing is in a hurry for it.
+    /// Apart from the rounds, since nothing is in a hurry for a sweep.
     pub(super) async fn keep_sweeping(&self, term: u64) {
         let mut took = Duration::ZERO;
         loop {
@@ -151,7 +152,8 @@ impl Steward {
     async fn sweep(&self, term: u64) -> Result<Duration> {
         let sightings = self.roster.sightings();
         let state = self.see_replacements(term, self.roster.latest().await?).await?;
-        self.sweep_nodes(sightings, state).await
+        let nodes = Vec::from_iter(state.members.iter().map(|(node, _)| node));
+        self.sweep_nodes(sightings, state, self.roster.listings.of(&nodes)).await
     }
 
     /// Sweeps the nodes that the steward's sweeps do not reach, while this process is not the steward.
@@ -169,21 +171,31 @@ impl Steward {
             let sweep = async {
                 let state = roster.latest().await?;
                 roster.check_witnesses()?;
-                self.sweep_nodes(sightings, state).await
+                self.sweep_nodes(sightings, state, BTreeMap::new()).await
             };
             took = sweep.await.unwrap_or_default();
         }
     }
 
-    /// Has the nodes that answered in `sightings` free what a later `state` does not keep.
-    async fn sweep_nodes(&self, sightings: Sightings, state: State) -> Result<Duration> {
+    /// Has the nodes that answered in `sightings` free what a later `state` does not keep. Each is
+    /// sent the changes to the list that a census has `told` it, if any has.
+    async fn sweep_nodes(
+        &self,
+        sightings: Sightings,
+        state: State,
+        told: BTreeMap<NodeId, Told>,
+    ) -> Result<Duration> {
         let Steward { roster, workers, .. } = self;
         let (members, fence) = (state.members.clone(), state.calendar.fence);
+        let answers = |&(node, member): &(NodeId, &Member)| {
+            sighted(member, members.status(node), &sightings).is_ok()
+        };
+        let nodes = Vec::from_iter(members.iter().filter(answers).map(|(node, _)| node));
+        let inventory = roster.inventory.clone();
         let list = move || {
-            let nodes = |holders: &Holders| holders.iter().map(|holder| holder.node).collect();
-            let kept = state.kept_segments().map(|(id, holders)| (id, nodes(holders)));
             let purged = state.catalogs.last_removal_by(state.calendar.horizon);
-            (list_by_node(&state.members, kept), purged)
+            let kept = list_kept((&state, &inventory), &nodes, told);
+            (Vec::from_iter(nodes.into_iter().zip(kept)), purged)
         };
         let ((kept, purged), took) = workers.costed_in_background(list).await?;
         // This may have been paused for any time since it looked at the ledger.
@@ -192,17 +204,15 @@ impl Steward {
             return Ok(took);
         }
         let mut sweeps = Vec::new();
-        for ((node, member), kept) in members.iter().zip(kept) {
-            if sighted(member, members.status(node), &sightings).is_ok() {
-                let peer = roster.peer(&members, node)?;
-                let sweep = Sweep { disk: member.disk_in_calls(), fence, kept, purged };
-                // And the later sweeps may be sent after another pause.
-                sweeps.push((sweep.kept.bytes(), async move {
-                    if !roster.is_out_of_touch() {
-                        let _ = timeout(SWEEP_TIMEOUT, peer.far.sweep(sweep)).await;
-                    }
-                }));
-            }
+        for (node, kept) in kept {
+            let peer = roster.peer(&members, node)?;
+            let sweep = Sweep { disk: members.get(node).disk_in_calls(), fence, kept, purged };
+            // And the later sweeps may be sent after another pause.
+            sweeps.push((sweep.kept.bytes(), async move {
+                if !roster.is_out_of_touch() {
+                    let _ = timeout(SWEEP_TIMEOUT, peer.far.sweep(sweep)).await;
+                }
+            }));
         }
         staggered_by_size(sweeps).await;
         Ok(took)

@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::errands::errand;
 use self::pipeline::Pipeline;
-use self::plan::{Amiss, Mood, Scene, Urgency};
+use self::plan::{Amiss, Mood, Scene, Urgency, Weights};
 pub(crate) use self::proving::prove_old_packs;
 use self::purging::Purging;
 use self::recutting::Recutting;
@@ -69,6 +69,7 @@ struct Shift<'a> {
     /// The rounds of repair keep this up to date.
     census: tokio::sync::Mutex<Census>,
     amiss: Mutex<Amiss>,
+    weights: Arc<Mutex<Weights>>,
     next_entry: Mutex<Instant>,
     /// What the last round of repair came to.
     repairs: Mutex<Repairs>,
@@ -99,8 +100,19 @@ impl Planning {
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
         let (census, amiss, repairs, pipeline, behind, is_thwarted) = Default::default();
-        let next_entry = Mutex::new(Instant::now());
-        Self { steward, term, census, amiss, next_entry, repairs, pipeline, behind, is_thwarted }
+        let (weights, next_entry) = (Arc::default(), Mutex::new(Instant::now()));
+        Self {
+            steward,
+            term,
+            census,
+            amiss,
+            weights,
+            next_entry,
+            repairs,
+            pipeline,
+            behind,
+            is_thwarted,
+        }
     }
 
     async fn work(&self) {
@@ -139,9 +151,9 @@ impl<'a> Shift<'a> {
         } else {
             Mood::Calm
         };
-        let began = Instant::now();
-        let decisions =
-            self.plan(planning, &state, move |scene| plan::rearrange(scene, mood)).await?;
+        let (began, weights) = (Instant::now(), self.weights.clone());
+        let plan = move |scene: &Scene| plan::rearrange(scene, &mut weights.lock(), mood);
+        let decisions = self.plan(planning, &state, plan).await?;
         if decisions.is_empty() {
             let rest = began.elapsed() * REST_PER_REARRANGING;
             *next_rearranging = began + rest.min(self.steward.upkeep.collect_after / 4);

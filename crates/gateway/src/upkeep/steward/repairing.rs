@@ -55,9 +55,9 @@ impl Shift<'_> {
         let endangered = mends.iter().filter(|mend| mend.is_endangered).count();
         metrics::gauge!("skyweave_segments_to_repair").set(endangered as f64);
         if mends.is_empty() {
-            self.steward
-                .roster
-                .note_out_of_reach(self.plan(planning, state, plan::out_of_reach).await?);
+            let (roster, inventory) = (&self.steward.roster, self.steward.roster.inventory.clone());
+            let plan = move |scene: &plan::Scene| plan::out_of_reach(scene, &inventory);
+            roster.note_out_of_reach(self.plan(planning, state, plan).await?);
             return Ok(Repairs::default());
         }
         let mut queues: BTreeMap<NodeId, Vec<&Mend>> = BTreeMap::new();

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skyweave_ledger::{Catalog, Decision, Fill, NodeId, Nodes, Placement, State};
+use skyweave_ledger::{Decision, Fill, NodeId, Nodes, Placement};
 use skyweave_sky::Cell;
 
-use super::Scene;
+use super::{Scene, Weights};
 
 /// Keeps one decision small enough not to hold up commits.
 const MOST_MOVES: usize = 2048;
@@ -19,17 +19,16 @@ pub(super) struct Board<'a> {
 }
 
 impl<'a> Board<'a> {
-    pub(super) fn new(scene: &'a Scene) -> Self {
+    pub(super) fn new(scene: &'a Scene, weights: &Weights) -> Self {
         let state = &scene.state;
         let placed = |cell| {
             Some((cell, (state.placement.nodes(cell)?.clone(), Placement::BYTES_OF_AN_EMPTY_CELL)))
         };
         let mut cells: BTreeMap<_, _> = state.tiling.cells(|_| true).filter_map(placed).collect();
-        for (_, segment) in state.catalogs.segments() {
+        for (&cell, more) in &weights.bytes {
             // A saved result's segment is filed under a point.
-            let cell = segment.cell;
             let cell = if cell.is_point() { state.tiling.home(cell.keys().start) } else { cell };
-            cells.entry(cell).and_modify(|(_, bytes)| *bytes += segment.bytes);
+            cells.entry(cell).and_modify(|(_, bytes)| *bytes += more);
         }
         let mut fill = Fill::new(&state.members, []);
         cells.values().for_each(|(nodes, bytes)| fill.add(nodes, *bytes));
@@ -37,14 +36,8 @@ impl<'a> Board<'a> {
     }
 
     /// Counts the rows of cells that have split as if they had been divided, and evenly.
-    pub(super) fn share_out_the_undivided(&mut self) {
-        let State { catalogs, tiling, .. } = &self.scene.state;
-        let mut undivided: BTreeMap<Cell, u64> = BTreeMap::new();
-        for segment in catalogs.iter().flat_map(Catalog::cut_segments) {
-            *undivided.entry(segment.cell).or_default() += segment.bytes;
-        }
-        undivided.retain(|whole, _| tiling.is_split(*whole));
-        for (whole, total) in undivided {
+    pub(super) fn share_out_the_undivided(&mut self, weights: &Weights) {
+        for (whole, total) in weights.undivided(&self.scene.state) {
             let parts = self.cells.range_mut(whole..).take_while(|(of, _)| whole.contains(**of));
             for (cell, (nodes, bytes)) in parts {
                 let share = total >> (2 * (cell.order() - whole.order()));

@@ -12,6 +12,7 @@ mod repair;
 mod sifting;
 #[cfg(test)]
 mod tests;
+mod weights;
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub(super) use self::recut::{
 };
 pub(super) use self::repair::{Mend, out_of_reach, repair};
 pub(super) use self::sifting::to_sift;
+pub(super) use self::weights::Weights;
 use super::Upkeep;
 use crate::view::census::Census;
 

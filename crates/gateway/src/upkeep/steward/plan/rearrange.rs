@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use skyweave_ledger::{Decision, NodeId, Nodes, Status};
 use skyweave_sky::Cell;
 
-use super::Scene;
 use super::board::Board;
 use super::evening::even_out;
-use crate::view::coarse::Matched;
+use super::{Scene, Weights};
 
 /// Visits pile up in a cell without splitting it, and it moves as one piece. So it is split once it takes
 /// this part of one of its disks, and at least so many bytes.
@@ -27,18 +26,23 @@ pub(in crate::upkeep::steward) enum Mood {
 }
 
 /// Empties draining nodes. If the `mood` allows, also scatters busy or bulky cells and evens out bytes.
-pub(in crate::upkeep::steward) fn rearrange(scene: &Scene, mood: Mood) -> Vec<Decision> {
+pub(in crate::upkeep::steward) fn rearrange(
+    scene: &Scene,
+    weights: &mut Weights,
+    mood: Mood,
+) -> Vec<Decision> {
     let (state, members) = (&scene.state, &scene.state.members);
-    let mut board = Board::new(scene);
+    weights.catch_up(state, &scene.upkeep);
+    let mut board = Board::new(scene, weights);
     rehouse(&mut board);
     // Rows that are on their way are not on the board.
     let is_known = !state.placement.is_loading_since(state.calendar.fence);
     if is_known && !members.serving().any(|node| scene.is_awaited(node)) {
         if mood == Mood::Behind {
             // No cell is scattered, for its parent's undivided rows would count as its traffic.
-            board.share_out_the_undivided();
+            board.share_out_the_undivided(weights);
             even_out(&mut board);
-        } else if mood == Mood::Calm && !is_dividing(scene) {
+        } else if mood == Mood::Calm && !weights.is_dividing(scene) {
             let cells = BTreeSet::from_iter(busy(scene).chain(bulky(&board)));
             scatter(&mut board, cells);
             even_out(&mut board);
@@ -46,17 +50,6 @@ pub(in crate::upkeep::steward) fn rearrange(scene: &Scene, mood: Mood) -> Vec<De
     }
     let empty = members.iter().map(|(node, _)| node).filter(|&node| state.may_release(node));
     empty.map(Decision::Release).chain(board.into_decision()).collect()
-}
-
-/// Whether any segment is about to be divided, and so is not on the board.
-fn is_dividing(scene: &Scene) -> bool {
-    let (state, matched) = (&scene.state, Matched::of(&scene.state, &scene.upkeep));
-    state.catalogs.iter().any(|catalog| {
-        catalog.cut_segments().any(|segment| {
-            matched.awaits_division(&state.tiling, catalog, segment.cell)
-                && scene.can_rewrite(segment)
-        })
-    })
 }
 
 /// Finds nodes for the cells of those that drain, and for cells that a change has left unsafe.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skyweave_ledger::{Holders, NodeId, Nodes, OwnerId, Placement, Segment, Status};
 
 use super::{Amiss, Scene};
+use crate::view::inventory::Inventory;
 use crate::view::speed::BYTES_PER_SEGMENT;
 
 /// With one copy left that answers, the steward waits only this part as long for the others.
@@ -59,7 +60,10 @@ pub(in crate::upkeep::steward) fn repair<'a>(scene: &'a Scene, amiss: &mut Amiss
 }
 
 /// The nodes that have long been silent, and that hold segments of which no other copy answers.
-pub(in crate::upkeep::steward) fn out_of_reach(scene: &Scene) -> BTreeSet<NodeId> {
+pub(in crate::upkeep::steward) fn out_of_reach(
+    scene: &Scene,
+    inventory: &Inventory,
+) -> BTreeSet<NodeId> {
     let members = &scene.state.members;
     let is_gone = |node: &NodeId| {
         members.status(*node) != Status::Left
@@ -67,6 +71,14 @@ pub(in crate::upkeep::steward) fn out_of_reach(scene: &Scene) -> BTreeSet<NodeId
     };
     if !members.iter().any(|(node, _)| is_gone(&node)) {
         return BTreeSet::new();
+    }
+    // Segments on the same disks fare alike, unless a disk lacks some of its own.
+    if !scene.census.names_segments() {
+        return inventory.at(&scene.state, |totals| {
+            let sets = totals.by_holders.keys().map(|holders| members.having(holders));
+            let unreachable = sets.filter(|nodes| !nodes.iter().any(|&node| scene.answers(node)));
+            unreachable.flatten().filter(is_gone).collect()
+        });
     }
     let segments = scene.state.catalogs.segments().map(|(_, segment)| segment);
     let unreachable = segments.filter(|segment| scene.census.sources(members, segment).is_empty());

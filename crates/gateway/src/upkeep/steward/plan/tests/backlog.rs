@@ -3,7 +3,7 @@
 use skyweave_ledger::{Decision, Move, Replacement};
 
 use super::*;
-use crate::view::listing::list;
+use crate::view::listing::{list, list_kept};
 
 const SETTLED: Scope = Scope { settled: Version(u64::MAX), divides: true, only: None };
 
@@ -49,7 +49,7 @@ fn a_cell_with_little_to_merge_gets_its_turn_though_others_always_have_more() {
 
 #[test]
 fn running_totals_equal_a_fresh_count_whichever_way_the_state_goes() {
-    let (mut scene, running) = (stocked(), Inventory::default());
+    let (mut scene, running, mut weights) = (stocked(), Inventory::default(), Weights::default());
     let mut states = vec![State::default()];
     for step in 0..12 {
         scene.commit((0..192).step_by(1 + step % 5).map(cell), 100_000 * step as u64 / 3);
@@ -61,6 +61,9 @@ fn running_totals_equal_a_fresh_count_whichever_way_the_state_goes() {
         states.push(scene.state.clone());
     }
     for state in [3, 4, 12, 1, 0, 9, 9, 10].map(|step| &states[step]) {
+        weights.catch_up(state, &scene.upkeep);
+        let bytes = state.catalogs.segments().map(|(_, segment)| segment.bytes.max(1));
+        assert_eq!(weights.bytes.values().sum::<u64>(), bytes.sum::<u64>());
         running.at(state, |totals| {
             Inventory::default().at(state, |fresh| assert_eq!(totals, fresh));
             let segments = totals.by_holders.values().map(|holding| holding.segments).sum::<u64>();
@@ -82,6 +85,35 @@ fn a_census_after_the_first_names_only_what_has_changed() {
         let whole = second.applied_to(&first.applied_to(&Default::default()).unwrap()).unwrap();
         let held = scene.state.kept().filter(|(of, _)| of == node).map(|(_, segment)| segment);
         assert_eq!(BTreeSet::from_iter(whole.iter()), held.collect());
+    }
+}
+
+#[test]
+fn a_sweep_names_only_what_has_changed_and_still_keeps_all_that_must_stay() {
+    let (mut scene, nodes) = (stocked(), Vec::from_iter((0..10).map(NodeId)));
+    (0..20).for_each(|_| scene.commit((0..192).map(cell), 1000));
+    let (first, told): (Vec<_>, Vec<_>) = list(&scene.state, &nodes, [].into()).into_iter().unzip();
+    scene.commit([cell(7)].into_iter(), 1000);
+    let (owner, old) = scene.state.catalogs.segments().next().unwrap();
+    let new = vec![Segment { id: StagingId::fresh().segment(0), ..old.clone() }];
+    let merge = Replacement { owner, old: vec![old.key()], new };
+    scene.apply(Entry::decide(0, Decision::Replace(scene.state.calendar.now, vec![merge])));
+    let other_disk = Member {
+        disk: DiskId(skyweave_store::fresh_id()),
+        ..scene.state.members.get(NodeId(9)).clone()
+    };
+    let greeted = vec![(Some(scene.state.members.get(NodeId(9)).clone()), other_disk)];
+    scene.apply(Entry::Nodes(skyweave_ledger::News { greeted, ..Default::default() }));
+
+    let told = nodes.iter().copied().zip(told).collect();
+    let sweeps = list_kept((&scene.state, &Inventory::default()), &nodes, told);
+    for ((node, first), sweep) in nodes.iter().zip(first).zip(sweeps) {
+        let has_a_new_disk = *node == NodeId(9);
+        assert_eq!(sweep.bytes() > 100, has_a_new_disk);
+        let base = first.applied_to(&Default::default()).filter(|_| !has_a_new_disk);
+        let whole = sweep.applied_to(&base.unwrap_or_default()).unwrap();
+        let kept = scene.state.kept().filter(|(of, _)| of == node).map(|(_, segment)| segment);
+        assert_eq!(BTreeSet::from_iter(whole.iter()), kept.collect());
     }
 }
 

@@ -125,6 +125,14 @@ fn repair(scene: &Scene) -> Vec<Mend> {
     super::repair(scene, &mut Amiss::default())
 }
 
+fn rearrange(scene: &Scene, mood: Mood) -> Vec<skyweave_ledger::Decision> {
+    super::rearrange(scene, &mut Weights::default(), mood)
+}
+
+fn out_of_reach(scene: &Scene) -> BTreeSet<NodeId> {
+    super::out_of_reach(scene, &Inventory::default())
+}
+
 fn next_plan(scene: &Scene, backlog: &mut Backlog, under_way: UnderWay, scope: Scope) -> Rewrites {
     let Scene { state, upkeep, .. } = scene;
     let debt = Inventory::default().at(state, |totals| Debt::count(state, totals, upkeep));

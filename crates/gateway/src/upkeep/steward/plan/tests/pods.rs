@@ -40,7 +40,9 @@ impl Scene {
     }
 
     fn fullest_over_mean(&self) -> f64 {
-        let fill = board::Board::new(self).fill;
+        let mut weights = Weights::default();
+        weights.catch_up(&self.state, &self.upkeep);
+        let fill = board::Board::new(self, &weights).fill;
         let all = || self.state.members.serving().map(|node| fill.of(node));
         (all().max().unwrap() * all().count() as u64) as f64 / all().sum::<u64>() as f64
     }
