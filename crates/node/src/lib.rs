@@ -178,7 +178,12 @@ impl StorageNode {
 
     /// Scrubs the disk, reads crowded cells ahead and measures traffic, for as long as the process lives.
     pub async fn keep_house(self: Arc<Self>) {
-        tokio::join!(self.keep_scrubbing(), self.keep_crowds_warm(), self.traffic.keep_measuring());
+        tokio::join!(
+            self.keep_scrubbing(),
+            self.keep_crowds_warm(),
+            self.keep_closing_idle_files(),
+            self.traffic.keep_measuring()
+        );
     }
 
     /// Uses the disk while holding `bytes` of memory, or refuses if too much is waiting for it.

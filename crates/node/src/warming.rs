@@ -1,4 +1,5 @@
 //! Reading a node's most crowded cells before any visit needs them, and keeping them in memory.
+//! Files that nobody reads are closed.
 
 use std::time::Duration;
 
@@ -14,7 +15,22 @@ const REST_BETWEEN_PASSES: Duration = Duration::from_secs(20);
 /// About 30 MB, after which the disk is left to others for as long as it was used.
 const CROWDS_AT_A_TIME: usize = 8;
 
+/// A file that is not read for one or two of these is closed. Opening it again takes under a millisecond.
+const CLOSE_IDLE_FILES_EVERY: Duration = Duration::from_secs(120);
+
 impl StorageNode {
+    pub(super) async fn keep_closing_idle_files(&self) {
+        loop {
+            sleep(CLOSE_IDLE_FILES_EVERY).await;
+            let store = self.store.clone();
+            let close = move || {
+                store.close_idle_packs();
+                Ok(())
+            };
+            let _ = self.workers.as_chore(close).await;
+        }
+    }
+
     pub(super) async fn keep_crowds_warm(&self) {
         let mut crowds = Crowds::default();
         loop {

@@ -16,10 +16,11 @@
 
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
 
 use crate::earlier::{self, SIGNED_FORMAT, UNSIGNED_FORMAT};
+use crate::open_segments::{self, OpenColumn, OpenSegment};
 use crate::reader::Reader;
-use crate::small_segments::{self, OpenColumn, SmallSegment};
 use crate::stored::{Entry, StoredColumn};
 use crate::{DiskFile, Mapping, NewSegment, SegmentId, Stamp};
 
@@ -116,11 +117,7 @@ impl Directory {
     /// Adds a segment whose columns follow those of the last.
     fn add(&mut self, number: u32, entries: Vec<Entry>) {
         let last = self.segments.iter().rev().find_map(|segment| segment.columns.last());
-        self.add_at(last.map_or(0, |column| column.whole.bytes.end), number, entries);
-    }
-
-    pub(crate) fn add_at(&mut self, start: u64, number: u32, entries: Vec<Entry>) {
-        let mut end = start;
+        let mut end = last.map_or(0, |column| column.whole.bytes.end);
         let columns = entries.into_iter().map(|entry| {
             let column = StoredColumn::at(end, entry);
             end = column.whole.bytes.end;
@@ -224,52 +221,68 @@ impl<'a> Writer<'a> {
 /// A pack that is mapped for reading.
 pub(crate) struct Pack {
     pub(crate) stamp: Stamp,
-    /// Its segments, but for the `small` ones.
+    /// Its segments, if it has an earlier format.
     pub(crate) directory: Directory,
-    pub(crate) small: Vec<SmallSegment>,
-    /// About what its directory and all its indexes take.
+    /// Otherwise these are.
+    pub(crate) segments: Vec<OpenSegment>,
+    /// About what its directory and all its indexes would take, if every column were used.
     pub(crate) memory_bytes: u64,
+    /// Whether it has been asked for since [the last look](crate::Store::close_idle_packs).
+    pub(crate) is_in_use: AtomicBool,
     pub(crate) file: Mapping,
+}
+
+pub(crate) fn memory_of_a_column(entry: &Entry) -> u64 {
+    MEMORY_PER_COLUMN + MEMORY_PER_INDEX_BYTE * entry.index.map_or(0, |(bytes, _)| bytes)
 }
 
 impl Pack {
     pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<Span>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
-        let (directory, small) =
-            Directory::read_with(&mut reader, signer, small_segments::split, |all| {
-                (all, Vec::new())
-            })?;
+        let decode = |bytes: &[u8]| Some((Directory::default(), open_segments::list(bytes)?));
+        let (directory, segments) =
+            Directory::read_with(&mut reader, signer, decode, |all| (all, Vec::new()))?;
         let columns = directory.segments.iter().flat_map(|segment| &segment.columns);
-        let index_bytes = columns.map(|column| column.entry.index.map_or(0, |(bytes, _)| bytes));
-        let memory_bytes = index_bytes
-            .map(|it| MEMORY_PER_COLUMN + MEMORY_PER_INDEX_BYTE * it)
-            .chain(small.iter().map(SmallSegment::memory_bytes))
+        let memory_bytes = (columns.map(|column| memory_of_a_column(&column.entry)))
+            .chain(segments.iter().map(OpenSegment::memory_bytes))
             .sum();
-        Ok(Self { stamp: reader.stamp, directory, small, memory_bytes, file: reader.file.map()? })
+        let (stamp, is_in_use) = (reader.stamp, true.into());
+        Ok(Self { stamp, directory, segments, memory_bytes, is_in_use, file: reader.file.map()? })
     }
 
-    fn small(&self, number: u32) -> Option<&SmallSegment> {
-        self.small.binary_search_by_key(&number, |it| it.number).ok().map(|at| &self.small[at])
+    fn segment(&self, number: u32) -> Option<&OpenSegment> {
+        self.segments
+            .binary_search_by_key(&number, |it| it.number)
+            .ok()
+            .map(|at| &self.segments[at])
     }
 
     /// How many columns a segment has, if it is here.
     pub(crate) fn column_count(&self, number: u32) -> Option<usize> {
-        let of_larger = || Some(self.directory.segment(number)?.columns.len());
-        self.small(number).map(SmallSegment::column_count).or_else(of_larger)
+        let of_earlier = || Some(self.directory.segment(number)?.columns.len());
+        self.segment(number).map(OpenSegment::column_count).or_else(of_earlier)
     }
 
     pub(crate) fn column(&self, number: u32, column: usize) -> Option<OpenColumn<'_>> {
-        match self.small(number) {
-            Some(small) => small.column(column).map(OpenColumn::Decoded),
-            None => self.directory.segment(number)?.columns.get(column).map(OpenColumn::Kept),
+        match self.segment(number) {
+            Some(segment) => segment.column(column),
+            None => self.large_column(number, column).map(OpenColumn::Kept),
+        }
+    }
+
+    /// The same, unless the segment is a single block.
+    pub(crate) fn large_column(&self, number: u32, column: usize) -> Option<&StoredColumn> {
+        match self.segment(number) {
+            Some(segment) => segment.kept(column),
+            None => self.directory.segment(number)?.columns.get(column),
         }
     }
 
     /// The number and the bytes of each segment, in order.
     pub(crate) fn sizes(&self) -> Vec<(u32, u64)> {
-        let larger = self.directory.segments.iter().map(|it| (it.number, it.bytes()));
+        let earlier = self.directory.segments.iter().map(|it| (it.number, it.bytes()));
         let mut all =
-            Vec::from_iter(larger.chain(self.small.iter().map(|it| (it.number, it.bytes))));
+            Vec::from_iter(earlier.chain(self.segments.iter().map(|it| (it.number, it.bytes))));
         all.sort_unstable();
         all
     }

@@ -138,7 +138,7 @@ pub(crate) struct Packs {
     /// Whether a segment of an unsigned pack counts only once it is [proven](Notes::proven).
     pub(crate) demands_proof: AtomicBool,
     notes: RwLock<BTreeMap<PackName, Notes>>,
-    open: OpenPacks,
+    pub(crate) open: OpenPacks,
     /// How many packs this process has created or found, and how many of their names are durable.
     created: AtomicU64,
     named_durably: AtomicU64,

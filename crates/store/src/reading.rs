@@ -9,10 +9,10 @@ use skyweave_error::{Error, Result};
 
 use crate::bus_error::Guarded;
 use crate::column::Column;
+use crate::open_segments::OpenColumn;
 use crate::pack::Pack;
 use crate::packs::{Contents, Notes, PackName, Packs};
 use crate::reader::Reader;
-use crate::small_segments::OpenColumn;
 use crate::stored::{Form, StoredColumn};
 use crate::watchdog::using;
 use crate::{IdSet, Mapping, Outline, SegmentId, Selection, Stamp, Store, Usage};
@@ -101,8 +101,8 @@ impl Source {
     /// The same for those of which `selection` touches much, unless they are in memory.
     fn read_ahead_for(&self, selection: &Selection) {
         let most_bytes = selection.numbers().0.len() as u64 * BYTES_PER_SCATTERED_READ;
-        let stored = self.pack.directory.segment(self.number).map_or(&[][..], |it| &it.columns);
-        for column in self.columns.iter().filter_map(|&column| stored.get(column)) {
+        for column in self.columns.iter().filter_map(|&of| self.pack.large_column(self.number, of))
+        {
             if (LEAST_READ_AHEAD_BYTES..=most_bytes).contains(&column.entry.bytes)
                 && !self.pack.file.seems_cached(&column.whole.bytes)
             {
@@ -358,8 +358,7 @@ impl Store {
         let (name, is_suspect) = self.packs.next_for(segment, &[])?;
         let pack = self.packs.if_mapped(name).filter(|_| !is_suspect)?;
         pack.column_count(segment.number)?;
-        let stored = pack.directory.segment(segment.number).map_or(&[][..], |it| &it.columns);
-        let mut wanted = columns.iter().filter_map(|&column| stored.get(column));
+        let mut wanted = columns.iter().filter_map(|&of| pack.large_column(segment.number, of));
         wanted.all(|it| !matches!(it.entry.form, Form::Stream)).then_some(())?;
         Some(Source { name, pack, number: segment.number, columns: columns.to_vec() })
     }

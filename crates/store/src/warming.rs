@@ -11,8 +11,9 @@ use std::io;
 use std::ops::Range;
 
 use crate::Store;
-use crate::pack::{Pack, Segment};
+use crate::pack::Pack;
 use crate::packs::PackName;
+use crate::stored::StoredColumn;
 use crate::watchdog::using;
 
 /// The keys of about a square degree. A field has few cells that are larger, so it is soon read.
@@ -31,8 +32,8 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    fn of(segment: &Segment, pack: &Pack, name: PackName) -> Option<Self> {
-        let matched = || segment.columns.iter().filter(|column| column.entry.is_for_matches);
+    fn of(columns: &[StoredColumn], pack: &Pack, name: PackName) -> Option<Self> {
+        let matched = || columns.iter().filter(|column| column.entry.is_for_matches);
         let columns = matched().map(|column| column.whole.bytes.clone()).collect();
         let crowd = Self { pack: name, keys: 0, columns };
         let key_column = matched().next_back().filter(|_| crowd.bytes() >= LEAST_BYTES)?;
@@ -60,8 +61,14 @@ impl Crowds {
     pub fn densest(&mut self, store: &Store, most_bytes: u64) -> Vec<Crowd> {
         let look_into = |name: PackName| -> io::Result<Vec<Crowd>> {
             let pack = Pack::open(store.packs.disk.open(&name.to_string())?, name.signer())?;
-            let segments = pack.directory.segments.iter();
-            Ok(segments.filter_map(|segment| using(|| Crowd::of(segment, &pack, name))).collect())
+            let crowd = |columns: &[StoredColumn]| using(|| Crowd::of(columns, &pack, name));
+            let earlier = pack.directory.segments.iter().filter_map(|of| crowd(&of.columns));
+            Ok(pack
+                .segments
+                .iter()
+                .filter_map(|of| crowd(&of.large_columns()))
+                .chain(earlier)
+                .collect())
         };
         let large = store.packs.names_of_at_least(LEAST_BYTES).into_iter();
         let known = |name| Some((name, self.0.remove(&name).or_else(|| look_into(name).ok())?));
