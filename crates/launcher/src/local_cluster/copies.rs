@@ -50,6 +50,10 @@ impl LocalCluster {
 
     /// Fails if any process of a copy is running.
     pub(super) fn check_no_copy_runs(&self) -> Result<()> {
+        // No copy can have started beside it. To look for one would be most of the time of an `add`.
+        if self.is_up() {
+            return Ok(());
+        }
         let place = match self.running_copy() {
             Some(folder) => format!(" in {}", folder.display()),
             None if self.is_down_yet_answers() => String::new(),
@@ -82,7 +86,6 @@ impl LocalCluster {
 
     /// This shows a copy that another user runs, whose folder cannot be seen.
     fn is_down_yet_answers(&self) -> bool {
-        let is_up = || self.processes().iter().any(|process| self.is_alive(process));
         let is_answered = || {
             let members = Vec::from_iter(self.with_role(Role::Ledger).map(as_member));
             let secrets = LedgerSecrets::load(&self.folder.secrets());
@@ -90,6 +93,10 @@ impl LocalCluster {
             names.is_ok_and(|names| !names.is_empty())
         };
         // Another command may start this very cluster meanwhile.
-        !is_up() && is_answered() && !is_up()
+        is_answered() && !self.is_up()
+    }
+
+    fn is_up(&self) -> bool {
+        self.processes().iter().any(|process| self.is_alive(process))
     }
 }

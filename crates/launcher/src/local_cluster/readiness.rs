@@ -12,7 +12,9 @@ use super::spawn::as_member;
 use super::{LocalCluster, Process, Role};
 use crate::ledger_member::{TlsFiles, voters};
 
-const POLL: Duration = Duration::from_millis(25);
+/// A wait looks again after a fifth of its time so far, within these limits.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Every node is asked, and they all share this machine's cores.
@@ -44,9 +46,13 @@ pub(super) fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -
         if began.elapsed() >= timeout {
             return false;
         }
-        thread::sleep(POLL);
+        pause(began);
     }
     true
+}
+
+fn pause(began: Instant) {
+    thread::sleep((began.elapsed() / 5).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
 }
 
 impl LocalCluster {
@@ -165,7 +171,7 @@ impl LocalCluster {
             if began.elapsed() >= START_TIMEOUT {
                 return Err(self.folder.blame(process, &format!("is not ready ({obstacle})")));
             }
-            thread::sleep(POLL);
+            pause(began);
         }
         Ok(())
     }
