@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use crate::doubt::in_doubt;
 use crate::ingesting::Ingesting;
 use crate::input::locate;
+use crate::window::Source;
 use crate::{Batch, Call, Courier, Session, Sky};
 
 /// Further batches wait for their turn here, but for small ones in memory, which wait in their
@@ -85,7 +86,7 @@ impl Outbox {
         let turn = self.turns.clone().acquire_many_owned(places);
         let second_turn = self.second_turn.clone();
         let looks = is_once.then(|| self.looks.clone());
-        self.sky.0.runtime.start(async move {
+        self.sky.0.runtime.start(Source::current().scope(async move {
             let _turn = turn.await;
             let keyed = match looks {
                 Some(looks) => keyed_by_rows(sky.clone(), &looks, batch, call).await,
@@ -109,7 +110,7 @@ impl Outbox {
             // Whoever hears of the last outcome may close the store, and expect it to be free.
             drop(sky);
             ended(outcome.unwrap_or_else(|_| Err(in_doubt(&Error::internal("a panic"), &key))));
-        });
+        }));
         Ok(())
     }
 }

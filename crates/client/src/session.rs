@@ -222,7 +222,8 @@ impl Session {
             turn = Some(self.wait_for_turn(in_line, &ingest, doubt, persistence.in_all).await?);
         }
         let (as_of, left) = (as_of.or_else(heard), Instant::now());
-        ingest.hints.is_backlog = turn.as_ref().is_some_and(Turn::is_in_a_backlog);
+        let backlog = turn.as_ref().and_then(Turn::backlog);
+        (ingest.hints.is_backlog, ingest.hints.window) = (backlog.is_some(), backlog.unwrap_or(0));
         let staged = match self.courier.as_ref().zip(row_count) {
             Some((courier, count)) => courier.stage(&self.gateways, &ingest, &rows, count).await,
             None => None,

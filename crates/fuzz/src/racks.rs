@@ -192,6 +192,7 @@ impl Racks {
                 is_first: true,
                 slow: Vec::new(),
                 stored_as: None,
+                is_backlog: false,
                 packed_rows: None,
                 rows,
             });

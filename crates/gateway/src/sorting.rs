@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Chunk, Cuts, Intake, Noted, Run, Sharing};
 use skyweave_error::{Error, Result, contain};
 use skyweave_ledger::{Fingerprint, Holders, Layout, State};
-use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Priority};
+use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_runtime::lane::Lane;
 use skyweave_runtime::turns::Asker;
 use skyweave_runtime::workers::start;
@@ -192,8 +192,7 @@ impl Sorter {
                 self.view.workers.lane(may_be_visit && chunk.first_row < MOST_ROWS_OF_A_VISIT);
             let (lane, intake, work) = (lane.on_behalf_of(&asker), intake.clone(), work.clone());
             async move {
-                let is_urgent = lane.priority == Priority::High;
-                if is_urgent && chunk.first_row == 0 && bytes <= MOST_BYTES_ON_THIS_THREAD {
+                if may_be_visit && chunk.first_row == 0 && bytes <= MOST_BYTES_ON_THIS_THREAD {
                     let done = contain(|| Ok::<_, Error>(work(&intake, chunk, true)));
                     return Ok(ready(done.map_err(Error::internal)?).left_future());
                 }

@@ -62,7 +62,7 @@ impl StorageNode {
         let disk = delivery.disk;
         self.check_disk(disk)?;
         let here = order.chain.find(disk, delivery.is_first).ok_or_else(|| self.other_disk())?;
-        let occupant = delivery.is_first.then(|| self.occupancy.enter());
+        let occupant = (delivery.is_first && !delivery.is_backlog).then(|| self.occupancy.enter());
         let matching = if delivery.is_first { self.matching(&brief, &order).await } else { None };
         let pairs_bytes = matching.as_deref().map_or(0, pairs_bytes);
         let _room = self.admit(&delivery, pairs_bytes).await?;

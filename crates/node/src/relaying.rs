@@ -8,7 +8,9 @@ use futures::future::{FutureExt, try_join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Holders;
-use skyweave_protocol::{Chain, Hedge, Patience, Relay, Relayed, RepeatBudget, Stage, Stop};
+use skyweave_protocol::{
+    Chain, Hedge, Patience, Priority, Relay, Relayed, RepeatBudget, Stage, Stop,
+};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_store::{DiskId, batch_bytes};
 
@@ -20,10 +22,11 @@ const LOWEST_BAR_OF_A_VISIT: Duration = Duration::from_millis(30);
 /// A group's log segment on a stand-in costs a further call to whoever reads its neighbours.
 const LOWEST_BAR_OF_A_GROUP: Duration = Duration::from_millis(100);
 
-/// When a stand-in is asked for each kind of copy. Both kinds draw on one budget.
+/// When a stand-in is asked for each kind of copy. All kinds draw on one budget.
 pub(super) struct PassingOn {
     pub(super) visits: Hedge,
     groups: Hedge,
+    backlogs: Hedge,
 }
 
 impl Default for PassingOn {
@@ -31,7 +34,8 @@ impl Default for PassingOn {
         let budget = Arc::new(RepeatBudget::default());
         // A gateway takes over from silent nodes.
         let hedge = |lowest_bar| Hedge::new(lowest_bar, Patience::BRIEF.silence, budget.clone());
-        Self { visits: hedge(LOWEST_BAR_OF_A_VISIT), groups: hedge(LOWEST_BAR_OF_A_GROUP) }
+        let [visits, groups] = [LOWEST_BAR_OF_A_VISIT, LOWEST_BAR_OF_A_GROUP].map(hedge);
+        Self { visits, groups, backlogs: Hedge::for_a_backlog(Patience::BRIEF.silence, budget) }
     }
 }
 
@@ -71,6 +75,8 @@ impl StorageNode {
         (hedge, bytes): (&Hedge, usize),
         copy: impl Fn(NodePeer, DiskId) -> Copied,
     ) -> Option<Holders> {
+        let is_live = Priority::current() == Priority::High;
+        let hedge = if is_live { hedge } else { &self.passing_on.backlogs };
         let (taken, copy) = (&Mutex::new(Holders::from_iter([here.holder])), &copy);
         let fill = |mut candidates: Vec<Stop>| async move {
             candidates.sort_by_key(|stop| slow.contains(&stop.disk));

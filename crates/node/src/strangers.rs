@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_protocol::Delivery;
+use skyweave_protocol::{Delivery, Priority};
 use skyweave_runtime::workers::take_turn;
 use skyweave_store::batch_bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -23,12 +23,13 @@ const LEAST_DELIVERED_KIB: usize = 2 << 10;
 const COPIES_IN_MEMORY: usize = 3;
 
 pub(super) struct Guards {
-    free_kib: Arc<Semaphore>,
+    /// For each priority, so that a backlog never takes the room of live visits.
+    free_kib: [Arc<Semaphore>; 2],
 }
 
 impl Guards {
     pub(super) fn new() -> Self {
-        Self { free_kib: Arc::new(Semaphore::new(MOST_DELIVERED_KIB)) }
+        Self { free_kib: [(); 2].map(|()| Arc::new(Semaphore::new(MOST_DELIVERED_KIB))) }
     }
 }
 
@@ -45,7 +46,8 @@ impl StorageNode {
         let rows_bytes: usize = delivery.rows.iter().map(batch_bytes).sum();
         let bytes = COPIES_IN_MEMORY * rows_bytes + pairs_bytes;
         let kib = (bytes >> 10).clamp(LEAST_DELIVERED_KIB, MOST_DELIVERED_KIB) as u32;
-        take_turn(&self.guards.free_kib, kib, WAIT_FOR_ROOM).await.map(Some).ok_or_else(|| {
+        let free_kib = &self.guards.free_kib[Priority::current() as usize];
+        take_turn(free_kib, kib, WAIT_FOR_ROOM).await.map(Some).ok_or_else(|| {
             Error::overloaded(format!("node {} has too many visits; try again", self.name))
         })
     }

@@ -43,13 +43,16 @@ pub struct Hints {
     pub bytes: u64,
     /// Where a small batch is.
     pub patch: Option<Cell>,
-    /// It has waited long in its sender, and so takes the places of bulk loads, and not those of live visits.
+    /// Its sender is behind, so it takes the places of bulk loads, and not those of live visits.
     pub is_backlog: bool,
     /// How long it would rather wait at this gateway than be refused. Without this, that is brief.
     pub may_wait: Option<Duration>,
     /// Where its patch could go instead, if this gateway is far busier.
     #[serde(default)]
     pub alternative: Option<crate::Alternative>,
+    /// How many batches of a backlog its connection keeps under way, or 0 if that is not known.
+    #[serde(default)]
+    pub window: u16,
 }
 
 impl Hints {
@@ -64,16 +67,28 @@ pub struct Line<Item> {
     /// None of these is empty. The first takes no more items once it has begun to leave.
     runs: VecDeque<(Option<Field>, VecDeque<Item>)>,
     longest_run: usize,
+    length: usize,
 }
 
 impl<Item> Line<Item> {
     /// One in which no more than `longest_run` items of a field go before the next field's turn.
     pub fn new(longest_run: usize) -> Self {
-        Self { runs: VecDeque::new(), longest_run }
+        Self { runs: VecDeque::new(), longest_run, length: 0 }
+    }
+
+    /// How many items wait.
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    /// Whether none does.
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
     }
 
     /// Adds an item. One with no field takes none along.
     pub fn push(&mut self, field: Option<Field>, item: Item) {
+        self.length += 1;
         let last = field.and_then(|_| self.runs.iter_mut().rfind(|(other, _)| *other == field));
         match last.filter(|(_, run)| run.len() < self.longest_run) {
             Some((_, run)) => run.push_back(item),
@@ -83,6 +98,7 @@ impl<Item> Line<Item> {
 
     /// Puts an item before all the others.
     pub fn push_front(&mut self, item: Item) {
+        self.length += 1;
         self.runs.push_front((None, [item].into()));
     }
 
@@ -94,7 +110,7 @@ impl<Item> Line<Item> {
     /// Takes that item.
     pub fn pop(&mut self) -> Option<Item> {
         let (field, run) = self.runs.front_mut()?;
-        *field = None;
+        (*field, self.length) = (None, self.length - 1);
         let item = run.pop_front();
         self.runs.pop_front_if(|(_, run)| run.is_empty());
         item
@@ -106,6 +122,7 @@ impl<Item> Line<Item> {
         let (number, at) =
             runs.find_map(|(number, (_, run))| Some((number, run.iter().rposition(&is_meant)?)))?;
         let item = self.runs[number].1.remove(at);
+        self.length -= 1;
         if self.runs[number].1.is_empty() {
             self.runs.remove(number);
         }

@@ -155,6 +155,9 @@ pub struct Delivery {
     /// delivery, whatever the sender says here. So all copies that have one name have the same rows,
     /// even if the sender delivers the order again with others.
     pub stored_as: Option<StagingId>,
+    /// Whether its sender is behind. It then travels, and is stored and matched, on low threads.
+    #[serde(default)]
+    pub is_backlog: bool,
     /// Each of the order's segments, without its keys, which follow from its positions.
     #[serde(skip)]
     pub rows: Vec<RecordBatch>,

@@ -40,6 +40,11 @@ impl Hedge {
         Self { lowest_bar, bar_microseconds, give_up_after, budget }
     }
 
+    /// For the calls of a backlog. They are slow by design, so they must not raise the bar of live ones.
+    pub fn for_a_backlog(give_up_after: Duration, budget: Arc<RepeatBudget>) -> Self {
+        Self::new(HIGHEST_BAR, give_up_after, budget)
+    }
+
     /// The budget that pays for its hedges.
     pub fn budget(&self) -> &Arc<RepeatBudget> {
         &self.budget

@@ -82,6 +82,7 @@ impl Forgery {
             is_first: true,
             slow: Vec::new(),
             stored_as: None,
+            is_backlog: false,
             packed_rows: None,
             rows: Vec::new(),
         }

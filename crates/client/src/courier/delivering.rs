@@ -29,6 +29,7 @@ pub(super) struct Round {
     pub(super) nodes: Arc<Peers>,
     pub(super) slowness: Arc<Slowness>,
     pub(super) hedge: Arc<Hedge>,
+    pub(super) is_backlog: bool,
     pub(super) cuts: Cuts,
     pub(super) layout: Arc<Layout>,
     pub(super) brief: Sealed<Brief>,
@@ -51,7 +52,8 @@ impl Round {
         let most_wait = peers.first().map_or(0, likely_wait) * TOO_SLOW_TO_ASK;
         let rivals = peers.iter().take_while(|it| it.0.is_own && likely_wait(it) < most_wait);
         let rivals = Vec::from_iter(rivals);
-        if rivals.len() > 1 && rivals.iter().any(|(stop, _)| self.slowness.is_busy(stop.disk)) {
+        let is_any_busy = rivals.iter().any(|(stop, _)| self.slowness.is_busy(stop.disk));
+        if rivals.len() > 1 && is_any_busy && !self.is_backlog {
             let asked = rivals.iter().map(|(_, peer)| peer.far.until_free()).collect();
             let chosen = first_free(asked).await;
             peers[..=chosen].rotate_right(1);
@@ -71,6 +73,7 @@ impl Round {
                     is_first: true,
                     slow,
                     stored_as: None,
+                    is_backlog: self.is_backlog,
                     packed_rows: None,
                     rows,
                 })

@@ -55,8 +55,8 @@ pub struct Courier {
     workers: Workers,
     least_rows: u64,
     routing: Hedge,
-    delivering: Arc<Hedge>,
-    slowness: Arc<Slowness>,
+    /// For live visits, and for a backlog's.
+    delivering: [(Arc<Hedge>, Arc<Slowness>); 2],
 }
 
 /// A visit that is on its nodes' disks and has been matched there, but is not committed.
@@ -75,16 +75,12 @@ impl Courier {
     /// A courier for visits of at least `least_rows`.
     pub fn new(reach: Reach, workers: Workers, least_rows: u64) -> Self {
         let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, GIVE_UP_AFTER, Arc::default());
-        let delivering =
-            Arc::new(Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER, Arc::default()));
-        Self {
-            charts: Charts::new(reach),
-            workers,
-            least_rows,
-            routing,
-            delivering,
-            slowness: Arc::default(),
-        }
+        let delivering = [
+            Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER, Arc::default()),
+            Hedge::for_a_backlog(GIVE_UP_AFTER, Arc::default()),
+        ];
+        let delivering = delivering.map(|hedge| (Arc::new(hedge), Arc::default()));
+        Self { charts: Charts::new(reach), workers, least_rows, routing, delivering }
     }
 
     /// Gets ready for the visits of `catalog`, which the first of them would otherwise set off.
@@ -137,7 +133,7 @@ impl Courier {
         &self,
         (mut chart, nodes): Known,
         gateways: &Gateways,
-        Ingest { catalog, key, matches, may_evolve, .. }: &Ingest,
+        Ingest { catalog, key, matches, may_evolve, hints, .. }: &Ingest,
         rows: Rows,
         row_count: u64,
     ) -> Result<Option<Staged>> {
@@ -174,13 +170,14 @@ impl Courier {
             stopwatch.lap("route");
             let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
             let at_most = MOST_SPELLS * Patience::SHORT.storing(bytes).at_most;
-            let (hedge, layout) = (self.delivering.clone(), chart.layout.clone());
+            let (hedge, slowness) = self.delivering[usize::from(hints.is_backlog)].clone();
             let round = Arc::new(Round {
                 nodes: nodes.clone(),
-                slowness: self.slowness.clone(),
+                slowness,
                 hedge,
+                is_backlog: hints.is_backlog,
                 cuts,
-                layout,
+                layout: chart.layout.clone(),
                 brief: brief.clone(),
             });
             let start = |order| {
@@ -188,7 +185,7 @@ impl Courier {
                 async { delivered.await.map_err(Error::internal)? }
             };
             let delivered: FuturesUnordered<_> = orders.into_iter().map(start).collect();
-            let delivered = collect(delivered, at_most, self.delivering.budget()).await?;
+            let delivered = collect(delivered, at_most, round.hedge.budget()).await?;
             let Some(delivered) = delivered else { break };
             stopwatch.lap("link");
             return Ok(Some(Staged::new(brief, delivered, stopwatch.stop())));

@@ -11,7 +11,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Nodes, Segment, State};
-use skyweave_protocol::{Backoff, Hedge, Patience, Relay, Relayed, RepeatBudget, Stage, Stop};
+use skyweave_protocol::{
+    Backoff, Hedge, Patience, Priority, Relay, Relayed, RepeatBudget, Stage, Stop,
+};
 use skyweave_runtime::peers::NodePeer;
 use skyweave_store::{StagingId, fresh_id};
 use tokio::time::sleep;
@@ -28,14 +30,23 @@ const LOWEST_BAR: Duration = Duration::from_millis(200);
 const AFTER_FAILURES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 
 pub(crate) struct Relaying {
-    hedge: Hedge,
+    /// For each priority.
+    hedges: [Hedge; 2],
     backoff: Mutex<Backoff>,
 }
 
 impl Relaying {
     pub(super) fn new(budget: Arc<RepeatBudget>) -> Self {
-        let hedge = Hedge::new(LOWEST_BAR, Patience::BRIEF.silence, budget);
-        Self { hedge, backoff: AFTER_FAILURES.into() }
+        let silence = Patience::BRIEF.silence;
+        let live = Hedge::new(LOWEST_BAR, silence, budget.clone());
+        Self {
+            hedges: [live, Hedge::for_a_backlog(silence, budget)],
+            backoff: AFTER_FAILURES.into(),
+        }
+    }
+
+    fn hedge(&self) -> &Hedge {
+        &self.hedges[Priority::current() as usize]
     }
 }
 
@@ -45,7 +56,7 @@ impl Stager {
         &self,
         describe: impl Fn(StagingId) -> Group,
     ) -> Result<(Arc<Staging>, Vec<Segment>)> {
-        let Relaying { hedge, backoff } = &*self.relaying;
+        let (hedge, backoff) = (self.relaying.hedge(), &self.relaying.backoff);
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
         let logs = describe(staging.id);
@@ -72,7 +83,7 @@ impl Stager {
         logs: &Group,
         state @ State { members, .. }: &State,
     ) -> Result<Option<Holders>> {
-        let Relaying { hedge, backoff, .. } = &*self.relaying;
+        let (hedge, backoff) = (self.relaying.hedge(), &self.relaying.backoff);
         let seal = self.seal.as_ref().filter(|_| backoff.lock().left().is_zero());
         let Some((seal, (log, _))) = seal.zip(logs.first()) else {
             return Ok(None);

@@ -37,15 +37,27 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// batches at a time, they would drift apart, and its groups would be small.
 const TIME_TO_STORE_A_BACKLOG: Duration = Duration::from_secs(4);
 
-/// The places for the batches of one priority, and those who wait for them.
+/// While a user has a backlog waiting, so many of their live batches may go for each one of it.
+const LIVE_PER_BACKLOG: usize = 2;
+
+/// Beyond that, they may hold only this part of the places.
+const LEAST_LIVE_PART: usize = 16;
+
+/// The places for batches, and those who wait for them.
 pub(crate) struct Admission(Arc<Mutex<Books>>);
 
 struct Books {
+    /// Of each pool.
     size: usize,
+    /// For each priority, so that loads and backlogs never take the places of live visits.
+    pools: [Pool; 2],
+    arrivals: u64,
+}
+
+struct Pool {
     free: usize,
     /// Those who hold places or wait for some.
     users: BTreeMap<Arc<str>, Account>,
-    arrivals: u64,
 }
 
 struct Account {
@@ -53,55 +65,68 @@ struct Account {
     /// The places that the batches in the line are waiting for.
     wanted: usize,
     line: Line<Waiter>,
+    /// The sum of the [weights](Admitted::weight) of all its batches.
+    weights: f64,
+    /// In the low pool, how many places the user's live batches may yet take ahead of this line.
+    passes: usize,
 }
 
 struct Waiter {
     number: u64,
     places: usize,
     since: Instant,
+    is_backlog: bool,
     call: oneshot::Sender<()>,
 }
 
 /// A batch's places, until this is dropped.
 pub(crate) struct Admitted {
     books: Arc<Mutex<Books>>,
+    pool: usize,
     user: Arc<str>,
     places: usize,
     since: Instant,
     is_backlog: bool,
+    /// Its places, divided by its sender's window. So each sender's batches weigh the same together.
+    weight: f64,
     /// Its number in the line, until it has heard that its turn has come.
     waiting: Option<u64>,
 }
 
 impl Admission {
     pub(crate) fn new(size: usize) -> Self {
-        let books = Books { size, free: size, users: BTreeMap::new(), arrivals: 0 };
-        Self(Arc::new(books.into()))
+        let pools = [(); 2].map(|()| Pool { free: size, users: BTreeMap::new() });
+        Self(Arc::new(Books { size, pools, arrivals: 0 }.into()))
     }
 
     /// Waits for the places of one of `user`'s batches.
     pub(crate) async fn admit(&self, user: Arc<str>, hints: Hints) -> Result<Admitted> {
-        let (call, called) = oneshot::channel();
+        let ((call, called), pool) = (oneshot::channel(), hints.priority() as usize);
         let mut admitted = {
             let books = &mut *self.0.lock();
+            let (size, Hints { is_backlog, .. }) = (books.size, hints);
             let places = 1 + (hints.bytes / BYTES_PER_PLACE) as usize;
-            let places = places.min(books.size / LARGEST_PART).max(1);
-            let open = || Account { held: 0, wanted: 0, line: Line::new(books.size / 2) };
-            let account = books.users.entry(user.clone()).or_insert_with(open);
-            if account.wanted >= books.size.saturating_mul(LONGEST_LINE) {
-                return Err(books.refusal(&user));
+            let places = places.min(size / LARGEST_PART).max(1);
+            let line = || Line::new(size / 2);
+            let open = || Account { held: 0, wanted: 0, line: line(), weights: 0.0, passes: size };
+            let account = books.pools[pool].users.entry(user.clone()).or_insert_with(open);
+            if account.wanted >= size.saturating_mul(LONGEST_LINE) {
+                return Err(books.pools[pool].refusal(&user));
             }
             books.arrivals += 1;
             let (number, since) = (books.arrivals, Instant::now());
+            let weight = places as f64 / f64::from(hints.window.max(1));
             account.wanted += places;
-            account.line.push(hints.patch.map(Field::of), Waiter { number, places, since, call });
+            account.weights += weight;
+            let waiter = Waiter { number, places, since, is_backlog, call };
+            account.line.push(hints.patch.map(Field::of), waiter);
             books.let_in();
-            let (books, is_backlog) = (self.0.clone(), hints.is_backlog);
-            Admitted { books, user, places, since, is_backlog, waiting: Some(number) }
+            let books = self.0.clone();
+            Admitted { books, pool, user, places, since, is_backlog, weight, waiting: Some(number) }
         };
         let patience = hints.may_wait.unwrap_or(WAIT_FOR_A_TURN).min(LONGEST_WAIT);
         if timeout(patience, called).await.is_err() {
-            let refusal = self.0.lock().refusal(&admitted.user);
+            let refusal = self.0.lock().pools[pool].refusal(&admitted.user);
             return Err(refusal);
         }
         admitted.waiting = None;
@@ -110,24 +135,45 @@ impl Admission {
 }
 
 impl Books {
+    /// Live batches get a core before a backlog does. So in an overload, the senders who fell behind
+    /// first would get nothing while the rest kept up. Hence a user's live batches are held to a few
+    /// places once they have gone past too many of that user's backlog.
+    fn let_in(&mut self) {
+        let ([live, low], least) = (&mut self.pools, (self.size / LEAST_LIVE_PART).max(1));
+        while low.let_one_in(|_, _| true).is_some() {}
+        let has_backlog = |low: &Account| low.line.first().is_some_and(|first| first.is_backlog);
+        let is_starving = |low: &Account| low.passes == 0 && has_backlog(low);
+        while let Some((user, places)) = live
+            .let_one_in(|user, held| held < least || !low.users.get(user).is_some_and(is_starving))
+        {
+            if let Some(low) = low.users.get_mut(user).filter(|low| has_backlog(low)) {
+                low.passes = low.passes.saturating_sub(places);
+            }
+        }
+    }
+}
+
+impl Pool {
+    /// Lets in a batch of a user who `may_have_more` than they hold, and gives its user and places.
+    ///
     /// A user may have as many places as stay free, so a flood leaves half of them to the others.
     /// The user who has the fewest goes first.
-    fn let_in(&mut self) {
-        loop {
-            let rank = |account: &Account| {
-                let first = account.line.first()?;
-                (account.held + first.places <= self.free).then_some((account.held, first.number))
-            };
-            let fitting =
-                self.users.values_mut().filter_map(|account| Some((rank(account)?, account)));
-            let Some((_, account)) = fitting.min_by_key(|(rank, _)| *rank) else { return };
-            let Some(Waiter { places, call, .. }) = account.line.pop() else { return };
-            account.wanted -= places;
-            account.held += places;
-            self.free -= places;
-            // One who no longer listens is being dropped, and so gives the places back.
-            let _ = call.send(());
-        }
+    fn let_one_in(&mut self, may_have_more: impl Fn(&str, usize) -> bool) -> Option<(&str, usize)> {
+        let rank = |user: &str, account: &Account| {
+            let first = account.line.first().filter(|_| may_have_more(user, account.held))?;
+            (account.held + first.places <= self.free).then_some((account.held, first.number))
+        };
+        let users = self.users.iter_mut();
+        let fitting =
+            users.filter_map(|(user, account)| Some((rank(user, account)?, user, account)));
+        let (_, user, account) = fitting.min_by_key(|(rank, ..)| *rank)?;
+        let Waiter { places, call, .. } = account.line.pop()?;
+        account.wanted -= places;
+        account.held += places;
+        self.free -= places;
+        // One who no longer listens is being dropped, and so gives the places back.
+        let _ = call.send(());
+        Some((user, places))
     }
 
     /// The sender is told to come back when about half of the line has gone.
@@ -146,9 +192,11 @@ impl Admitted {
     /// How many more batches this one's sender should have under way, now that it is stored. What the
     /// user has too few or too many here is divided among all their batches. So one sender with a whole
     /// camera is told to send it all at once, and each of 189 senders only a little more.
+    /// Each sender of a backlog is led towards an equal part, whatever window it has now.
     pub(crate) fn widening(&self) -> f32 {
         let books = self.books.lock();
-        let Some(Account { held, wanted, .. }) = books.users.get(&self.user) else { return 0.0 };
+        let account = books.pools[self.pool].users.get(&self.user);
+        let Some(Account { held, wanted, weights, .. }) = account else { return 0.0 };
         let present = (held + wanted) as f32;
         // However slow they are, a few stay, for fewer would each cost more.
         let (time, fewest, most) = match self.is_backlog {
@@ -157,23 +205,27 @@ impl Admitted {
         };
         let (in_time, size) =
             (present * time.div_duration_f32(self.since.elapsed()), books.size as f32);
-        widening(present, in_time.clamp(fewest * size, most * size))
+        let part = (self.weight / weights.max(self.weight)) as f32;
+        widening(self.places as f32, part * in_time.clamp(fewest * size, most * size))
     }
 }
 
 impl Drop for Admitted {
     fn drop(&mut self) {
         let books = &mut *self.books.lock();
-        let Some(account) = books.users.get_mut(&self.user) else { return };
+        let pool = &mut books.pools[self.pool];
+        let Some(account) = pool.users.get_mut(&self.user) else { return };
+        account.weights -= self.weight;
         match self.waiting.and_then(|number| account.line.remove(|other| other.number == number)) {
             Some(_) => account.wanted -= self.places,
             None => {
                 account.held -= self.places;
-                books.free += self.places;
+                account.passes = books.size.min(account.passes + LIVE_PER_BACKLOG * self.places);
+                pool.free += self.places;
             }
         }
         if account.held + account.wanted == 0 {
-            books.users.remove(&self.user);
+            pool.users.remove(&self.user);
         }
         books.let_in();
     }
@@ -197,9 +249,17 @@ mod tests {
         user: &str,
         (count, bytes): (usize, u64),
     ) -> (Vec<Admitted>, Vec<Asked<'a>>) {
+        ask_with(admission, user, (count, Hints { bytes, ..Hints::default() }))
+    }
+
+    fn ask_with<'a>(
+        admission: &'a Admission,
+        user: &str,
+        (count, hints): (usize, Hints),
+    ) -> (Vec<Admitted>, Vec<Asked<'a>>) {
         let (mut admitted, mut waiting) = (Vec::new(), Vec::new());
         for _ in 0..count {
-            let asked = admission.admit(user.into(), Hints { bytes, ..Hints::default() });
+            let asked = admission.admit(user.into(), hints);
             let mut asked = unconstrained(asked).boxed();
             match asked.as_mut().now_or_never() {
                 Some(place) => admitted.push(place.unwrap()),
@@ -218,8 +278,20 @@ mod tests {
         assert_eq!(large.0.len(), 8);
         assert_eq!(ask(&admission, "vera", (1, 0)).0.len(), 1);
         drop((flood, large));
-        let books = admission.0.lock();
-        assert_eq!((books.free, books.users.len()), (256, 0));
+        let pool = &admission.0.lock().pools[0];
+        assert_eq!((pool.free, pool.users.len()), (256, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn live_batches_do_not_starve_their_own_users_backlog() {
+        let (admission, backlog) =
+            (Admission::new(256), Hints { is_backlog: true, ..Hints::default() });
+        let (mut under_way, _waiting) = ask_with(&admission, "ada", (300, backlog));
+        let let_in = |user| ask(&admission, user, (100, 0)).0.len();
+        assert_eq!(["ada"; 4].map(let_in), [100, 100, 56, 16]);
+        assert_eq!(let_in("ben"), 100);
+        under_way.truncate(128 - 20);
+        assert_eq!(["ada"; 2].map(let_in), [40, 16]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -236,6 +308,19 @@ mod tests {
             sleep(Duration::from_millis(took_ms)).await;
             assert_eq!((admitted[0].widening() * batches as f32).round(), in_all);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_senders_of_a_backlog_are_led_to_equal_windows() {
+        let admission = Admission::new(256);
+        let send = |window: u16| {
+            let hints = Hints { is_backlog: true, window, ..Hints::default() };
+            ask_with(&admission, "ada", (window.into(), hints))
+        };
+        let (narrow, wide) = (send(4), send(508));
+        sleep(Duration::from_millis(10)).await;
+        let in_all = [(narrow.0[0].widening(), 4.0), (wide.0[0].widening(), 508.0)];
+        assert_eq!(in_all.map(|(each, window)| (each * window).round()), [126.0, -126.0]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -68,8 +68,7 @@ pub(crate) struct Writer {
     reader: Arc<Reader>,
     receipts: Arc<Receipts>,
     flushing: Arc<Flushing>,
-    /// Places for each priority, so that loads and backlogs never take those of live visits.
-    admissions: [Admission; 2],
+    admission: Admission,
     fits: Fits,
     groups: Groups,
     pacing: Pacing,
@@ -87,7 +86,7 @@ impl Writer {
         receipts: Arc<Receipts>,
         flushing: Arc<Flushing>,
     ) -> Self {
-        let admissions = [(); 2].map(|()| Admission::new(view.settings.most_batches));
+        let admission = Admission::new(view.settings.most_batches);
         let (groups, pacing, shares, turns, proposed_heading_bytes) = Default::default();
         Self {
             view,
@@ -97,7 +96,7 @@ impl Writer {
             reader,
             receipts,
             flushing,
-            admissions,
+            admission,
             fits: Fits::default(),
             groups,
             pacing,
@@ -110,7 +109,7 @@ impl Writer {
 
     /// Waits until there is room for some work of `user`. Every kind of write begins with this.
     pub(crate) async fn take_place(&self, user: Arc<str>, hints: Hints) -> Result<Admitted> {
-        self.admissions[hints.priority() as usize].admit(user, hints).await
+        self.admission.admit(user, hints).await
     }
 
     /// Lets a batch in, once its catalog's flushing and merging allow that and there is room.

@@ -115,6 +115,7 @@ impl RemoteNode {
         let Link { address, pings, .. } = &self.link;
         let connection = match request {
             Request::Ping | Request::Greet(..) | Request::Metrics => pings,
+            Request::Deliver(Delivery { is_backlog: true, .. }) => self.link.data(Priority::Low),
             _ => self.link.data(Priority::current()),
         };
         let mut inbox = match connection {
