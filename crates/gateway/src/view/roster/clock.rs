@@ -80,7 +80,9 @@ impl Clock {
             vote.time.plus(before.saturating_duration_since(vote.answered).min(LONGEST_TRUSTED))
         };
         let latest = |vote: &Vote| vote.time.plus(after.saturating_duration_since(vote.asked));
-        Some(own.min(self.median(own, latest)?).max(self.median(own, earliest)?))
+        // A slow greeting leaves the latest time far ahead, so a clock that is outvoted goes by the earliest.
+        let bounds = self.median(own, earliest)?..=self.median(own, latest)?;
+        Some(if bounds.contains(&own) { own } else { *bounds.start() })
     }
 
     /// A time that most of the clocks have themselves shown. It rests on no sense of how long ago that was.
