@@ -1,13 +1,47 @@
 //! Which rows of a run its query's version has. This is the one place where a query leaves out the
 //! rows that are too new, retracted or hidden.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use arrow::datatypes::UInt64Type;
 use skyweave_batch::{Identified, note_hidden, shared_keys};
 use skyweave_error::Result;
 use skyweave_ledger::{Layout, Version};
+use skyweave_sky::Key;
 
 use super::run::{Run, values};
 use crate::Hiding;
+
+/// The rows of a run that tombstones may yet hide. Nearly all the states of objects in one log segment
+/// are hidden by the next few, and the hundred after those should then cost nothing.
+struct Left<'a> {
+    keys: Cow<'a, [Key]>,
+    /// Their numbers in the run, unless they are all its rows.
+    rows: Option<Vec<usize>>,
+}
+
+impl Left<'_> {
+    fn row(&self, place: usize) -> usize {
+        self.rows.as_ref().map_or(place, |rows| rows[place])
+    }
+
+    /// Those of them that still have their `flags`.
+    fn among(&self, flags: &[bool]) -> Self {
+        let all = self.keys.iter().enumerate().map(|(place, &key)| (key, self.row(place)));
+        let (keys, rows): (Vec<_>, _) = all.filter(|&(_, row)| flags[row]).unzip();
+        Self { keys: keys.into(), rows: Some(rows) }
+    }
+
+    /// Their [`shared_keys`] with some `tombstones`, by their numbers in the run.
+    fn shared_with(&self, tombstones: &[Key]) -> Vec<[Range<usize>; 2]> {
+        let mut shared = shared_keys(&self.keys, tombstones);
+        shared
+            .iter_mut()
+            .for_each(|[ours, _]| *ours = self.row(ours.start)..self.row(ours.end - 1) + 1);
+        shared
+    }
+}
 
 impl Run<'_> {
     /// Clears the flags of the rows that the version does not have. If there are no flags, all rows
@@ -33,11 +67,18 @@ impl Run<'_> {
         flags: &mut Option<Vec<bool>>,
     ) -> Result<()> {
         let [id, key, number] = Layout::TOMBSTONE_COLUMNS;
+        let (mut left, mut hidden) = (Left { keys: self.points().keys.into(), rows: None }, 0);
         for slice in tombstones {
+            if let Some(flags) = flags.as_ref().filter(|_| hidden > left.keys.len() / 4) {
+                (left, hidden) = (left.among(flags), 0);
+            }
+            if left.keys.is_empty() {
+                break;
+            }
             self.segments.check_wanted()?;
             let read = |column| Ok(self.segments.read(slice.segment, &[column])?.swap_remove(0));
             let words = |column| read(column).and_then(|it| values::<UInt64Type>(&it));
-            let shared = shared_keys(self.points().keys, &words(key)?);
+            let shared = left.shared_with(&words(key)?);
             if shared.is_empty() {
                 continue;
             }
@@ -52,6 +93,7 @@ impl Run<'_> {
             let theirs = Identified { ids: &read(id)?, version: &their_version };
             note_hidden([ours, theirs], &shared, *through, |row, _| {
                 flags.get_or_insert_with(|| vec![true; self.rows.len()])[row] = false;
+                hidden += 1;
             })?;
         }
         Ok(())

@@ -91,7 +91,7 @@ impl Purging {
         self.has_hidden_rows = state.catalogs.iter().any(Catalog::has_tombstones);
         if self.has_hidden_rows {
             let state = state.clone();
-            let to_sift = steward.workers.in_background(move || Ok(to_sift(&state))).await?;
+            let to_sift = steward.workers.in_background(move || Ok(to_sift(&state, None))).await?;
             self.has_hidden_rows = !to_sift.is_empty();
             due.extend(to_sift);
         }

@@ -109,7 +109,8 @@ impl Shift<'_> {
         let to_purge = match urgency {
             Urgency::Usual => purging.due(self.steward, &state).await?,
             Urgency::Tidying => purging.next_due(self.steward, &state).await?,
-            _ => ToPurge::new(),
+            Urgency::InUse(catalog, _) => plan::to_sift(&state, Some(catalog)),
+            Urgency::BesideRepair => ToPurge::new(),
         };
         if let Some((version, _)) = settling.take_if(|(_, from)| *from <= Instant::now()) {
             *settled = version;

@@ -12,7 +12,7 @@ use super::Scene;
 use super::backlog::{Backlog, Place, sorters};
 use super::gather::gather;
 use super::of_cell::{BYTES_PER_NODE, MOST_UNMERGED, OVERHEAD_PER_NODE, OfCell};
-use super::sifting::sifting;
+use super::sifting::{sifting, to_sift};
 use crate::view::debt::{Debt, FEWEST_MERGED};
 
 /// The most that one plan has.
@@ -162,7 +162,8 @@ pub(in crate::upkeep::steward) fn recut(
         let is_division = scope.divides && waiting.divides;
         let will_do = |segment: &&Segment| {
             let is_early = segment.versions.newest <= scope.settled;
-            (scope.only.is_none() || (is_early && segment.bytes <= LARGEST_MERGED_IN_USE))
+            let is_small = segment.bytes <= LARGEST_MERGED_IN_USE;
+            (scope.only.is_none() || (is_early && (is_small || to_purge.contains_key(&segment.id))))
                 && scene.can_rewrite(segment)
         };
         for kind in sorter.kinds(owner.segments.cut_for(cell).filter(will_do)) {
@@ -269,6 +270,7 @@ pub(in crate::upkeep::steward) fn is_untidy(state: &State) -> bool {
 /// Whether a catalog that is taking batches has enough to merge to hold one of them up.
 pub(in crate::upkeep::steward) fn is_worth_merging(state: &State, catalog: OwnerId) -> bool {
     mergeable_segments(state, Some(catalog)) >= UNTIDY_SEGMENTS_IN_USE
+        || !to_sift(state, Some(catalog)).is_empty()
 }
 
 fn mergeable_segments(state: &State, only: Option<OwnerId>) -> usize {

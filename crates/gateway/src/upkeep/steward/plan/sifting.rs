@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_batch::Sifting;
-use skyweave_ledger::{Catalog, Owner, Segment, State, Tombstones};
+use skyweave_ledger::{Catalog, Owner, OwnerId, Segment, State, Tombstones, Version};
 use skyweave_store::SegmentId;
 
 use super::ToPurge;
@@ -14,22 +14,24 @@ const ROWS_PER_TOMBSTONE: u64 = 4;
 const FEWEST_TOMBSTONES: u64 = 1024;
 
 /// The segments that may have hidden rows which have expired, or that have many tombstones over them.
-pub(in crate::upkeep::steward) fn to_sift(state: &State) -> ToPurge {
+/// If a batch of one catalog is `waiting` for this, they are only that catalog's, and only the latter.
+pub(in crate::upkeep::steward) fn to_sift(state: &State, waiting: Option<OwnerId>) -> ToPurge {
     let mut due = ToPurge::new();
-    for catalog in state.catalogs.iter() {
+    let horizon = if waiting.is_some() { Version(0) } else { state.calendar.horizon };
+    for catalog in state.catalogs.iter().filter(|of| waiting.is_none_or(|id| id == of.id())) {
         let Some(all) = state.catalogs.tombstones_at(catalog, state.version()) else { continue };
         let cells = BTreeSet::from_iter(all.segments.cut().map(|segment| segment.cell));
         let near = cells.into_iter().flat_map(|cell| catalog.segments.cut_overlapping(cell));
-        for segment in near.filter(|of| of.sifted.gone_by.is_none() && is_due(state, of, &all)) {
+        for segment in near.filter(|of| of.sifted.gone_by.is_none() && is_due(of, &all, horizon)) {
             due.insert(segment.id, (catalog.id(), segment.cell));
         }
     }
     due
 }
 
-fn is_due(state: &State, segment: &Segment, all: &Tombstones) -> bool {
+fn is_due(segment: &Segment, all: &Tombstones, horizon: Version) -> bool {
     let flushed = all.flushed_in(segment.cell);
-    let (over, horizon) = (flushed.over(segment, None), state.calendar.horizon);
+    let over = flushed.over(segment, None);
     let count: u64 = over.iter().map(|of| u64::from(of.rows())).sum();
     let expired = segment.hiding_versions(flushed.through.min(horizon));
     count >= FEWEST_TOMBSTONES.max(u64::from(segment.rows()) / ROWS_PER_TOMBSTONE)
