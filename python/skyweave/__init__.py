@@ -11,6 +11,7 @@
 """
 
 from skyweave._native import VERSION
+from skyweave.association import Associate
 from skyweave.errors import (
     Cancelled,
     Conflict,
@@ -37,6 +38,7 @@ __version__: str = VERSION
 __all__ = [
     "EVERYONE",
     "MOC",
+    "Associate",
     "Batch",
     "Box",
     "Cancelled",

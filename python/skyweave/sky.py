@@ -10,7 +10,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
-from skyweave import _arguments, _batch, _html, _motion, _native, _receipts, _times
+from skyweave import _arguments, _batch, _html, _motion, _native, _receipts, _times, association
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
@@ -139,9 +139,10 @@ class Sky:
             upsert: Withdraws the rows that have any of this table's ids, wherever on the sky they
                 are, in the version that stores it. New ids are fine, but none may be in the table
                 twice. It takes up to a million rows.
-            associate: A radius. Each row then joins the nearest free object within it, or founds
-                a new one, and is stored with that `object_id`. See `Receipt.objects`. Give it
-                with every batch of the catalog, or with none.
+            associate: A radius, or an `Associate`. Each row then joins the nearest free object
+                within it, or founds a new one, and is stored with that `object_id`. See
+                `Receipt.objects`. Once a catalog has objects, every batch needs this or an
+                `object_id` of its own. To bring your own objects, ingest them into `NAME@objects`.
 
         Raises:
             InvalidInput: Nothing was applied.
@@ -264,7 +265,7 @@ class Sky:
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces), flag("upsert", upsert)
-        reach = None if associate is None else radius_arcsec("associate", associate)
+        reach = association.asked(associate)
         if isinstance(table, Result):
             table._answer.check_stays_private_as(catalog)
         native = self._open()
@@ -760,6 +761,47 @@ class Sky:
             Call("withdraw", self._seconds(timeout), self._progress) as call,
         ):
             return self._open().withdraw(catalog, ids, (key, spare_key.text), call)
+
+    def merge_objects(
+        self,
+        catalog: str,
+        duplicates: Mapping[int, int],
+        *,
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Merges duplicate objects into others, atomically, and returns the version that does so.
+
+        From that version on, each duplicate is gone from `NAME@objects`, and its detections show
+        the kept object's id. That object gets the sum of the counts, the wider times and, unless
+        its `position` is `"first"`, the mean position by weight. Earlier versions do not change.
+
+        Args:
+            catalog: The catalog of the detections.
+            duplicates: For the `object_id` of each duplicate, that of the object to keep.
+            key: The same key with the same pairs returns the same version, and changes nothing.
+                If none is given, one is made.
+
+        Raises:
+            NotFound: One of the ids is no object's. Nothing was changed.
+            InvalidInput: An object is both a duplicate and one that is kept.
+            Conflict: The key was used for something else.
+            OutcomeUnknown: The objects may have been merged. Send the same key again.
+
+        >>> visit = {"id": [71, 72], "ra": [10.0, 10.0004], "dec": [20.0, 20.0]}
+        >>> sky.ingest("sources", visit, associate=1.0).objects["object_id"].to_pylist()
+        [1, 2]
+        >>> version = sky.merge_objects("sources", {2: 1}, key="dedup-412")
+        >>> sky.search("sources").to_arrow()["object_id"].to_pylist()
+        [1, 1]
+        """
+        catalog, pairs = text("catalog", catalog), association.pairs_in(duplicates)
+        key = None if key is None else text("key", key)
+        with (
+            _batch.spare_key(key) as spare_key,
+            Call("merge objects", self._seconds(timeout), self._progress) as call,
+        ):
+            return self._open().merge_objects(catalog, pairs, (key, spare_key.text), call)
 
     def drop(self, catalog: str, *, timeout: float | None = None) -> int:
         """Drops a catalog, atomically, and returns the first version without it.

@@ -358,7 +358,8 @@ pub fn fit(
     let catalog =
         catalogs.get(name).map(|of| Columns { layout: &of.layout, seen: &of.shapes.seen });
     let extremes = noted.news(catalogs, (name, batch.layout), commit)?;
-    let mut fit = Fit { judged_at: catalogs.version, extremes, ..Fit::default() };
+    let (judged_at, highest_object) = (catalogs.version, noted.highest_object);
+    let mut fit = Fit { judged_at, extremes, highest_object, ..Fit::default() };
     match catalogs.load(name, key) {
         Some(load) => {
             let old = Columns { layout: &load.layout, seen: &load.shapes.seen };

@@ -9,7 +9,7 @@ use arrow::compute::{CastOptions, cast, cast_with_options, concat};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Fingerprint, Layout, Seen};
+use skyweave_ledger::{Fingerprint, Layout, OBJECT_ID, Seen};
 use skyweave_sky::{Position, Radius};
 
 use crate::beneath::is_flat;
@@ -203,6 +203,35 @@ impl Intake {
         intake.sources.iter_mut().flatten().for_each(|it| *it += usize::from(*it >= sent.len()));
         intake.sources.push(Some(sent.len()));
         Ok(Self { given: given.clone(), segment_schema: intake.layout.segment_schema(), ..intake })
+    }
+
+    /// The same for a table that [seeds](crate::Seeding) objects. Their positions are the store's to
+    /// move, so no column is taken for a proper motion.
+    pub fn for_objects(given: &Schema, names: &ColumnNames, purpose: Purpose<'_>) -> Result<Self> {
+        let mut intake = Self::new(given, names, purpose)?;
+        if matches!(purpose, Purpose::Create(_)) {
+            Arc::make_mut(&mut intake.layout).motion = Default::default();
+        }
+        Ok(intake)
+    }
+
+    /// The same for the first batch of a catalog that has objects. If the table names its rows' own
+    /// by narrow integers or by nulls, they are stored as the ids of objects are.
+    #[must_use]
+    pub fn with_wide_objects(mut self) -> Self {
+        let is_narrow =
+            |kind: &DataType| kind.is_null() || kind.is_integer() && *kind != DataType::UInt64;
+        let mut fields = self.layout.schema.fields().to_vec();
+        let own = fields.iter_mut().find(|it| it.name() == OBJECT_ID && is_narrow(it.data_type()));
+        let Some(own) = own else { return self };
+        Arc::make_mut(own).set_data_type(DataType::Int64);
+        Arc::make_mut(&mut self.layout).schema = Arc::new(Schema::new(fields));
+        Self { segment_schema: self.layout.segment_schema(), ..self }
+    }
+
+    /// Whether the table has a column that names its rows' objects.
+    pub fn brings_objects(&self) -> bool {
+        self.layout.column_of_objects().is_some_and(|column| self.sources[column].is_some())
     }
 
     /// The same, if the table's types are known to be guessed or declared. Only under a guessed type

@@ -30,6 +30,8 @@ mod mixtures;
 mod motion_units;
 mod names;
 mod noted;
+mod object_seeds;
+mod object_states;
 mod objects;
 mod parts;
 mod placeholders;
@@ -78,7 +80,11 @@ pub use measures::{Measures, scale_of, scaled_numbers};
 pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
-pub use objects::{Candidate, Settlement, check_candidates, settle};
+pub use object_seeds::Seeding;
+pub use object_states::{Object, StoredObjects};
+pub use objects::{
+    Detections, Settlement, check_candidates, columns_of_rules, new_id_in_use, settle,
+};
 pub use parts::{check_rows, for_sending, small_parts};
 pub use placeholders::{is_label, is_placeholder, is_sure_placeholder, names_an_id};
 pub use recut::{OldSegments, Recipe, Recut};

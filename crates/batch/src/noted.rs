@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::max;
+use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Catalogs, Commit, Layout, Seen};
@@ -23,6 +25,9 @@ pub struct Noted {
     pub extremes: Option<Arc<Extremes>>,
     /// Whether a row may be refused once the epochs and motions are declared, and so checked.
     pub has_doubtful_motion: bool,
+    /// Set if the rows have a column of objects: the highest id there, or 0.
+    #[serde(default)]
+    pub highest_object: Option<i64>,
 }
 
 impl Noted {
@@ -48,13 +53,18 @@ impl Noted {
             Ok(Arc::new(Extremes::of(&measures.astrometry(), keys, most_outliers)))
         };
         let extremes = (!motion.columns.is_empty()).then(summarise).transpose()?;
-        Ok(Self { columns: columns.iter().map(seen_in).collect(), extremes, has_doubtful_motion })
+        let highest_object = layout
+            .column_of_objects()
+            .map(|column| max(columns[column].as_primitive::<Int64Type>()).unwrap_or(0).max(0));
+        let columns = columns.iter().map(seen_in).collect();
+        Ok(Self { columns, extremes, has_doubtful_motion, highest_object })
     }
 
     /// What rows of `width` columns have in all these `parts` together.
     pub fn of_all<'a>(width: usize, parts: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut all = Self { columns: vec![Seen::NOTHING; width], ..Self::default() };
-        for Self { columns, extremes, has_doubtful_motion } in parts {
+        for Self { columns, extremes, has_doubtful_motion, highest_object } in parts {
+            all.highest_object = all.highest_object.max(*highest_object);
             all.has_doubtful_motion |= has_doubtful_motion;
             all.columns.iter_mut().zip(columns).for_each(|(all, part)| *all = all.with(*part));
             Extremes::add_to(&mut all.extremes, extremes.as_ref());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::FieldRef;
 use skyweave_error::{Error, Result, Stale, Subject, invalid};
 use skyweave_formats::Table;
-use skyweave_ledger::Version;
+use skyweave_ledger::{Version, companion_name, governing_name};
 use skyweave_protocol::{Ingest, Receipt, Withdraws};
 use tokio::task::spawn_blocking;
 
@@ -78,11 +78,49 @@ impl Sky {
     pub fn withdraw_with_spare_key(
         &self,
         (catalog, ids): (&str, Table),
+        keys: (Option<String>, String),
+        call: Call,
+    ) -> Result<Version> {
+        self.take_out((catalog, Withdraws::Listed, ids), keys, call)
+    }
+
+    /// Merges the objects of `catalog` that the column `duplicate` of `pairs` names into those that
+    /// its column `kept` names, and gives the first version that shows that.
+    ///
+    /// The same pairs with the same `key` are merged only once. If there is none, one is made.
+    pub fn merge_objects(
+        &self,
+        catalog: &str,
+        pairs: Table,
+        key: Option<String>,
+        call: Call,
+    ) -> Result<Version> {
+        self.merge_objects_with_spare_key(
+            (catalog, pairs),
+            (key, uuid::Uuid::new_v4().to_string()),
+            call,
+        )
+    }
+
+    /// The same, with a spare key as for [`Sky::ingest_with_spare_key`].
+    pub fn merge_objects_with_spare_key(
+        &self,
+        (catalog, pairs): (&str, Table),
+        keys: (Option<String>, String),
+        call: Call,
+    ) -> Result<Version> {
+        let objects = companion_name(governing_name(catalog));
+        self.take_out((&objects, Withdraws::Duplicates, pairs), keys, call)
+    }
+
+    fn take_out(
+        &self,
+        (catalog, withdraws, ids): (&str, Withdraws, Table),
         (key, spare_key): (Option<String>, String),
         mut call: Call,
     ) -> Result<Version> {
         let (may_be_resent, key) = (key.is_some(), key.unwrap_or(spare_key));
-        let ingest = Ingest { withdraws: Withdraws::Listed, ..Ingest::new(catalog, key) };
+        let ingest = Ingest { withdraws, ..Ingest::new(catalog, key) };
         Ok(self.send_and_conclude(ingest, may_be_resent, ids.into(), &mut call)?.version)
     }
 
@@ -140,7 +178,8 @@ impl Batch {
             part,
             may_evolve,
             replaces,
-            associate,
+            associate: associate.as_ref().map(|asked| asked.radius),
+            object_options: associate.and_then(|asked| asked.options),
             must_be_new,
             look,
             withdraws: if upserts { Withdraws::SameIds } else { Withdraws::Nothing },

@@ -182,8 +182,8 @@ pub struct Batch {
     pub may_evolve: bool,
     /// The keys of the batches to retract, in the version that first shows this one.
     pub replaces: Vec<String>,
-    /// If set, each row joins an object within this radius, or else founds one.
-    pub associate: Option<skyweave_sky::Radius>,
+    /// If set, each row joins an object or else founds one.
+    pub associate: Option<skyweave_ledger::Association>,
     /// Whether the earlier rows that have any of its ids are withdrawn in the same version.
     pub upserts: bool,
 }

@@ -77,8 +77,8 @@ pub use skyweave_batch::{ColumnNames, Declared, DeclaredMotion, Icrs, PositionUn
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{
-    EVERYONE, Event, Grant, Layout, Match, MatchList, OwnRadii, Part, Retention, Space, Status,
-    Time, Version, split_name,
+    Association, EVERYONE, Event, Grant, Layout, Match, MatchList, ObjectOptions, ObjectRules,
+    OwnRadii, Part, Placing, Retention, Space, Status, Time, Version, split_name,
 };
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Server, Timings,
@@ -91,4 +91,4 @@ pub use skyweave_query::{
 pub use skyweave_sky::{
     Angle, Cell, Crowding, Key, Position, Prior, Quantity, Radius, Region, TilingPolicy,
 };
-pub use withdrawing::RowIds;
+pub use withdrawing::{RowIds, table_of_pairs};

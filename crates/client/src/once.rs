@@ -34,7 +34,12 @@ impl Sky {
     /// The first half of that, which stores nothing. It gives back what is left of the `call`.
     pub fn keyed_by_rows(&self, mut batch: Batch, mut call: Call) -> Result<(Batch, Call)> {
         // An upsert is meant to have rows that are stored, and to run it twice doubles nothing.
-        if batch.key.is_some() || batch.part.is_some() || batch.upserts {
+        // Objects cannot be seeded twice anyway, for their ids are then in use.
+        if batch.key.is_some()
+            || batch.part.is_some()
+            || batch.upserts
+            || skyweave_ledger::is_companion(&batch.catalog)
+        {
             return Ok((batch, call));
         }
         let table = batch.input.table.clone();

@@ -128,6 +128,10 @@ impl Sky {
         catalog: &str,
         mut call: Call,
     ) -> Result<Option<Arc<skyweave_ledger::Layout>>> {
+        // A table of objects has its own names for its id and its position.
+        if skyweave_ledger::is_companion(catalog) {
+            return Ok(None);
+        }
         let asked = self.0.session.recipient(catalog, 0, call.time_left());
         Ok(self.0.runtime.wait(&mut call, asked)?.map(|recipient| recipient.layout))
     }

@@ -41,3 +41,12 @@ impl RowIds {
         Ok(Table::from_batches(rows.schema(), vec![rows]))
     }
 }
+
+/// A table for [`Sky::merge_objects`](crate::Sky::merge_objects), of these `pairs` of a duplicate and a kept object.
+pub fn table_of_pairs(pairs: &[(i64, i64)]) -> Result<Table> {
+    let (duplicates, kept): (Vec<_>, Vec<_>) = pairs.iter().copied().unzip();
+    let [duplicates, kept] =
+        [duplicates, kept].map(|ids| Arc::new(Int64Array::from(ids)) as ArrayRef);
+    let rows = RecordBatch::try_from_iter([("duplicate", duplicates), ("kept", kept)]);
+    rows.map(|rows| Table::from_batches(rows.schema(), vec![rows])).map_err(Error::internal)
+}

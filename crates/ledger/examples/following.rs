@@ -76,7 +76,7 @@ fn cluster(catalogs: u64) -> State {
     state.apply(next(&state), Entry::join((0..5).map(member).collect())).unwrap();
     let fields = (0..110).map(|number| Field::new(format!("c{number}"), DataType::Float64, true));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-    let layout = Arc::new(Layout { schema, ..Layout::of_objects(Radius::USUAL_MARGIN) });
+    let layout = Arc::new(Layout { schema, ..Layout::of_objects(Radius::USUAL_MARGIN, false) });
     for number in 1..=catalogs {
         let empty = vec![Commit { key: "empty".into(), ..Commit::default() }];
         let target = (&number.to_string()[..], Target::Like(layout.clone()));
@@ -128,9 +128,8 @@ fn main() {
             founded: Some(log_at(place, 12 * size as u32)),
             founded_counts: vec![12; size as usize],
             founded_at: Spots::of(&new_keys, radius),
-            matched_at,
             spots: Spots::of(&keys, radius),
-            turn: 0,
+            ..NewObjects::none(None, matched_at)
         });
         let target = (&catalogs.to_string()[..], Target::Existing(Version(catalogs), as_of));
         let rows = Staged::Log(log_at(place, 60 * size as u32));

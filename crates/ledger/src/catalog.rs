@@ -10,6 +10,7 @@ use skyweave_sky::{Cell, TilingPolicy};
 use crate::digest::Sums;
 use crate::history::{History, Withdrawn};
 use crate::keys::Recalled;
+use crate::object_notes::ObjectNotes;
 use crate::sizes::Sizes;
 use crate::tombstones::Hiding;
 use crate::{
@@ -68,6 +69,8 @@ pub struct Catalog {
     pub retention: Arc<Retention>,
     #[serde(default)]
     pub(crate) hiding: Hiding,
+    #[serde(default)]
+    pub(crate) objects: ObjectNotes,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -114,6 +117,8 @@ pub struct Snapshot {
     pub shapes: Shapes,
     /// What hides further rows, if its catalog has ever hidden any.
     pub tombstones: Option<Tombstones>,
+    /// The merges of objects that its rows are to show.
+    pub merges: Option<crate::Merges>,
 }
 
 impl Snapshot {
@@ -168,6 +173,7 @@ impl Catalog {
             sizes: None,
             retention: Arc::default(),
             hiding: Hiding::default(),
+            objects: ObjectNotes::default(),
         };
         new.with_sums()
     }
@@ -350,6 +356,7 @@ impl Catalogs {
             most_rows: totals.map(|totals| catalog.rows_shown(totals, version)),
             shapes: catalog.shapes.clone(),
             tombstones: self.tombstones_at(catalog, version),
+            merges: catalog.merges_by(version),
         }
     }
 
@@ -381,6 +388,7 @@ impl Catalogs {
             most_rows: None,
             shapes: catalog.shapes.clone(),
             tombstones: self.tombstones_at(catalog, version),
+            merges: catalog.merges_by(version),
         }
     }
 }

@@ -11,7 +11,7 @@ use skyweave_store::ClusterId;
 use crate::{
     Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
     Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Timeline,
-    TokenId, Version,
+    TokenId, Version, companion_name, governing_name,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -56,12 +56,25 @@ pub struct Load {
     pub(crate) count: u32,
     pub(crate) parts: OrdMap<u32, (Version, Fingerprint, Shape)>,
     pub(crate) segments: SegmentIndex,
+    /// See [`Fit::highest_object`](crate::Fit::highest_object).
+    #[serde(default)]
+    pub(crate) highest_object: Option<i64>,
 }
 
 impl Load {
     pub(crate) fn new(created: Version, layout: Arc<Layout>, count: u32) -> Self {
         let (shapes, replaces, parts, segments, ownership) = Default::default();
-        Self { created, layout, shapes, replaces, ownership, count, parts, segments }
+        Self {
+            created,
+            layout,
+            shapes,
+            replaces,
+            ownership,
+            count,
+            parts,
+            segments,
+            highest_object: None,
+        }
     }
 
     fn id(&self) -> OwnerId {
@@ -77,6 +90,17 @@ impl Load {
     /// are about half full.
     pub fn bytes_of_parts(&self) -> usize {
         2 * self.parts.len() * size_of::<(u32, Version, Fingerprint, Shape)>()
+    }
+
+    /// That of all the parts that are in.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.parts.values().map(|(_, part, _)| *part).sum()
+    }
+
+    /// Their rows, which no version shows yet.
+    pub fn rows(&self) -> crate::Snapshot {
+        let (segments, shapes) = (self.segments.clone(), self.shapes.clone());
+        crate::Snapshot { segments, shapes, ..Default::default() }
     }
 
     /// How many parts are still to come.
@@ -245,7 +269,8 @@ impl Catalogs {
     pub fn check_name(&self, name: &str, is_saved: bool) -> Result<()> {
         let catalog = self.get(name);
         // Whatever frees the name voids every attempt from before. So this is final.
-        if is_saved && (catalog.is_some() || self.loads().any(|(loaded, _)| loaded == name)) {
+        let is_ours = |other: &str| governing_name(other) == name;
+        if is_saved && self.owners().filter_map(|owner| owner.name).any(is_ours) {
             return Err(taken(name));
         }
         if catalog.is_some_and(|catalog| catalog.layout.is_saved()) {
@@ -442,10 +467,17 @@ impl Catalogs {
         let loads = self.loads.len();
         // A load that has begun since is spared, unless it may rest on the grants that end here.
         let ends_grants = self.get(name).is_some_and(|catalog| catalog.created <= as_of);
-        let freed = self.give_up_loads(name, |_, load| {
+        let mut freed = self.give_up_loads(name, |_, load| {
             load.created <= as_of || (ends_grants && !load.ownership.grants.is_empty())
         });
-        let version = match self.at(name, as_of) {
+        let (of_objects, others) = (companion_name(name), self.loads.len());
+        freed.extend(
+            self.give_up_loads(&of_objects, |_, load| ends_grants || load.created <= as_of),
+        );
+        let had_objects = self.loads.len() < others || self.get(&of_objects).is_some();
+        // Objects that have been seeded go by the name of their catalog, even before that has a batch.
+        let seeded = || self.at(&of_objects, as_of).ok().filter(|_| self.get(name).is_none());
+        let version = match self.at(name, as_of).or_else(|absent| seeded().ok_or(absent)) {
             Ok(Catalog { dropped: Some(_), .. }) | Err(_) if self.loads.len() < loads => {
                 self.next_version()
             }
@@ -464,6 +496,9 @@ impl Catalogs {
             Err(absent) => self.last_dropped.after(name, as_of).ok_or(absent)?,
         };
         self.last_dropped.note(name.to_owned(), version);
+        if had_objects && self.get(&of_objects).is_none() {
+            self.last_dropped.note(of_objects, version);
+        }
         Ok((version, freed))
     }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
-use crate::objects::check_not_companion;
 use crate::{Author, Grant, Lookup, Position, State, TokenId, Version};
 
 /// A change that brings no rows. Making one twice is the same as making it once.
@@ -100,8 +99,12 @@ impl State {
 
     fn make_change(&mut self, request: ChangeRequest) -> Result<Version> {
         let ChangeRequest { change, as_of, since, racks_needed, .. } = request;
-        if let Change::Retract { catalog, .. } | Change::Drop(catalog) = &change {
-            check_not_companion(catalog)?;
+        match &change {
+            Change::Retract { catalog, key } => {
+                self.catalogs.check_objects_last(catalog, Some(key), as_of)?
+            }
+            Change::Drop(catalog) => self.catalogs.check_objects_last(catalog, None, as_of)?,
+            _ => {}
         }
         if let Change::Retract { .. } | Change::Drop(_) | Change::Rename(..) = &change {
             self.catalogs.check_remembers(as_of)?;

@@ -188,7 +188,7 @@ impl Catalogs {
         // A whole batch is treated as a load of one part. Nothing changes until nothing can fail.
         let version = self.leaps.after(self.version);
         let Part { index, count } = part.unwrap_or(Part { index: 0, count: 1 });
-        let Fit { load: of_load, catalog: of_catalog, extremes, .. } =
+        let Fit { load: of_load, catalog: of_catalog, extremes, highest_object, .. } =
             commit.fit.clone().unwrap_or_default();
         let mut load = self.load(name, key).cloned().unwrap_or_else(|| {
             let first = of_load.as_ref().and_then(|amendment| amendment.layout.as_ref());
@@ -198,6 +198,7 @@ impl Catalogs {
             load.shapes.amend(&mut load.layout, amendment, version)?;
         }
         Extremes::add_to(&mut load.shapes.extremes, extremes.as_ref());
+        load.highest_object = load.highest_object.max(highest_object);
         let shape = load.shapes.add(&cut, &load.layout)?;
         load.parts.insert(index, (version, fingerprint, shape));
         if !commit.replaces.is_empty() {
@@ -256,9 +257,11 @@ impl Catalogs {
         withdrawal.iter().for_each(|withdrawal| self.withdraw(id, withdrawal, version));
         let catalog = &mut self.by_creation[&id];
         catalog.retract(replaced.iter().flatten(), version);
-        if space_of(name).is_some() {
+        // Objects are charged by their segments, for most come with the batches of another catalog.
+        if space_of(name).is_some() && !crate::is_companion(name) {
             catalog.sizes_mut().add(version, bytes, batch.fingerprint.rows);
         }
+        catalog.note_brought((batch.fingerprint.rows, batch.fingerprint.ids), load.highest_object);
         catalog.add(key, batch);
         for segment in segments {
             let (versions, shape) = (Versions::only(version), renumbered(segment.shape));
@@ -296,6 +299,11 @@ impl Catalogs {
             ),
             None => columns_changed(name),
         })
+    }
+
+    /// Whether a new batch with `key`, or this `part` of one, would be visible at once.
+    pub fn ends_load(&self, name: &str, key: &str, part: Option<Part>) -> bool {
+        part.is_none_or(|part| self.load(name, key).map_or(part.count, Load::parts_awaited) == 1)
     }
 
     pub(crate) fn loads_of(

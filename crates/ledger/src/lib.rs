@@ -37,8 +37,12 @@ mod log_room;
 mod looks;
 mod matches;
 mod members;
+mod merges;
 mod motion;
 mod news;
+mod object_edits;
+mod object_notes;
+mod object_rules;
 mod objects;
 mod owner_id;
 mod ownership;
@@ -106,10 +110,14 @@ pub use log_places::{district_of, point_of_log};
 pub use looks::{Look, rows_came_meanwhile};
 pub use matches::{Condition, Find, Keep, Match, MatchList, OwnRadii, Side};
 pub use members::{Holder, Holders, Member, Members, NodeId, Nodes, Status, disk_in_calls};
+pub use merges::{MOST_MERGES, Merge, Merges};
 pub use motion::{AtEpoch, GIVE_A_YEAR, Motion, Uncertainty};
 pub use news::News;
+pub use object_edits::ObjectEdit;
+pub use object_rules::{Association, ObjectOptions, ObjectRules, Placing};
 pub use objects::{
-    NewObjects, OBJECT_ID, ObjectNumbers, companion_name, group_is_divided, objects_changed,
+    NewObjects, OBJECT_ID, OWN_KEY_PREFIX, ObjectChanges, ObjectNumbers, TALLIES, companion_name,
+    group_is_divided, is_companion, objects_changed,
 };
 pub use owner_id::OwnerId;
 pub use ownership::{EVERYONE, Grant, Ownership, Use, check_user_name, without_suggestions};

@@ -1,8 +1,8 @@
 //! Lasting objects, and the entry that commits them with the batches that found them.
 //!
-//! A catalog's objects are the rows of a *companion* catalog, which only this entry adds to. A
-//! gateway matches a group of batches with the companion and works out their objects before the
-//! commit. Objects never move or go, so that work stands unless another has been founded nearby.
+//! A catalog's objects are the rows of a *companion* catalog. A gateway matches a group of batches
+//! with the companion and works out their objects before the commit. That work stands unless an
+//! object nearby has been founded, moved, counted or [edited](crate::ObjectEdit) since.
 
 use std::sync::Arc;
 
@@ -13,15 +13,22 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_sky::{Cell, Radius};
 
+use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
 use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::verdicts::{Judging, Progress};
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Fingerprint, Ids, Layout, Outcome, OwnerId, Publish, Segment,
-    Spots, State, Verdict, Version,
+    Batch, Catalog, Catalogs, Commit, Fingerprint, Hidden, Ids, Layout, ObjectRules, Outcome,
+    OwnerId, Publish, Segment, Shape, Spots, Staged, State, Time, Verdict, Version,
 };
 
 /// The column that has each row's object.
 pub const OBJECT_ID: &str = "object_id";
+
+/// The columns that a [tallied](Catalog::is_tallied) companion has after the id and the position.
+pub const TALLIES: [&str; 3] = ["detections", "first_time", "last_time"];
+
+/// The keys of the batches that associations add to a companion begin with this.
+pub const OWN_KEY_PREFIX: &str = "from-";
 
 /// No name that a user gives a catalog can end with this.
 pub(crate) const COMPANION_SUFFIX: &str = "@objects";
@@ -31,16 +38,22 @@ pub fn companion_name(catalog: &str) -> String {
     format!("{catalog}{COMPANION_SUFFIX}")
 }
 
+/// Whether `name` is that of some catalog's objects.
+pub fn is_companion(name: &str) -> bool {
+    name.ends_with(COMPANION_SUFFIX)
+}
+
 /// The objects that the batches of an entry found, and what they were matched with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewObjects {
     /// Which column of their log segment has the objects.
     pub column: usize,
-    /// A log segment of the new objects, if there are any. Those of one batch are a batch in it.
+    /// A log segment of the new objects and the new states of others, if there are any. Those of one
+    /// batch are a batch in it.
     pub founded: Option<Segment>,
     /// How many of them each batch of the group founds.
     pub founded_counts: Vec<u32>,
-    /// Where they are.
+    /// Where its rows are, and the states that they supersede.
     pub founded_at: Spots,
     /// The version whose objects the batches were matched with.
     pub matched_at: Version,
@@ -48,9 +61,64 @@ pub struct NewObjects {
     pub spots: Spots,
     /// The id of the group's [turn](crate::Turn), which ends if it is committed.
     pub turn: u128,
+    /// What the batches asked for, unless that was a plain radius.
+    #[serde(default)]
+    pub rules: Option<Arc<ObjectRules>>,
+    /// What else each batch does, if it was settled for a companion that is tallied.
+    #[serde(default)]
+    pub changes: Vec<ObjectChanges>,
+    /// The numbers of new objects are below this.
+    #[serde(default)]
+    pub floor: i64,
+    /// A log segment of the tombstones of the states that are superseded, if any are.
+    #[serde(default)]
+    pub tombstones: Option<Segment>,
 }
 
-/// Where the latest objects of all catalogs were founded.
+impl NewObjects {
+    /// Those of a batch that has no rows. It only begins the companion, and settles its `rules`.
+    pub fn none(rules: Option<Arc<ObjectRules>>, version: Version) -> Self {
+        let (column, founded, founded_counts, turn, changes, floor, tombstones) =
+            Default::default();
+        let [founded_at, spots] = [(); 2].map(|()| Spots::of(&[], Radius::ZERO));
+        Self {
+            column,
+            founded,
+            founded_counts,
+            founded_at,
+            matched_at: version,
+            spots,
+            turn,
+            rules,
+            changes,
+            floor,
+            tombstones,
+        }
+    }
+
+    /// Whether any batch but the first changes an object.
+    pub fn has_later_changes(&self) -> bool {
+        let superseded = self.changes.iter().map(|changes| &changes.superseded);
+        self.founded_counts.iter().skip(1).chain(superseded.skip(1)).any(|&count| count > 0)
+    }
+}
+
+/// What one batch does to a tallied companion, besides founding some number of objects.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ObjectChanges {
+    /// How many objects gain a detection, and so a new state.
+    pub superseded: u32,
+    /// The range of their ids, but for those that its own group has numbered.
+    pub ids: Ids,
+    /// The range of the ids that the survey has given its new objects.
+    pub new_ids: Ids,
+}
+
+impl ObjectChanges {
+    const NONE: Self = Self { superseded: 0, ids: Ids::NONE, new_ids: Ids::NONE };
+}
+
+/// Where the latest objects of all catalogs were founded, moved or changed in any other way.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Foundings {
     /// Oldest first, and with none left out.
@@ -92,27 +160,29 @@ impl Foundings {
         }
     }
 
-    /// False only if `objects` has gained none near `spots` after the version `since`.
-    fn may_be_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
-        if self.latest.front().is_some_and(|oldest| oldest.version <= since) {
-            let mut later = self.latest.iter().rev().take_while(|new| new.version > since);
-            return later.any(|new| new.companion == objects.id() && spots.are_near(&new.spots));
-        }
-        // Some may have been forgotten. The segments still tell roughly where they are.
-        let around = spots.rough_surroundings();
-        let mut near = around.into_iter().flat_map(|cell| objects.segments.overlapping(cell));
-        near.any(|segment| segment.versions.newest > since)
+    pub(crate) fn note_change(&mut self, companion: OwnerId, version: Version, spots: Spots) {
+        self.note(Founding { companion, version, spots });
+    }
+
+    /// Whether `objects` may have changed near `spots` after the version `since`, unless that has been forgotten.
+    fn may_be_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> Option<bool> {
+        self.latest.front().filter(|oldest| oldest.version <= since)?;
+        let mut later = self.latest.iter().rev().take_while(|new| new.version > since);
+        Some(later.any(|new| new.companion == objects.id() && spots.are_near(&new.spots)))
     }
 }
 
 /// The ids of the objects that a group founded. Its log segments were stored before those were
-/// known, so they have -1 for the first of them, -2 for the second, and so on.
+/// known, so they have one less than the `floor` for the first of them, two less for the second, and so on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectNumbers {
     /// Which column of the log segment has the objects.
     pub column: usize,
     /// One less than the id of the first that it founded.
     pub earlier: i64,
+    /// No true id in the log segment is below this. It is 0 unless a survey has seeded negative ids.
+    #[serde(default)]
+    pub floor: i64,
 }
 
 impl ObjectNumbers {
@@ -120,20 +190,31 @@ impl ObjectNumbers {
     pub fn ids(self, stored: &ArrayRef) -> Result<ArrayRef> {
         let stored = stored.as_primitive_opt::<Int64Type>();
         let stored = stored.ok_or_else(|| Error::internal("objects are not integers"))?;
-        let id = |value: i64| if value < 0 { self.earlier.wrapping_sub(value) } else { value };
+        let lasting = |number| self.earlier.wrapping_add(self.floor.wrapping_sub(number));
+        let id = |value: i64| if value < self.floor { lasting(value) } else { value };
         Ok(Arc::new(stored.unary::<_, Int64Type>(id)))
     }
 }
 
 impl Layout {
-    /// The columns of a companion catalog.
-    pub fn of_objects(margin: Radius) -> Self {
+    /// The column that names each row's object, if there is one.
+    pub fn column_of_objects(&self) -> Option<usize> {
+        let (column, field) = self.schema.fields().find(OBJECT_ID)?;
+        (*field.data_type() == DataType::Int64 && column != self.id).then_some(column)
+    }
+
+    /// The columns that a companion catalog begins with.
+    pub fn of_objects(margin: Radius, is_tallied: bool) -> Self {
         let degrees = |name| {
             Field::new(name, DataType::Float64, true)
                 .with_metadata([("unit".to_owned(), "deg".to_owned())].into())
         };
         let id = Field::new(OBJECT_ID, DataType::Int64, true);
-        let schema = Arc::new(Schema::new(vec![id, degrees("ra"), degrees("dec")]));
+        let kinds = [DataType::Int64, DataType::Float64, DataType::Float64];
+        let tallies = TALLIES.into_iter().zip(kinds).filter(|_| is_tallied);
+        let mut fields = vec![id, degrees("ra"), degrees("dec")];
+        fields.extend(tallies.map(|(name, kind)| Field::new(name, kind, true)));
+        let schema = Arc::new(Schema::new(fields));
         Self { schema, id: 0, ra: 1, dec: 2, margin, motion: Default::default() }
     }
 }
@@ -145,68 +226,90 @@ impl Catalogs {
         self.kept().find(|other| is_named(other) && other.is_in(version))
     }
 
-    /// The id of the next object of the catalog `name`. Ids count from 1, and leap at a restore as
-    /// versions do, because the lost store went on giving ids after its back-up.
-    fn next_object_id(&self, name: &str) -> i64 {
-        let given = self.companion(name, self.version).map_or(0, |objects| objects.totals().rows);
-        (self.leaps.last_landing().0 + given + 1) as i64
-    }
-
-    /// Succeeds if `name` can take new rows that do or do not have objects. It never has both kinds.
-    pub fn check_association(&self, name: &str, have_objects: bool) -> Result<()> {
-        let has_rows = || self.get(name).is_some_and(|catalog| catalog.totals().rows > 0);
-        match (self.companion(name, self.version), have_objects) {
-            (Some(_), false) => Err(invalid!(
-                "every row of catalog '{name}' has an object; set associate to a radius"
-            )),
-            (None, true) if has_rows() => Err(invalid!(
-                "catalog '{name}' has rows without objects; use associate from the first batch of a new catalog"
-            )),
-            _ => Ok(()),
-        }
-    }
-
-    /// Adds to the latest version the `count` objects which its batch has founded. That batch is of
-    /// the catalog `name`, and has this `hash` and `footprint`. Gives the key that the objects get.
-    fn add_objects(
+    /// The companion of the catalog `name`, which the latest version begins if there is none. It keeps
+    /// these `rules` unless it has some.
+    fn companion_for(
         &mut self,
         name: &str,
-        count: u32,
-        hash: u64,
-        footprint: Vec<Cell>,
-    ) -> Result<String> {
+        rules: Option<&Arc<ObjectRules>>,
+    ) -> Result<&mut Catalog> {
         let version = self.version;
         let id = match self.companion(name, version) {
             Some(objects) => objects.id(),
             None => {
-                let layout = Layout::of_objects(self.at(name, version)?.layout.margin);
-                let objects = Catalog::new(&companion_name(name), version, layout.into());
+                let margin = self.at(name, version)?.layout.margin;
+                let layout = Layout::of_objects(margin, rules.is_some());
+                let mut objects = Catalog::new(&companion_name(name), version, layout.into());
+                objects.objects.is_tallied = rules.is_some();
                 self.by_creation.entry(objects.id()).or_insert(objects).id()
             }
         };
-        let earlier = self.next_object_id(name) - 1;
         let objects = &mut self.by_creation[&id];
-        let ids = Ids::only(earlier + 1).spanning(Ids::only(earlier + i64::from(count)));
-        let fingerprint = Fingerprint { rows: count.into(), hash, ids };
-        let (key, (parts, shapes, matches)) = (format!("from-{}", earlier + 1), Default::default());
-        let time = self.timeline.began().map(|_| self.timeline.latest());
-        let hidden = Default::default();
-        let batch = Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden };
-        objects.add(&key, batch);
-        Ok(key)
+        if objects.is_tallied() && objects.objects.rules.is_none() {
+            objects.objects.rules = Some(rules.cloned().unwrap_or_default());
+        }
+        Ok(objects)
+    }
+
+    /// Refuses to drop a companion, or to retract a batch with this `key` from one. That would give its ids to other objects.
+    pub(crate) fn check_objects_last(
+        &self,
+        name: &str,
+        key: Option<&str>,
+        as_of: Version,
+    ) -> Result<()> {
+        let is_of_a_load =
+            |key| self.load(name, key).is_some() || self.was_given_up(name, key, as_of);
+        match name.strip_suffix(COMPANION_SUFFIX) {
+            Some(owner) if !key.is_some_and(is_of_a_load) => Err(invalid!(
+                "'{name}' has the objects of '{owner}', which last until that is dropped; to take some away, withdraw them"
+            )),
+            _ => Ok(()),
+        }
     }
 }
 
-/// Refuses to retract from or drop a companion, which would give its ids to other objects.
-pub(crate) fn check_not_companion(name: &str) -> Result<()> {
-    name.strip_suffix(COMPANION_SUFFIX).map_or(Ok(()), |owner| {
-        Err(invalid!("'{name}' has the objects of '{owner}', which last until that is dropped"))
-    })
+/// What one batch of an association adds to its companion.
+struct States {
+    /// How many objects it founds.
+    founded: u32,
+    /// The ids that the store has given the group's new objects so far, and those of them that are its own.
+    given: [Ids; 2],
+    changes: ObjectChanges,
+    hash: u64,
+    footprint: Vec<Cell>,
+}
+
+impl Catalog {
+    /// Adds `states` to this companion as a batch of `version`, and gives the key of that.
+    fn add_states(&mut self, states: States, version: Version, time: Option<Time>) -> String {
+        let States { founded, given: [of_group, own], changes, hash, footprint } = states;
+        let new_ids = own.spanning(changes.new_ids);
+        let mut ids = new_ids;
+        if changes.superseded > 0 {
+            ids = ids.spanning(of_group).spanning(changes.ids);
+        }
+        let key = match self.is_tallied() || founded == 0 {
+            true => format!("{OWN_KEY_PREFIX}version-{version}"),
+            false => format!("{OWN_KEY_PREFIX}{}", own.least),
+        };
+        let fingerprint = Fingerprint { rows: (founded + changes.superseded).into(), hash, ids };
+        let shapes =
+            Vec::from_iter(Some(self.shapes.at(version)).filter(|it| *it != Shape::default()));
+        let (parts, matches) = Default::default();
+        let hidden = Hidden { rows: changes.superseded.into(), ids: None };
+        self.add(
+            &key,
+            Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden },
+        );
+        self.note_new_ids(new_ids, version);
+        key
+    }
 }
 
 /// The verdict on an association whose match is out of date.
 pub fn objects_changed() -> Error {
-    Error::stale(Stale::Objects, "other batches founded objects nearby meanwhile; send it again")
+    Error::stale(Stale::Objects, "other calls changed objects nearby meanwhile; send it again")
 }
 
 /// The verdict on an association of several batches, one of which is void or stored already.
@@ -215,62 +318,116 @@ pub fn group_is_divided() -> Error {
 }
 
 impl State {
-    /// False only if the companion `objects` has gained none near `spots` after the version `since`.
-    pub fn may_have_founded_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
-        self.foundings.may_be_near(objects, spots, since)
+    /// False only if no object of this companion has come, gone or changed near `spots` after the version `since`.
+    pub fn may_have_changed_near(&self, objects: &Catalog, spots: &Spots, since: Version) -> bool {
+        self.foundings.may_be_near(objects, spots, since).unwrap_or_else(|| {
+            // The segments still tell roughly where it has changed, until hidden rows and their tombstones expire.
+            let both = [objects].into_iter().chain(self.catalogs.tombstones_of(objects));
+            let around = spots.rough_surroundings();
+            let mut near =
+                both.flat_map(|of| around.iter().flat_map(|&cell| of.segments.overlapping(cell)));
+            near.any(|segment| segment.versions.newest > since)
+                || since < self.calendar.horizon && objects.has_lost_rows(since, self.version())
+        })
+    }
+
+    /// Succeeds if the batches of the catalog `name` would be settled now just as they were for `new`.
+    fn check_match_holds(&self, name: &str, new: &NewObjects) -> Result<()> {
+        let since = new.matched_at;
+        let is_disturbed = self.catalogs.companion(name, self.version()).is_some_and(|objects| {
+            // Its first batch decides whether it is tallied, and a seed may add columns.
+            let has_other_columns = match objects.created > since {
+                true => objects.is_tallied() || !new.changes.is_empty(),
+                false => objects.shapes.at(since) != objects.shapes.at(self.version()),
+            };
+            has_other_columns || self.may_have_changed_near(objects, &new.spots, since)
+        });
+        let is_same = self.catalogs.check_not_dropped(name, since);
+        if is_disturbed || is_same.and(self.catalogs.check_remembers(since)).is_err() {
+            return Err(objects_changed());
+        }
+        Ok(())
     }
 
     /// Each batch makes a version, which has its new objects too.
-    pub(crate) fn associate(
-        &mut self,
-        entry: &Publish,
-        log: &Segment,
-        new: &NewObjects,
-    ) -> Result<Outcome> {
+    pub(crate) fn associate(&mut self, entry: &Publish, new: &NewObjects) -> Result<Outcome> {
         let (name, is_alone) = (&entry.catalog, entry.batches.len() == 1);
         let alone = |refusal| if is_alone { refusal } else { group_is_divided() };
         for commit in &entry.batches {
             self.check_has_reached(commit.as_of).map_err(alone)?;
         }
-        self.catalogs.check_association(name, true).map_err(alone)?;
+        self.catalogs.check_may_associate(name, new.rules.as_ref()).map_err(alone)?;
+        let log = match &entry.rows {
+            Staged::Log(log) => Some(log),
+            Staged::Cells(_) => None,
+        };
+        log.iter().try_for_each(|_| self.check_match_holds(name, new))?;
 
-        let companion = self.catalogs.companion(name, self.version());
-        let is_disturbed = companion
-            .is_some_and(|objects| self.foundings.may_be_near(objects, &new.spots, new.matched_at));
-        let is_same = self.catalogs.check_not_dropped(name, new.matched_at);
-        if is_disturbed || is_same.and(self.catalogs.check_remembers(new.matched_at)).is_err() {
-            return Err(objects_changed());
-        }
-
-        let earlier = self.catalogs.next_object_id(name) - 1;
+        let are_numbered = new.rules.as_ref().is_none_or(|rules| rules.new_id.is_none());
+        let numbered = |count: u32| if are_numbered { i64::from(count) } else { 0 };
+        let count = new.founded_counts.iter().map(|&count| numbered(count) as u64).sum();
+        let earlier = self.catalogs.id_before_new_objects(name, count).map_err(alone)?;
         self.check_safe(entry.segments(), entry.since)?;
-        let [mut of_objects, mut of_batches] =
-            [0, new.column].map(|column| Progress::new(Some(ObjectNumbers { column, earlier })));
-        let least = if companion.is_none() { LEAST_TABLE_BYTES } else { 0 };
-        let object_bytes = new.founded.as_ref().map_or(0, |log| log.bytes.max(least));
+        let [mut of_objects, mut of_tombstones, mut of_batches] = [0, 0, new.column]
+            .map(|column| Progress::new(Some(ObjectNumbers { column, earlier, floor: new.floor })));
+        let is_first = self.catalogs.companion(name, self.version()).is_none();
+        let bytes = new.founded.as_ref().map_or(0, |log| log.bytes);
+        let object_bytes = if is_first { bytes.max(LEAST_TABLE_BYTES) } else { bytes };
+        // A new object lies where the row that founded it does, but an older one may lie beyond those rows.
+        let of_states = new.founded.as_ref().filter(|_| !new.changes.is_empty());
+        let of_states =
+            of_states.map(|log| coarsened(log.homes().to_vec(), MOST_CELLS_OF_A_FOOTPRINT));
         let mut judging = Judging::new(entry, self, object_bytes);
-        let (mut next, mut counts) = (self.clone(), new.founded_counts.iter());
-        for commit @ Commit { key, fingerprint, footprint, .. } in &entry.batches {
+        let (mut next, mut last_id) = (self.clone(), earlier);
+        for (number, commit @ Commit { key, fingerprint, .. }) in entry.batches.iter().enumerate() {
             let verdict = next.judge_batch(&mut judging, commit);
             let is_stored = matches!(verdict, Verdict::Stored(_));
             of_batches.note(key, fingerprint.rows, verdict);
             if !is_stored {
                 return if is_alone { of_batches.end() } else { Err(group_is_divided()) };
             }
-            if let Some(&count) = counts.next().filter(|&&count| count > 0) {
-                // An object lies where the row that founded it does.
-                let key =
-                    next.catalogs.add_objects(name, count, fingerprint.hash, footprint.clone())?;
-                of_objects.note(&key, count.into(), Verdict::Stored(next.version()));
+            let founded = new.founded_counts.get(number).copied().unwrap_or(0);
+            let changes = new.changes.get(number).copied().unwrap_or(ObjectChanges::NONE);
+            let (version, rows) = (next.version(), founded + changes.superseded);
+            let time = next.catalogs.timeline.began().map(|_| next.catalogs.timeline.latest());
+            let objects = next.catalogs.companion_for(name, new.rules.as_ref())?;
+            let before = last_id;
+            last_id += numbered(founded);
+            let after = |id: i64| {
+                if id < last_id { Ids { least: id + 1, most: last_id } } else { Ids::NONE }
+            };
+            if rows > 0 || objects.created == version {
+                let footprint = of_states.as_ref().unwrap_or(&commit.footprint).clone();
+                let (given, hash) = ([earlier, before].map(after), fingerprint.hash);
+                let key = objects.add_states(
+                    States { founded, given, changes, hash, footprint },
+                    version,
+                    time,
+                );
+                for (log, rows) in
+                    [(&mut of_objects, rows), (&mut of_tombstones, changes.superseded)]
+                {
+                    if rows > 0 {
+                        log.note(&key, rows.into(), Verdict::Stored(version));
+                    }
+                }
             }
+        }
+        if last_id > earlier {
+            next.catalogs.note_ids_given(name, last_id);
         }
         let version = next.version();
         let companion = next.catalogs.companion(name, version).map(Catalog::id);
         if let Some((founded, companion)) = new.founded.as_ref().zip(companion) {
             next.add_log(&companion_name(name), founded, &of_objects);
-            next.foundings.note(Founding { companion, version, spots: new.founded_at.clone() });
+            if let Some(tombstones) = &new.tombstones {
+                next.add_tombstone_log(&companion_name(name), tombstones, &of_tombstones);
+            }
+            next.foundings.note_change(companion, version, new.founded_at.clone());
         }
-        next.add_log(name, log, &of_batches);
+        if let Some(log) = log {
+            next.add_log(name, log, &of_batches);
+        }
         *self = next;
         self.turns.end(new.turn);
         of_batches.end()

@@ -178,14 +178,18 @@ impl Catalogs {
     }
 
     /// That of the catalog called `name` or, while there is none, of an unfinished load of it.
+    /// Whoever seeds a catalog's objects before its first batch takes its name too.
     /// A load has an owner but no grants, for those end with the catalog that it began beside.
     pub fn ownership(&self, name: &str) -> Option<Arc<Ownership>> {
-        let name = governing_name(name);
-        let of_load = || {
-            let copied = &self.loads_of(name).next()?.1.ownership;
-            Some(Ownership { owner: copied.owner.clone(), ..Default::default() }.into())
+        let of = |name: &str| {
+            let of_load = || {
+                let copied = &self.loads_of(name).next()?.1.ownership;
+                Some(Ownership { owner: copied.owner.clone(), ..Default::default() }.into())
+            };
+            self.get(name).map(|catalog| catalog.ownership.clone()).or_else(of_load)
         };
-        self.get(name).map(|catalog| catalog.ownership.clone()).or_else(of_load)
+        let name = governing_name(name);
+        of(name).or_else(|| of(&crate::companion_name(name)))
     }
 
     /// That of a load or a catalog which `author` is about to begin.

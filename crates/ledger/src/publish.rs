@@ -84,6 +84,9 @@ pub struct Commit {
     /// Set if it is an upsert or, with no rows of its own, a withdrawal.
     #[serde(default)]
     pub withdrawal: Option<Arc<Withdrawal>>,
+    /// Set if it changes a companion.
+    #[serde(default)]
+    pub edit: Option<Arc<crate::ObjectEdit>>,
 }
 
 impl Publish {
@@ -93,7 +96,8 @@ impl Publish {
             Staged::Cells(segments) => &segments[..],
             Staged::Log(log) => std::slice::from_ref(log),
         };
-        rows.iter().chain(self.objects.iter().flat_map(|objects| &objects.founded))
+        let of_objects = self.objects.iter().flat_map(|it| [&it.founded, &it.tombstones]);
+        rows.iter().chain(of_objects.flatten())
     }
 
     /// The same, to be changed.
@@ -102,7 +106,9 @@ impl Publish {
             Staged::Cells(segments) => &mut segments[..],
             Staged::Log(log) => std::slice::from_mut(log),
         };
-        rows.iter_mut().chain(self.objects.iter_mut().flat_map(|objects| &mut objects.founded))
+        let of_objects =
+            self.objects.iter_mut().flat_map(|it| [&mut it.founded, &mut it.tombstones]);
+        rows.iter_mut().chain(of_objects.flatten())
     }
 
     /// The segments of a batch that has its own.
@@ -157,6 +163,9 @@ pub struct Fit {
     pub lookup: Option<Lookup>,
     /// How fast and how vague its rows are, if that is news. Unlike an amendment, it voids no other commit.
     pub extremes: Option<Arc<skyweave_sky::Extremes>>,
+    /// Set if its rows have a column of objects: the highest id there, or 0.
+    #[serde(default)]
+    pub highest_object: Option<i64>,
 }
 
 /// One of the parts of a bulk load, which different machines may send at once.

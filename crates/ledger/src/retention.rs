@@ -10,7 +10,6 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::objects::check_not_companion;
 use crate::{Catalog, Catalogs, OwnerId, Record, Version};
 
 /// For how long a catalog keeps its batches, and which of them that has retracted.
@@ -182,7 +181,7 @@ impl Catalogs {
         span: Option<Duration>,
         as_of: Version,
     ) -> Result<Version> {
-        check_not_companion(name)?;
+        self.check_objects_last(name, None, self.version)?;
         let catalog = self.at(name, as_of)?;
         if catalog.layout.is_saved() {
             return Err(invalid!(

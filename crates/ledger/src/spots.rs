@@ -46,6 +46,11 @@ impl Spots {
         Self::within(keys, order.unwrap_or(0), MOST_CELLS)
     }
 
+    /// Those of rows that may be anywhere.
+    pub fn everywhere() -> Self {
+        Self::within(&Vec::from_iter(Cell::faces().map(|face| face.keys().start)), 0, MOST_CELLS)
+    }
+
     /// The finest cells, of this `order` or larger, of which the `keys` need at `most` so many.
     fn within(keys: &[Key], mut order: u8, most: usize) -> Self {
         let mut keys = keys.to_vec();

@@ -250,7 +250,6 @@ impl State {
 
     /// Adds a `log` segment of tombstones to the catalog called `name`. They have the versions
     /// that `progress` has noted, and the record of each of those says how many rows it hides.
-    #[allow(dead_code, reason = "objects that move are the first to log tombstones")]
     pub(crate) fn add_tombstone_log(&mut self, name: &str, log: &Segment, progress: &Progress) {
         let catalog = self.catalogs.get(name).map(Catalog::id);
         if let Some((owner, log)) = catalog.zip(progress.numbered(log)) {

@@ -142,8 +142,8 @@ impl State {
     pub(crate) fn publish(&mut self, entry: &Publish) -> Result<Outcome> {
         let mut progress = Progress::new(None);
         match (&entry.rows, &entry.objects, &entry.batches[..]) {
-            (Staged::Log(log), Some(objects), [_, ..]) => {
-                return self.associate(entry, log, objects);
+            (Staged::Log(_), Some(objects), [_, ..]) | (Staged::Cells(_), Some(objects), [_]) => {
+                return self.associate(entry, objects);
             }
             (Staged::Log(_), None, [_, ..]) | (Staged::Cells(_), None, [_]) => {}
             _ => return Err(Error::internal("an entry's rows do not suit its batches")),
@@ -222,8 +222,11 @@ impl State {
         self.check_look(catalog, commit)?;
         self.check_withdrawal(catalog, commit)?;
         if entry.objects.is_none() && !is_saved && (commit.fingerprint.rows > 0 || part.is_some()) {
-            self.catalogs.check_association(catalog, false)?;
+            let brings_objects =
+                commit.fit.as_ref().is_some_and(|fit| fit.highest_object.is_some());
+            self.catalogs.check_may_take(catalog, brings_objects)?;
         }
+        self.check_edit(catalog, commit)?;
         if part.is_some() {
             self.check_part_follows_restore(*as_of)?;
         }
@@ -241,6 +244,7 @@ impl State {
         if target.is_saved() {
             return Ok(version);
         }
+        commit.edit.iter().for_each(|edit| self.note_edit(catalog, edit));
         if part.is_none() {
             if let Some(look) = look
                 && let Some(stored) = self.catalogs.get(catalog)

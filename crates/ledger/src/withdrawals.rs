@@ -105,8 +105,12 @@ impl Catalogs {
             .tombstones
             .iter()
             .for_each(|of| index.insert(Segment { versions, ..of.clone() }));
-        let Catalog { hiding, sizes, .. } = &mut self.by_creation[&owner];
+        let Catalog { name, hiding, sizes, .. } = &mut self.by_creation[&owner];
         hiding.last_withdrawal = version;
+        // No batch of objects is ever retracted.
+        if crate::is_companion(name) {
+            return;
+        }
         hiding.rows_by_withdrawal.insert(version, withdrawal.hidden().rows);
         for &(batch, rows) in &withdrawal.rows_by_batch {
             let earlier = hiding.rows_by_batch.get(&batch).unwrap_or_default();
@@ -156,7 +160,9 @@ impl State {
         let is_stored = tombstones.is_empty()
             || self.calendar.admit(withdrawal.epoch).is_ok()
                 && self.check_safe(tombstones, withdrawal.since).is_ok();
-        let is_stale = self.catalogs.get(name).map_or(!tombstones.is_empty(), has_changed);
+        // Visits change objects of every id, so an edit of those is judged by where they are.
+        let is_stale = commit.edit.is_none()
+            && self.catalogs.get(name).map_or(!tombstones.is_empty(), has_changed);
         if is_stale || !is_stored { Err(rows_changed()) } else { Ok(()) }
     }
 

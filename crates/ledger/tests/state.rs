@@ -725,9 +725,9 @@ fn association(cluster: &Cluster, keys: &[&str], at: u64) -> Entry {
     let (home_rows, founded_counts) = (keys.len() as u32, vec![1; keys.len()]);
     let founded = Some(Segment { cell: Cell::point(at), log, home_rows, ..segment(&[0, 1, 2]) });
     let spots = Spots::of(&[at], Radius::USUAL_MARGIN);
-    let (column, founded_at, matched_at, turn) = (3, spots.clone(), cluster.0.version(), 0);
-    group.objects =
-        Some(NewObjects { column, founded, founded_counts, founded_at, matched_at, spots, turn });
+    let (column, founded_at, none) =
+        (3, spots.clone(), NewObjects::none(None, cluster.0.version()));
+    group.objects = Some(NewObjects { column, founded, founded_counts, founded_at, spots, ..none });
     Entry::Publish(group)
 }
 

@@ -108,6 +108,7 @@ mod tests {
             numbering: None,
             near: None,
             usage: None,
+            merged: None,
             segment,
             versions,
             shown,

@@ -245,6 +245,9 @@ pub struct Ingest {
     /// Which earlier rows go in the version that first shows this batch.
     #[serde(default)]
     pub withdraws: Withdraws,
+    /// What it asks of its association besides the radius.
+    #[serde(default)]
+    pub object_options: Option<Arc<skyweave_ledger::ObjectOptions>>,
 }
 
 /// Which of a catalog's rows a batch takes out.
@@ -257,9 +260,17 @@ pub enum Withdraws {
     SameIds,
     /// Those with the ids that are its table's only column. It brings no rows.
     Listed,
+    /// Those of the objects in its table's first column, which are merged into those in its second.
+    Duplicates,
 }
 
 impl Ingest {
+    /// How its rows are to get their objects, if they are.
+    pub fn association(&self) -> Option<skyweave_ledger::Association> {
+        let options = self.object_options.clone();
+        self.associate.map(|radius| skyweave_ledger::Association { radius, options })
+    }
+
     /// A whole batch that is matched with nothing, from a sender who knows of no version yet.
     pub fn new(catalog: impl Into<String>, key: impl Into<String>) -> Self {
         let (catalog, key) = (catalog.into(), key.into());
@@ -284,6 +295,7 @@ impl Ingest {
             call: None,
             hints: Hints::default(),
             withdraws: Withdraws::Nothing,
+            object_options: None,
         }
     }
 }

@@ -299,3 +299,33 @@ fn unusable(sql: &str, cause: &DataFusionError) -> Error {
     };
     invalid!("cannot use the condition '{sql}' ({cause}); write SQL like 'mag < 20'")
 }
+
+/// Stands for the segments of rows that are all at hand.
+struct AtHand;
+
+impl Segments for AtHand {
+    fn read(&self, _: skyweave_store::SegmentId, _: &[usize]) -> Result<Vec<ArrayRef>> {
+        Err(Error::internal("rows at hand have no segment"))
+    }
+
+    fn check_wanted(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl crate::Task {
+    /// Whether the conditions of this search read `column`.
+    pub fn tests_column(&self, column: usize) -> bool {
+        self.filters(Side::Left).any(|filter| filter.columns.contains(&column))
+    }
+
+    /// Which of some `rows`, which begin with the columns of this search's catalog, meet its conditions.
+    pub fn passing(&self, rows: &RecordBatch) -> Result<Vec<bool>> {
+        let mut selected = vec![true; rows.num_rows()];
+        for filter in self.filters(Side::Left) {
+            let columns = filter.columns.iter().map(|&column| rows.column(column).clone());
+            filter.narrow(columns.collect(), &mut selected, &AtHand)?;
+        }
+        Ok(selected)
+    }
+}

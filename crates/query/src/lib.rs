@@ -105,6 +105,8 @@ pub use tail::Need;
 pub use task::{Binding, Output, Task};
 pub use task_cache::TaskCache;
 pub use times::is_whole_day;
-pub use unit::{Hiding, Piece, Segments, Shown, Slice, Unit, Usage, slices_of, units_in_a_turn};
+pub use unit::{
+    Hiding, Merged, Piece, Segments, Shown, Slice, Unit, Usage, slices_of, units_in_a_turn,
+};
 pub use units::{Units, is_unitless, keeps_unit, operator_of};
 pub use whole::{is_long, round_exactly};

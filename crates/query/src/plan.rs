@@ -213,7 +213,11 @@ impl Plan {
                 ..all_of(segment)
             })
         };
-        segments.filter_map(slice).collect()
+        let mut slices = Vec::from_iter(segments.filter_map(slice));
+        if let Some(merges) = snapshot.merges.as_ref().filter(|_| carried.is_none()) {
+            self.task.show_merges(side, merges, &mut slices);
+        }
+        slices
     }
 }
 
@@ -230,12 +234,15 @@ fn all_of(segment: &Segment) -> Slice {
         places: None,
         numbering: segment.log.as_ref().map(|log| Box::new(log.numbering.clone())),
         usage: None,
+        merged: None,
     }
 }
 
 /// Those of `all` tombstones that may hide the rows of `segment` with these `keys`, if there are any.
 fn hiding(all: &Tombstones, segment: &Segment, keys: &Range<Key>) -> Option<Arc<Hiding>> {
-    let over = all.over(segment, (*keys != EVERY_KEY).then(|| cell_of(keys)));
+    let mut over = all.over(segment, (*keys != EVERY_KEY).then(|| cell_of(keys)));
+    // The oldest hide most, and a reader stops once no row is left.
+    over.sort_by_key(|tombstones| tombstones.versions.oldest);
     let usage = Some((!over.is_empty()).then(|| Arc::new(Usage::Tombstones))?);
     let tombstones = over.into_iter().map(|of| Slice { usage: usage.clone(), ..all_of(of) });
     Some(Arc::new(Hiding { through: all.through, tombstones: tombstones.collect() }))

@@ -58,6 +58,13 @@ impl Binding {
         Self { query, layouts, is_of_batches: true, is_for_group, is_spread, is_count, pushdown }
     }
 
+    /// A `query` that searches one source, which has this `layout`.
+    pub fn of_search(query: Query, layout: &Arc<Layout>) -> Self {
+        let (is_of_batches, is_for_group, is_spread, is_count, pushdown) = Default::default();
+        let layouts = vec![layout.clone()];
+        Self { query, layouts, is_of_batches, is_for_group, is_spread, is_count, pushdown }
+    }
+
     /// About how much memory a request for `units` takes, besides any uploaded rows in it.
     pub fn request_bytes(&self, units: &[Unit]) -> usize {
         let Self { query, layouts, .. } = self;

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Area;
 use skyweave_error::Result;
-use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
+use skyweave_ledger::{Holders, Layout, Merges, Numbering, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, EVERY_KEY, Key};
 use skyweave_store::{BLOCK_ROWS, IdSet, Outline, SegmentId, Selection};
 
@@ -56,6 +56,18 @@ pub struct Slice {
     pub numbering: Option<Box<Numbering>>,
     /// What more a node must know, if the rows of the match move or have errors, or these are tombstones.
     pub usage: Option<Arc<Usage>>,
+    /// Set if its column of objects is read, and some of those may have been merged since.
+    #[serde(default)]
+    pub merged: Option<Box<Merged>>,
+}
+
+/// The merges of objects that the rows of a segment are to show.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merged {
+    /// The merges. Their column is by the segment's own numbers.
+    pub merges: Merges,
+    /// Which of its columns tells the batches of its rows apart, if one does.
+    pub version_column: Option<usize>,
 }
 
 /// The part that a slice has in a match whose rows move or have errors, or in hiding rows.

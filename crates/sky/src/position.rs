@@ -110,6 +110,22 @@ impl Position {
         ((east - west).min((360.0 - east) + west), (self.dec_deg - other.dec_deg).abs())
     }
 
+    /// The direction of the sum of some positions' unit vectors, each times its weight. That is the
+    /// `first` itself if the `others` are all there too, or if they cancel it.
+    pub fn mean(first: (Self, f64), others: impl Iterator<Item = (Self, f64)> + Clone) -> Self {
+        if others.clone().all(|(other, _)| other == first.0) {
+            return first.0;
+        }
+        let mut sum = [0.0; 3];
+        for (position, weight) in [first].into_iter().chain(others) {
+            sum.iter_mut().zip(position.unit_vector()).for_each(|(all, it)| *all += weight * it);
+        }
+        let [x, y, z] = sum;
+        let (ra_deg, dec_deg) =
+            (y.atan2(x).to_degrees(), z.atan2((x * x + y * y).sqrt()).to_degrees());
+        Self::new(ra_deg, dec_deg).ok().filter(|_| sum != [0.0; 3]).unwrap_or(first.0)
+    }
+
     /// The direction as a vector of length 1.
     pub(crate) fn unit_vector(self) -> [f64; 3] {
         let from_axis = cosine(self.dec_deg);

@@ -18,6 +18,20 @@ use crate::receipt::receipt_fields;
 use crate::region::Region;
 use crate::table::Table;
 
+/// An `Associate`'s `position`, `new_id`, `time` and `found_where`.
+type OptionsOfObjects = (String, Option<String>, Option<String>, Option<String>);
+
+fn association(
+    (arcsec, options): (f64, Option<OptionsOfObjects>),
+) -> PyResult<client::Association> {
+    let checked = |(position, new_id, time, found_where): OptionsOfObjects| {
+        let rules =
+            client::ObjectRules { position: position.parse().map_err(raise)?, new_id, time };
+        PyResult::Ok(client::ObjectOptions { rules: rules.into(), found_where }.into())
+    };
+    Ok(client::Association { radius: radius(arcsec)?, options: options.map(checked).transpose()? })
+}
+
 /// A batch that is ready to send, and the key that it gets if it has none.
 #[pyclass(frozen, skip_from_py_object, module = "skyweave._native")]
 #[derive(Clone)]
@@ -38,7 +52,7 @@ impl Outgoing {
         matches: Vec<(String, Question<'_>)>,
         part: Option<(u32, u32)>,
         changes: (bool, Vec<String>, bool),
-        associate: Option<f64>,
+        associate: Option<(f64, Option<OptionsOfObjects>)>,
     ) -> PyResult<Self> {
         let ((key, spare_key), (may_evolve, replaces, upserts)) = (keys, changes);
         let matches = matches.into_iter().map(|(name, question)| question.into_match(name));
@@ -52,7 +66,7 @@ impl Outgoing {
             may_evolve,
             replaces,
             upserts,
-            associate: associate.map(radius).transpose()?,
+            associate: associate.map(association).transpose()?,
         };
         Ok(Self { batch, spare_key, is_keyed_later: false })
     }
@@ -232,6 +246,21 @@ impl Sky {
             self.0.withdraw_with_spare_key((catalog, ids), keys, waiter.call())
         };
         Ok(waiter.wait_for_change(python, withdraw)?.0)
+    }
+
+    fn merge_objects(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        pairs: Vec<(i64, i64)>,
+        keys: (Option<String>, String),
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        let merge = || {
+            let pairs = client::table_of_pairs(&pairs)?;
+            self.0.merge_objects_with_spare_key((catalog, pairs), keys, waiter.call())
+        };
+        Ok(waiter.wait_for_change(python, merge)?.0)
     }
 
     fn drop(&self, python: Python<'_>, catalog: &str, waiter: Waiter) -> PyResult<u64> {

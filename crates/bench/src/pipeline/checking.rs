@@ -177,9 +177,7 @@ impl<'a> FieldCheck<'a> {
 
     /// The version of each batch, and the ids of the objects that it founded.
     fn objects(&self, mistakes: &mut Vec<String>) -> Vec<(u64, Vec<i64>)> {
-        let near = Wanted::ids(DETECTIONS, VISIT_RADIUS_ARCSEC);
-        let near = pairs(&self.detections, &self.detections, &near);
-        let mut replay = Replay::new(near.filter(|pair| pair.2 <= VISIT_RADIUS_ARCSEC));
+        let mut replay = Replay::new(self.plan.pipeline.has_mean_objects);
         let (mut by_version, mut founded) = (Vec::from_iter(0..self.batches.len()), Vec::new());
         by_version.sort_by_key(|&at| self.batches[at].version);
         for at in by_version {
@@ -187,7 +185,7 @@ impl<'a> FieldCheck<'a> {
             let first = self.owners.partition_point(|&owner| owner < at);
             let mut lists = batch.answers().map(|it| &it.objects[..]).filter(|it| !it.is_empty());
             let given = lists.next().unwrap_or_default();
-            let taken = replay.take(first..first + part.rows, given);
+            let taken = replay.take(&self.detections[first..first + part.rows], given);
             match taken.filter(|_| lists.all(|again| again == given)) {
                 Some(ids) => founded.push((version, ids)),
                 None => mistakes.push(format!("{}: a row has the wrong object", part.key)),

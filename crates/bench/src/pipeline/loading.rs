@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Instant;
 
-use skyweave_client::{Batch, Call, Radius, Sky, Table};
+use skyweave_client::{
+    Association, Batch, Call, ObjectOptions, ObjectRules, Placing, Radius, Sky, Table,
+};
 use skyweave_error::{Error, Result, invalid};
 
 use super::plan::{Part, Plan, rows_of};
@@ -105,8 +107,13 @@ impl Plan {
     pub(super) fn batch_of(&self, part: &Part) -> Result<Batch> {
         let rows = input_of(table_of(&self.spots(part), DETECTIONS, self.pipeline.measurements())?);
         let catalog = self.catalog(DETECTIONS, part.field);
-        let associate =
-            self.pipeline.has_objects.then_some(Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?);
+        let rules = ObjectRules { position: Placing::Mean, ..ObjectRules::default() }.into();
+        let options = self
+            .pipeline
+            .has_mean_objects
+            .then(|| ObjectOptions { rules, found_where: None }.into());
+        let radius = Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?;
+        let associate = self.pipeline.has_objects.then_some(Association { radius, options });
         Ok(Batch { key: Some(part.key.clone()), associate, ..Batch::new(&catalog, rows) })
     }
 }

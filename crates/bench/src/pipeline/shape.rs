@@ -66,6 +66,8 @@ pub struct Pipeline {
     pub is_ids_only: bool,
     /// Whether each detection gets the id of a lasting object.
     pub has_objects: bool,
+    /// Whether those objects move to the mean of their detections, and count them.
+    pub has_mean_objects: bool,
     /// How often somebody reads the light curve of a detection.
     pub light_curves_per_second: f64,
     /// How often the astronomers ask.
@@ -138,6 +140,7 @@ impl Pipeline {
             columns: if matches!(sender, Sender::Array | Sender::Visits) { 8 } else { 110 },
             is_ids_only: false,
             has_objects: matches!(sender, Sender::Camera | Sender::Array),
+            has_mean_objects: false,
             light_curves_per_second,
             queries_per_second,
             timeout: Duration::from_secs(60),

@@ -1,5 +1,6 @@
 //! The options that several commands share, each group with what it means.
 
+mod association;
 mod astrometry;
 mod at;
 mod columns;
@@ -15,6 +16,7 @@ mod sides;
 mod store;
 pub(crate) mod values;
 
+pub(crate) use association::AssociationOptions;
 pub(crate) use at::At;
 pub(crate) use columns::ColumnOptions;
 pub(crate) use gateway::GatewayOptions;

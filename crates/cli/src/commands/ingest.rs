@@ -10,7 +10,7 @@ use skyweave_client::{Batch, Matches, Part, Radius, Receipt, open_table};
 use skyweave_error::{Error, Result};
 use skyweave_formats::write_file;
 
-use crate::arguments::{ColumnOptions, ReceiptOptions, StoreOptions, values};
+use crate::arguments::{AssociationOptions, ColumnOptions, ReceiptOptions, StoreOptions, values};
 use crate::input::InputFile;
 use crate::{signals, terminal};
 
@@ -57,12 +57,11 @@ pub(crate) struct Ingest {
     /// Withdraw the rows that have these rows' ids, in the same version
     #[arg(long, conflicts_with = "part")]
     upsert: bool,
-    /// Give each row a lasting object_id: that of an object within RADIUS, or else a new one
-    #[arg(long, value_name = "RADIUS", value_parser = values::radius)]
-    associate: Option<Radius>,
     /// Write each row's id and object_id to FILE
     #[arg(long, value_name = "FILE", requires = "associate")]
     objects: Option<PathBuf>,
+    #[command(flatten)]
+    association: AssociationOptions,
     #[command(flatten)]
     columns: ColumnOptions,
     #[command(flatten)]
@@ -104,8 +103,10 @@ impl Ingest {
 
         // An interrupted ingest must live to say which key would settle it.
         signals::defer();
-        let whole =
-            Batch { associate: self.associate, ..Batch::new(&self.catalog, file.input.clone()) };
+        let whole = Batch {
+            associate: self.association.asked()?,
+            ..Batch::new(&self.catalog, file.input.clone())
+        };
         let whole = Batch { upserts: self.upsert, ..whole };
         let (may_evolve, replaces) = (self.evolve, self.replaces);
         let batch =

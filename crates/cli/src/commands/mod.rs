@@ -10,6 +10,7 @@ mod export;
 mod group;
 mod history;
 mod ingest;
+mod merge_objects;
 mod nodes;
 mod owning;
 mod queries;
@@ -43,6 +44,7 @@ pub(crate) enum Command {
     Retract(change::Retract),
     Retain(change::Retain),
     Withdraw(withdraw::Withdraw),
+    MergeObjects(merge_objects::MergeObjects),
     Drop(change::Drop),
     Expire(change::Expire),
     Rename(owning::Rename),
@@ -89,6 +91,7 @@ impl Command {
             Self::Retract(command) => command.run()?,
             Self::Retain(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
+            Self::MergeObjects(command) => command.run()?,
             Self::Drop(command) => command.run()?,
             Self::Expire(command) => command.run()?,
             Self::Rename(command) => command.run()?,

@@ -99,6 +99,7 @@ impl Courier {
         let has_fitting_size = (self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count);
         let is_plain = ingest.associate.is_none()
             && ingest.withdraws == skyweave_protocol::Withdraws::Nothing
+            && !skyweave_ledger::is_companion(&ingest.catalog)
             && ingest.part.is_none()
             && ingest.replaces.is_empty()
             && !ingest.has_guessed_types;

@@ -110,7 +110,7 @@ impl GroupMatches {
         // Each batch sees another number of rows in its own catalog, and so another density.
         let differs = |of: &Match| self.has_retraction || of.uncertainty.counted_order().is_some();
         all.retain(|(of, _)| of.catalog != self.catalog || !differs(of));
-        // If objects were founded in the midst of the group, its batches see different ones.
+        // If objects changed in the midst of the group, its batches see different ones.
         if self.has_later_objects {
             let objects = companion_name(&self.catalog);
             all.retain(|(of, _)| of.catalog != objects);

@@ -31,8 +31,8 @@ pub(super) struct Chosen {
     pub(super) held: Vec<Holding>,
 }
 
-/// The keys of left `rows`.
-pub(super) fn keys_in(rows: &RecordBatch) -> &[Key] {
+/// The keys of left `rows`, or of a log segment's.
+pub(crate) fn keys_in(rows: &RecordBatch) -> &[Key] {
     rows.column(rows.num_columns() - 3).as_primitive::<UInt64Type>().values()
 }
 

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result, Subject, invalid};
-use skyweave_ledger::{Layout, Match, State, Version};
-use skyweave_query::{Binding, Task, TaskCache};
+use skyweave_ledger::{Condition, Layout, Match, OBJECT_ID, State, Version};
+use skyweave_query::{Binding, Query, Source, Task, TaskCache};
 use skyweave_runtime::compiling::compile_for_visit;
 
 use super::Receipts;
@@ -66,6 +66,29 @@ impl Receipts {
         if task.binding().query.columns.len() == wanted.columns.len() {
             self.tasks.keep(key, &task);
         }
+        Ok(task)
+    }
+
+    /// The task that tests `found_where` on the rows of a batch of `catalog`, which have this `layout`.
+    pub(crate) async fn task_of_founders(
+        &self,
+        (catalog, layout): (&str, &Arc<Layout>),
+        found_where: &str,
+    ) -> Result<Arc<Task>> {
+        let key = (found_where.as_bytes().to_vec(), [Arc::as_ptr(layout).addr(), 0]);
+        if let Some(task) = self.tasks.get(&key) {
+            return Ok(task);
+        }
+        let conditions = vec![Condition { sql: found_where.to_owned(), side: None }];
+        let query = Query { conditions, ..Query::search(Source::Catalog(catalog.to_owned())) };
+        let task = compile_for_visit(Binding::of_search(query, layout), &self.view.workers).await;
+        let task = task.map_err(|error| error.within(format_args!("found_where")))?;
+        if layout.column_of_objects().is_some_and(|column| task.tests_column(column)) {
+            return Err(invalid!(
+                "found_where names '{OBJECT_ID}', which a row has only afterwards; test the table's own columns"
+            ));
+        }
+        self.tasks.keep(key, &task);
         Ok(task)
     }
 

@@ -41,7 +41,7 @@ impl LastLook {
 impl Gateway {
     pub(super) async fn read_history(&self, mut poll: Poll) -> Result<Page> {
         // Nobody should wait for a catalog that cannot come.
-        check_catalog_name(&poll.catalog)?;
+        check_catalog_name(skyweave_ledger::governing_name(&poll.catalog))?;
         let began = Instant::now();
         let mut page = self.page_of(self.view.latest().await?.into_state(), &poll).await?;
         while poll.waits && page.events.is_empty() && began.elapsed() < LONGEST_WAIT {

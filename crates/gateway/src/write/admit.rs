@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use skyweave_batch::{Columns, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Fingerprint, Layout, Match, State, Target, Version, conflict};
+use skyweave_ledger::{
+    Fingerprint, Layout, Match, State, Target, Version, conflict, governing_name,
+};
 use skyweave_protocol::{Heading, Ingest, Withdraws};
 use skyweave_sky::Radius;
 
 use super::fits::Fits;
-use super::{Writer, reruns};
+use super::{Writer, objects, reruns};
 use crate::receipt::tasks::check_matches;
 use crate::view::names::{catalog_for_batch, check_names};
 
@@ -81,6 +83,10 @@ impl Writer {
         if let Some((layout, version)) = admitted.matched_as(ingest)? {
             self.receipts.tasks_of((catalog, layout), matches, (&admitted.state, version)).await?;
         }
+        let found_where = ingest.object_options.as_ref().and_then(|it| it.found_where.as_ref());
+        if let Some(condition) = found_where.filter(|_| admitted.earlier.is_none()) {
+            self.receipts.task_of_founders((catalog, &admitted.intake.layout), condition).await?;
+        }
         Ok(admitted)
     }
 }
@@ -99,7 +105,7 @@ fn admit(
     state.catalogs.check_name(catalog, false)?;
     let earlier = state.catalogs.earlier(catalog, key, *part)?;
     if earlier.is_none() {
-        state.catalogs.check_association(catalog, ingest.associate.is_some())?;
+        objects::check_heading(&state, ingest, heading)?;
     }
     for name in matches.iter().map(|of| &of.catalog).filter(|&name| name != catalog) {
         match earlier {
@@ -136,6 +142,7 @@ fn admit(
         }
         Ok(intake) => intake.with_guessed_types(is_guessed).for_part(part.is_some()),
     };
+    let intake = if earlier.is_none() { objects::fitted(&state, ingest, intake)? } else { intake };
     match earlier {
         None => {
             state.catalogs.check_room(ingest.author.as_ref(), catalog, 0)?;
@@ -167,8 +174,10 @@ pub(super) fn check_batch(catalog: &str, key: &str, matches: &[Match]) -> Result
     check_matches(matches)
 }
 
-pub(super) fn check(Ingest { catalog, key, matches, part, replaces, .. }: &Ingest) -> Result<()> {
+pub(super) fn check(ingest @ Ingest { key, matches, part, replaces, .. }: &Ingest) -> Result<()> {
+    let catalog = governing_name(&ingest.catalog);
     check_batch(catalog, key, matches)?;
+    objects::check_arguments(ingest)?;
     if replaces.len() > MOST_REPLACED {
         return Err(invalid!(
             "a batch can replace {MOST_REPLACED} others; retract the rest, or use a new catalog"

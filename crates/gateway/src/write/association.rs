@@ -2,32 +2,36 @@
 //!
 //! Such batches form [groups](super::group) of their own, whatever their size, because only a log
 //! segment can leave the ids of new objects to its entry. A group is matched with the stored
-//! objects, settled, stored and proposed. If another gateway has founded an object nearby
-//! meanwhile, the ledger refuses it, and it is settled again with that object too. Groups that keep
+//! objects, settled, stored and proposed. If an object nearby has changed
+//! meanwhile, the ledger refuses it, and it is settled again with the objects as they are now. Groups that keep
 //! meeting take [turns](super::turns).
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::{DataType, UInt64Type};
+use arrow::array::{Int64Array, RecordBatch};
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
-use skyweave_batch::{Run, Settlement, settle};
+use skyweave_batch::{Detections, Run, Settlement, StoredObjects, new_id_in_use, settle};
 use skyweave_error::{Error, Result, Stale, invalid};
-use skyweave_ledger::{Footprint, Layout, NewObjects, OBJECT_ID, Publish, Spots, Target, Turn};
+use skyweave_ledger::{
+    Association, Fingerprint, Footprint, IdList, Layout, NewObjects, OBJECT_ID, Publish, Spots,
+    State, Target, Turn,
+};
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Stopwatch};
 use skyweave_runtime::workers::start;
-use skyweave_sky::{Cell, Key, Radius};
+use skyweave_sky::{Cell, Radius};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Writer;
 use super::candidates::Candidates;
 use super::group::{Member, Published, Terms, lap, tell_all};
+use super::object_edits::ids_in;
 use super::turns::Contender;
 use crate::receipt::Stored;
 use crate::receipt::group_matches::BRIEF_MATCH;
 use crate::receipt::head_start::HeadStart;
+use crate::receipt::left::keys_in;
 use crate::sorting::Sorted;
 
 /// A batch must fit in one segment, together with the rest of its group.
@@ -37,8 +41,8 @@ const MOST_BYTES: usize = 64 << 20;
 /// 8 bytes each. Its id and its position may each have been widened by as much.
 const MOST_ADDED_BYTES_PER_ROW: usize = 40;
 
-fn keys_in<'a>(log: &'a RecordBatch, layout: &Layout) -> &'a [Key] {
-    log.column(layout.key()).as_primitive::<UInt64Type>().values()
+fn fingerprints_of(members: &[Member]) -> Vec<Fingerprint> {
+    members.iter().map(|member| member.commit.fingerprint).collect()
 }
 
 fn too_large() -> Error {
@@ -55,14 +59,9 @@ pub(super) fn check_rows(rows: usize) -> Result<usize> {
 
 /// The column of `layout` that is to have the objects.
 fn object_column(layout: &Layout) -> Result<usize> {
-    match layout.schema.fields().find(OBJECT_ID) {
-        Some((column, field)) if column != layout.id && *field.data_type() == DataType::Int64 => {
-            Ok(column)
-        }
-        _ => Err(invalid!(
-            "the column '{OBJECT_ID}' is in use for something else; use associate with a new catalog"
-        )),
-    }
+    layout.column_of_objects().ok_or_else(|| {
+        invalid!("the column '{OBJECT_ID}' is in use for something else; use associate with a new catalog")
+    })
 }
 
 /// The rows of a group, and what is being found for them. That lasts through all its attempts.
@@ -70,10 +69,16 @@ struct Searching {
     rows: RecordBatch,
     /// Which of their columns is to have the objects.
     column: usize,
+    /// Whether any of its batches is an upsert, or replaces another.
+    has_old_ids: bool,
     known: Candidates,
     first_search: Option<BoxFuture<'static, Result<Candidates>>>,
     head_start: Option<HeadStart>,
 }
+
+/// What a group's entry says of its objects, the log segments of their new states and of the
+/// tombstones of their old ones, and its own rows with their objects.
+type Settled = (NewObjects, [RecordBatch; 2], RecordBatch);
 
 impl Writer {
     /// The size and the footprint of a batch that has some rows, and asks for their objects.
@@ -106,17 +111,17 @@ impl Writer {
     pub(super) async fn run_association(
         self: &Arc<Self>,
         terms: &Terms,
-        radius: Radius,
+        asked: &Association,
         mut members: Vec<Member>,
     ) {
         lap(&mut members, "gather");
         let mut groups = vec![members];
         while let Some(mut members) = groups.pop() {
             let may_be_of_one = |error: &Error| {
-                matches!(error, Error::InvalidInput(_))
+                matches!(error, Error::InvalidInput(_) | Error::Conflict(_))
                     || error.what_is_stale() == Some(Stale::Group)
             };
-            match self.associate(terms, radius, &mut members).await {
+            match self.associate(terms, asked, &mut members).await {
                 Ok(Some(published)) => self.announce(terms, members, published).await,
                 Ok(None) => {}
                 Err(error) if members.len() > 1 && may_be_of_one(&error) => {
@@ -132,13 +137,14 @@ impl Writer {
     async fn associate(
         self: &Arc<Self>,
         terms: &Terms,
-        radius: Radius,
+        asked: &Association,
         members: &mut Vec<Member>,
     ) -> Result<Option<(Published, Option<HeadStart>)>> {
         let (rows, mut count) = (self.rows_of(members).await?, members.len());
-        let spots = Spots::of(keys_in(&rows, &terms.layout), radius);
+        let (radius, spots) = (asked.radius, Spots::of(keys_in(&rows), asked.radius));
         let mut group = self.begin_searches(terms, (radius, &spots), members, rows)?;
-        let mut contender = Contender::enter(self, &terms.catalog, members, spots).await;
+        let mut contender =
+            Contender::enter(self, &terms.catalog, fingerprints_of(members), spots).await;
         loop {
             contender.await_turn().await?;
             lap(members, "turn");
@@ -151,14 +157,14 @@ impl Writer {
                 count = members.len();
             }
             let _lease = self.view.roster.lease(&self.view.roster.ledger.known());
-            let (objects, founded, rows) = tokio::select! {
+            let (objects, logs, rows) = tokio::select! {
                 biased;
-                settled = self.find_objects(terms, radius, &mut group, &contender.turn) => settled?,
+                settled = self.find_objects(terms, asked, &mut group, &contender.turn) => settled?,
                 () = self.until_deserted(&terms.catalog, members) => continue,
             };
             lap(members, "associate");
             let (staging, entry) =
-                self.stage_group(terms, members, &rows, Some((objects, &founded))).await?;
+                self.stage_group(terms, members, &rows, Some((objects, logs))).await?;
             let refusal = match self.publish_group(&staging, entry.clone(), rows).await {
                 Err(error)
                     if matches!(error.what_is_stale(), Some(Stale::Objects | Stale::Group)) =>
@@ -175,7 +181,7 @@ impl Writer {
                 0 => return Ok(None),
                 left if left < count => {}
                 _ if refusal.what_is_stale() == Some(Stale::Group) => return Err(refusal),
-                _ => contender.note_defeat(members)?,
+                _ => contender.note_defeat(fingerprints_of(members))?,
             }
         }
     }
@@ -197,39 +203,112 @@ impl Writer {
         });
         // The tables go in a request of their own, for a costly one must not hold up the commit.
         let head_start = self.start_matching(terms, members, (&rows, Some(column)));
-        Ok(Searching { rows, column, known, first_search: Some(first_search.boxed()), head_start })
+        let mut commits = members.iter().map(|member| &member.commit);
+        let has_old_ids = commits.any(|it| it.withdrawal.is_some() || !it.replaces.is_empty());
+        Ok(Searching {
+            rows,
+            column,
+            has_old_ids,
+            known,
+            first_search: Some(first_search.boxed()),
+            head_start,
+        })
     }
 
-    /// Gives each row of `group` one of the objects that are known now, or a new one. The result is
-    /// what the entry says of that, the new objects, and the rows with their objects.
+    /// Gives each row of `group` one of the objects that are known now, or a new one.
     async fn find_objects(
         &self,
-        Terms { layout, .. }: &Terms,
-        radius: Radius,
-        Searching { rows, column, known, first_search, .. }: &mut Searching,
+        terms: &Terms,
+        asked: &Association,
+        group: &mut Searching,
         turn: &Turn,
-    ) -> Result<(NewObjects, RecordBatch, RecordBatch)> {
-        if let Some(search) = first_search.take() {
-            *known = search.await?;
+    ) -> Result<Settled> {
+        if let Some(search) = group.first_search.take() {
+            group.known = search.await?;
         }
-        let (state, column) = (self.view.roster.ledger.known(), *column);
-        self.find(known, &turn.spots, &state).await?;
-        let (log, layout, known) = (rows.clone(), layout.clone(), known.clone());
-        let settled = move || settle(&log, &layout, radius, known.listed()?);
-        let Settlement { objects, founded, founded_counts } =
-            self.view.workers.lane(true).compute(settled).await?;
-        let mut columns = rows.columns().to_vec();
-        columns[column] = objects;
-        let new = NewObjects {
-            column,
-            founded: None,
-            founded_counts,
-            founded_at: Spots::of(keys_in(&founded, &Layout::of_objects(Radius::ZERO)), radius),
-            matched_at: state.version(),
-            spots: turn.spots.clone(),
-            turn: turn.id,
+        let state = self.view.roster.ledger.known();
+        match self.settle_in(&state, terms, asked, group, turn).await {
+            // A stale state may not refuse a batch.
+            Err(refusal) if !refusal.may_pass() => match self.view.roster.latest().await? {
+                latest if latest.version() == state.version() => Err(refusal),
+                latest => self.settle_in(&latest, terms, asked, group, turn).await,
+            },
+            settled => settled,
+        }
+    }
+
+    async fn settle_in(
+        &self,
+        state: &State,
+        Terms { catalog, layout, .. }: &Terms,
+        asked: &Association,
+        Searching { rows, column, known, has_old_ids, .. }: &mut Searching,
+        turn: &Turn,
+    ) -> Result<Settled> {
+        self.find(known, &turn.spots, state).await?;
+        let founders = match asked.options.as_ref().and_then(|options| options.found_where.as_ref())
+        {
+            Some(condition) => {
+                Some(self.receipts.task_of_founders((catalog, layout), condition).await?)
+            }
+            None => None,
         };
-        Ok((new, founded, RecordBatch::try_new(rows.schema(), columns).map_err(Error::internal)?))
+        let (radius, rules, column) = (asked.radius, asked.rules().cloned(), *column);
+        let none = match state.catalogs.companion(catalog, state.version()) {
+            Some(objects) => StoredObjects::none(&objects.layout, objects.is_tallied()),
+            None => StoredObjects::none(
+                &Layout::of_objects(Radius::ZERO, rules.is_some()),
+                rules.is_some(),
+            ),
+        };
+        let (log, layout, known, turn) =
+            (rows.clone(), layout.clone(), known.clone(), turn.clone());
+        let matched_at = state.version();
+        let settled = move || {
+            let may_found = founders.map(|task| task.passing(&log)).transpose()?;
+            let (near, stored) = known.listed(none)?;
+            let (may_found, usual) = (may_found.as_deref(), Arc::default());
+            let detections = Detections {
+                log: &log,
+                layout: &layout,
+                radius,
+                rules: rules.as_ref().unwrap_or(&usual),
+                may_found,
+            };
+            let Settlement { objects, floor, states, tombstones, named, founded_counts, changes } =
+                settle(detections, &near, &stored)?;
+            let mut disturbed = [keys_in(&states), keys_in(&tombstones)].concat();
+            disturbed.sort();
+            let new = NewObjects {
+                column,
+                founded: None,
+                founded_counts,
+                founded_at: Spots::of(&disturbed, radius),
+                matched_at,
+                spots: turn.spots,
+                turn: turn.id,
+                rules,
+                changes,
+                floor,
+                tombstones: None,
+            };
+            let (schema, mut columns, _) = log.into_parts();
+            columns[column] = objects;
+            let rows = RecordBatch::try_new(schema, columns).map_err(Error::internal)?;
+            Ok(((new, [states, tombstones], rows), named))
+        };
+        let (settled, named) = self.view.workers.lane(true).compute(settled).await?;
+        // A row that takes another's place keeps its id, and an object far away may be named after that.
+        if let Some(column) = asked.rules().and_then(|rules| rules.new_id.as_ref())
+            && let Some(objects) =
+                state.catalogs.companion(catalog, matched_at).filter(|_| *has_old_ids)
+        {
+            let ids = IdList::of(&[Arc::new(Int64Array::from(named))])?;
+            let found =
+                self.rows_with_ids((state, objects), (&ids, Default::default()), &[0]).await?;
+            ids_in(&found).first().map_or(Ok(()), |&id| Err(new_id_in_use(column, id)))?;
+        }
+        Ok(settled)
     }
 
     /// Gives their verdicts to the `members` that are void, or that another gateway has stored.

@@ -1,19 +1,21 @@
 //! Finding the stored objects that are near the rows of a group, for its [association](super::association).
 //!
-//! Objects never move or go. So they are searched for as soon as the group leaves, and each attempt
-//! only adds those that have been founded nearby since.
+//! They are searched for as soon as the group leaves. A later attempt keeps those if nothing nearby has
+//! changed, and only adds to them if objects have only been founded. Otherwise it searches afresh.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt64Array};
-use arrow::datatypes::{Float64Type, Int64Type};
+use arrow::compute::concat;
+use arrow::datatypes::Int64Type;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::{Candidate, ColumnNames, check_candidates};
+use skyweave_batch::{ColumnNames, StoredObjects, check_candidates};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Layout, Match, OwnerId, Spots, State, Version, Versions};
 use skyweave_protocol::{Heading, Rows, Stopwatch, Want};
 use skyweave_query::{Query, Source, Task};
-use skyweave_sky::{Position, Radius};
+use skyweave_sky::Radius;
+use skyweave_store::{Lazy, batch_bytes};
 
 use super::Writer;
 use crate::read::query::Reading;
@@ -22,6 +24,12 @@ use crate::receipt::search::{Found, Search};
 
 /// More rows are better shared among many cores than sent in few requests.
 const MOST_ROWS_AT_ONCE: usize = 50_000;
+
+/// A pair with an object that has many columns counts as one for each so many bytes.
+const BYTES_PER_PAIR: usize = 128;
+
+/// The columns that rows are searched with. Tasks are kept by the address of this.
+static LEFT: Lazy<Arc<Layout>> = Lazy::new(|| Layout::of_objects(Radius::ZERO, false).into());
 
 /// Rows that want objects of a catalog, and the pairs with those that have been found so far.
 #[derive(Clone)]
@@ -50,24 +58,27 @@ impl Candidates {
         Self { catalog: catalog.to_owned(), radius, left, searched: None, pairs: Vec::new() }
     }
 
-    /// Every pair of a row and an object that has been found.
-    pub(super) fn listed(&self) -> Result<Vec<Candidate>> {
-        let mut candidates = Vec::new();
-        for pairs in &self.pairs {
-            let [rows, ids] = [0, 1].map(|at| pairs.column(at).as_primitive::<Int64Type>());
-            let [ra, dec] = [3, 4].map(|at| pairs.column(at).as_primitive::<Float64Type>());
-            for pair in 0..pairs.num_rows() {
-                let (row, object) = (rows.value(pair) as u32, ids.value(pair));
-                let position = Position::new(ra.value(pair), dec.value(pair))?;
-                candidates.push(Candidate { row, object, position });
-            }
+    /// The row and the object of every pair that has been found. The objects have the columns of `none`.
+    pub(super) fn listed(&self, mut none: StoredObjects) -> Result<(Vec<i64>, StoredObjects)> {
+        let rows =
+            self.pairs.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values());
+        // A pair has the two ids and the separation first. Only tallied objects are ever written again.
+        let places =
+            if none.is_tallied { Vec::from_iter(3..3 + none.columns.len()) } else { vec![1, 3, 4] };
+        for (column, place) in
+            none.columns.iter_mut().zip(places).filter(|_| !self.pairs.is_empty())
+        {
+            let pieces =
+                Vec::from_iter(self.pairs.iter().map(|pairs| pairs.column(place).as_ref()));
+            *column = concat(&pieces).map_err(Error::internal)?;
         }
-        Ok(candidates)
+        Ok((rows.copied().collect(), none))
     }
 
     fn add(&mut self, pairs: Vec<RecordBatch>) -> Result<()> {
         self.pairs.extend(pairs);
-        check_candidates(self.pairs.iter().map(RecordBatch::num_rows).sum())
+        let count = |pairs: &RecordBatch| pairs.num_rows().max(batch_bytes(pairs) / BYTES_PER_PAIR);
+        check_candidates(self.pairs.iter().map(count).sum())
     }
 }
 
@@ -82,11 +93,20 @@ impl Writer {
     ) -> Result<bool> {
         let (version, catalog) = (state.version(), &known.catalog);
         let objects = state.catalogs.companion(catalog, version);
-        let since = known.searched.filter(|&(id, _)| objects.is_some_and(|of| of.id() == id));
-        let since = since.map(|(_, searched)| searched);
-        let is_changed =
-            |of: &&Catalog| since.is_none_or(|it| state.may_have_founded_near(of, spots, it));
-        let found = match objects.filter(is_changed) {
+        let before = objects.zip(known.searched).and_then(|(objects, (id, since))| {
+            let is_same =
+                objects.id() == id && objects.shapes.at(since) == objects.shapes.at(version);
+            is_same.then_some((objects, since))
+        });
+        if before
+            .is_some_and(|(objects, since)| !state.may_have_changed_near(objects, spots, since))
+        {
+            known.searched = objects.map(|of| (of.id(), version));
+            return Ok(true);
+        }
+        let since =
+            before.filter(|(of, since)| !of.has_lost_rows(*since, version)).map(|(_, since)| since);
+        let found = match objects {
             Some(objects) => {
                 self.pairs_at_once(known, (objects, since), state).await.unwrap_or_default()
             }
@@ -111,7 +131,7 @@ impl Writer {
             && let Some(objects) = state.catalogs.companion(&known.catalog, state.version())
         {
             let task = self.task_for(known, objects).await?;
-            let mut batches = self.pairs_by_query(&task, &known.left, objects, state).await?;
+            let mut batches = self.pairs_by_query(&task, &known.left, state).await?;
             (known.searched, known.pairs) = (None, Vec::new());
             while let Some(pairs) = batches.try_next().await? {
                 known.add(pairs)?;
@@ -122,9 +142,11 @@ impl Writer {
     }
 
     async fn task_for(&self, known: &Candidates, objects: &Catalog) -> Result<Arc<Task>> {
-        let columns = vec!["right_ra".into(), "right_dec".into()];
+        let columns =
+            if objects.is_tallied() { &["right.*"][..] } else { &["right.ra", "right.dec"] };
+        let columns = columns.iter().map(|&name| name.to_owned()).collect();
         let wanted = Match { columns, ..Match::all_pairs(&objects.name, known.radius) };
-        self.receipts.task_of(&known.catalog, &wanted, [&objects.layout; 2]).await
+        self.receipts.task_of(&known.catalog, &wanted, [&LEFT, &objects.layout]).await
     }
 
     /// The pairs with those `objects` that were founded `since` some version, unless they are too many.
@@ -160,12 +182,11 @@ impl Writer {
         &self,
         task: &Task,
         left: &[ArrayRef],
-        objects: &Catalog,
         state: &State,
     ) -> Result<BoxStream<'static, Result<Vec<RecordBatch>>>> {
         metrics::counter!("skyweave_matches_alone_total").increment(1);
-        let (schema, version) = (objects.layout.schema.clone(), state.version());
-        let rows = RecordBatch::try_new(schema.clone(), left[..objects.layout.key()].to_vec());
+        let (schema, version) = (LEFT.schema.clone(), state.version());
+        let rows = RecordBatch::try_new(schema.clone(), left[..LEFT.key()].to_vec());
         let batches = stream::iter([rows.map_err(Error::internal)]).boxed();
         let [id, ra, dec] = [0, 1, 2].map(|column| Some(schema.field(column).name().clone()));
         let names = ColumnNames { id, ra, dec, ..ColumnNames::default() };

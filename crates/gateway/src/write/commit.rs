@@ -8,8 +8,8 @@ use std::sync::Arc;
 use skyweave_batch::Noted;
 use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, IdList, Outcome, Publish, Segment, Staged, State, Target,
-    Version, columns_changed,
+    Association, Commit, Entry, Fingerprint, Fit, IdList, NewObjects, Outcome, Publish, Segment,
+    Staged, State, Target, columns_changed,
 };
 use skyweave_protocol::{Ingest, Stopwatch};
 use skyweave_store::Epoch;
@@ -34,9 +34,6 @@ pub(super) struct Pending<'a> {
     seen: &'a Noted,
     /// The ids whose earlier rows it withdraws, if it is a withdrawal or an upsert.
     sought: Option<IdList>,
-    /// Set if its own rows were worked out from those, as this version had them. If they have
-    /// changed since, its verdict is [`Stale::Rows`].
-    pub(super) read_at: Option<Version>,
 }
 
 /// How the rows of a batch get onto the nodes.
@@ -70,8 +67,9 @@ impl<'a> Pending<'a> {
             call,
             look,
             withdrawal: None,
+            edit: None,
         };
-        Self { ingest, target, commit, seen, sought: None, read_at: None }
+        Self { ingest, target, commit, seen, sought: None }
     }
 
     /// The same, in whose version the earlier rows with these `ids` are withdrawn.
@@ -154,14 +152,7 @@ impl Writer {
             batch.commit.fit = Some(self.fit(&batch).await?);
             let verdict = match &route {
                 Route::Alone { staging, segments, epoch, .. } => {
-                    let (rows, commits) =
-                        (Staged::Cells(segments.clone()), vec![batch.commit.clone()]);
-                    let entry = entry_of(staging, (&ingest.catalog, &batch.target), rows, commits);
-                    let published =
-                        Box::pin(self.publish(staging, Publish { epoch: *epoch, ..entry })).await;
-                    stopwatch.lap("commit");
-                    let rows = batch.commit.fingerprint.rows;
-                    published.map(|(outcome, state)| Stored::new(state, outcome.version, rows))
+                    self.publish_alone(&batch, (staging, segments, *epoch), stopwatch).await
                 }
                 Route::InGroup(small) => match self.join_group(&batch, small, stopwatch).await {
                     Some(verdict) => verdict,
@@ -183,7 +174,25 @@ impl Writer {
         Err(columns_changed(&ingest.catalog))
     }
 
-    async fn fit(&self, batch: &Pending<'_>) -> Result<Fit> {
+    /// Proposes `batch`, whose rows are in these `segments` of a `staging` from this `epoch`.
+    pub(super) async fn publish_alone(
+        &self,
+        Pending { ingest, target, commit, .. }: &Pending<'_>,
+        (staging, segments, epoch): (&Arc<Staging>, &[Segment], Epoch),
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Stored> {
+        let rows = Staged::Cells(segments.to_vec());
+        let entry = entry_of(staging, (&ingest.catalog, target), rows, vec![commit.clone()]);
+        // Only a batch with no rows asks for objects and comes this way.
+        let none = |asked: Association| NewObjects::none(asked.rules().cloned(), ingest.as_of);
+        let entry = Publish { epoch, objects: ingest.association().map(none), ..entry };
+        let published = Box::pin(self.publish(staging, entry)).await;
+        stopwatch.lap("commit");
+        let rows = commit.fingerprint.rows;
+        published.map(|(outcome, state)| Stored::new(state, outcome.version, rows))
+    }
+
+    pub(super) async fn fit(&self, batch: &Pending<'_>) -> Result<Fit> {
         let (catalog, commit @ Commit { key, part, matches, as_of, .. }) =
             (&batch.ingest.catalog, &batch.commit);
         let fit = async |state| {

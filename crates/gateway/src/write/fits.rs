@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use skyweave_batch::{Intake, Purpose, heading_bytes};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Layout, Seen};
+use skyweave_ledger::{Layout, Seen, is_companion};
 use skyweave_protocol::{Heading, Ingest};
 
 const MOST_FITS: usize = 128;
@@ -42,7 +42,11 @@ impl Fits {
         purpose: Purpose<'_>,
     ) -> Result<Intake> {
         let has_objects = ingest.associate.is_some();
-        let take = if has_objects { Intake::with_objects } else { Intake::new };
+        let take = match is_companion(&ingest.catalog) {
+            true => Intake::for_objects,
+            false if has_objects => Intake::with_objects,
+            false => Intake::new,
+        };
         let Purpose::Join(joining) = purpose else { return take(schema, names, purpose) };
         let options = (names, has_objects, joining.may_evolve, joining.is_guessed);
         let options = postcard::to_stdvec(&options).map_err(Error::internal)?;

@@ -7,16 +7,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::UInt64Type;
+use arrow::array::RecordBatch;
 use skyweave_batch::{Run, log_of};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalogs, Commit, Footprint, Layout, NewObjects, Outcome, Publish, Segment, Shape, Staged,
-    State, Target, Verdict, Version, point_of_log, split_name,
+    Association, Catalogs, Commit, Footprint, Layout, NewObjects, ObjectOptions, Outcome, Publish,
+    Segment, Shape, Staged, State, Target, Verdict, Version, point_of_log, split_name,
 };
 use skyweave_protocol::{Field, Objects, Priority, Stopwatch};
-use skyweave_sky::{Cell, Radius};
+use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, StagingId};
 use tokio::sync::oneshot;
 
@@ -29,6 +28,7 @@ use super::shares::Seat;
 use crate::receipt::Stored;
 use crate::receipt::group_matches::GroupMatches;
 use crate::receipt::head_start::HeadStart;
+use crate::receipt::left::keys_in;
 use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
 use crate::view::gathering::{Gathering, Traits};
@@ -40,10 +40,12 @@ const MOST_BYTES: usize = 1 << 20;
 const MOST_BYTES_ON_THIS_THREAD: usize = 1 << 20;
 
 /// The batches that wait for a group, by their catalog, their columns, whether they are urgent, and
-/// the bits of the radius with which they ask for objects.
+/// the bits of the radius and the options with which they ask for objects.
 /// Then come their user, if that one has more than their [share](super::shares), and their [width](width_class).
-pub(super) type Groups =
-    Gathering<(Version, Shape, bool, Option<u64>, Option<Arc<str>>, u16), Member>;
+pub(super) type Groups = Gathering<
+    (Version, Shape, bool, Option<(u64, Option<Arc<ObjectOptions>>)>, Option<Arc<str>>, u16),
+    Member,
+>;
 
 /// A batch whose rows are to go into a log segment.
 pub(super) struct Small<'a> {
@@ -100,9 +102,9 @@ fn columns_kept_by(batch: &Pending<'_>, catalogs: &Catalogs) -> Option<(Version,
     (!changes_columns).then(|| (created, catalog.shapes.at(judged_at)))
 }
 
-/// The radius with which `batch` asks for objects, if it has any rows to give them to.
-fn radius_of(batch: &Pending<'_>) -> Option<Radius> {
-    batch.ingest.associate.filter(|_| batch.commit.fingerprint.rows > 0)
+/// How `batch` asks for objects, if it has any rows to give them to.
+fn association_of(batch: &Pending<'_>) -> Option<Association> {
+    batch.ingest.association().filter(|_| batch.commit.fingerprint.rows > 0)
 }
 
 impl Writer {
@@ -116,7 +118,7 @@ impl Writer {
         let &Pending { ingest, ref target, .. } = batch;
         let may_join = matches!(target, Target::Existing(..)) && ingest.part.is_none();
         let most_rows = if may_join { self.view.settings.limits.most_grouped_rows } else { 0 };
-        let (bytes, footprint) = match (size_if_small(sorted, most_rows), radius_of(batch)) {
+        let (bytes, footprint) = match (size_if_small(sorted, most_rows), association_of(batch)) {
             (Some(small), _) => small,
             (None, Some(_)) => self.prepare_association(sorted, target).await?,
             (None, None) => return Ok(None),
@@ -136,9 +138,9 @@ impl Writer {
     ) -> Option<Result<Stored>> {
         let (Small { sorted, bytes, footprint, seat, .. }, catalog) =
             (small, &batch.ingest.catalog);
-        let (catalogs, radius) = (self.view.roster.ledger.known().catalogs, radius_of(batch));
+        let (catalogs, asked) = (self.view.roster.ledger.known().catalogs, association_of(batch));
         let kept = columns_kept_by(batch, &catalogs);
-        if kept.is_none() && radius.is_none() {
+        if kept.is_none() && asked.is_none() {
             return None;
         }
         let (verdict, told) = oneshot::channel();
@@ -151,10 +153,10 @@ impl Writer {
         let (target, layout) = (batch.target.clone(), sorted.layout.clone());
         let (writer, terms) =
             (self.clone(), Arc::new(Terms { catalog: catalog.clone(), target, layout }));
-        let run = move |members| writer.clone().run_group(terms.clone(), radius, members);
+        let bits = asked.clone().map(|it| (it.radius.angle().arcsec().to_bits(), it.options));
+        let run = move |members| writer.clone().run_group(terms.clone(), asked.clone(), members);
         if let Some((created, shape)) = kept {
             let is_urgent = batch.ingest.hints.priority() == Priority::High;
-            let bits = radius.map(|radius| radius.angle().arcsec().to_bits());
             let width = width_class(catalog, *bytes, sorted.fingerprint.rows);
             let kind = (created, shape, is_urgent, bits, seat.apart_for.clone(), width);
             let (field, bytes) = (Some(Field::of(footprint[0])), *bytes);
@@ -171,15 +173,15 @@ impl Writer {
     }
 
     /// Stores and publishes a group, tells each of its batches what became of it, and matches them.
-    /// With a `radius`, their rows get objects first.
+    /// If they have `asked` for objects, their rows get those first.
     async fn run_group(
         self: Arc<Self>,
         terms: Arc<Terms>,
-        radius: Option<Radius>,
+        asked: Option<Association>,
         mut members: Vec<Member>,
     ) {
-        if let Some(radius) = radius {
-            return Box::pin(self.run_association(&terms, radius, members)).await;
+        if let Some(asked) = asked {
+            return Box::pin(self.run_association(&terms, &asked, members)).await;
         }
         members.retain(|member| !member.verdict.is_closed());
         if members.is_empty() {
@@ -221,36 +223,37 @@ impl Writer {
         self.receipts.start_early(&terms.catalog, log, members.iter().map(|of| &of.commit))
     }
 
-    /// Stores a log segment of `rows`, and one of the `objects` that they found. Gives their entry.
+    /// Stores a log segment of `rows`, and those of the new states and the tombstones of their `objects`. Gives their entry.
     pub(super) async fn stage_group(
         &self,
         terms: &Terms,
         members: &mut [Member],
         rows: &RecordBatch,
-        objects: Option<(NewObjects, &RecordBatch)>,
+        objects: Option<(NewObjects, [RecordBatch; 2])>,
     ) -> Result<(Arc<Staging>, Publish)> {
-        let founded = objects.as_ref().map(|(_, rows)| *rows).filter(|rows| rows.num_rows() > 0);
+        let (objects, of_objects) = objects.unzip();
+        let others =
+            || (1..).zip(of_objects.iter().flatten()).filter(|(_, rows)| rows.num_rows() > 0);
         let name = |id: StagingId| {
-            let log = describe(id.segment(0), rows, &terms.layout);
-            // Under the same point, both go to the same nodes and into one file.
-            let beside = |rows: &RecordBatch| {
-                let founded = describe(id.segment(1), rows, &Layout::of_objects(Radius::ZERO));
-                (Segment { cell: log.cell, ..founded }, rows.clone())
+            let log = describe(id.segment(0), rows);
+            // Under the same point, all go to the same nodes and into one file.
+            let beside = |(number, rows): (u32, &RecordBatch)| {
+                (Segment { cell: log.cell, ..describe(id.segment(number), rows) }, rows.clone())
             };
-            [(log.clone(), rows.clone())].into_iter().chain(founded.map(beside)).collect()
+            [(log.clone(), rows.clone())].into_iter().chain(others().map(beside)).collect()
         };
         let (staging, staged) = self.stager.stage_logs(name).await?;
-        let [log, of_objects] =
-            [0, 1].map(|number| staged.iter().find(|log| log.id.number == number).cloned());
+        let numbered = |number| staged.iter().find(|log| log.id.number == number).cloned();
+        let [log, founded, tombstones] = [0, 1, 2].map(numbered);
         let log = log.ok_or_else(|| Error::internal("nothing was staged"))?;
         lap(members, "stage");
         let commits = Vec::from_iter(members.iter().map(|member| member.commit.clone()));
         self.receipts.keep_log_of(&commits, (&terms.catalog, &terms.layout), (log.id, rows)).await;
-        if let Some((log, rows)) = of_objects.as_ref().zip(founded) {
+        for (log, rows) in others().filter_map(|(number, rows)| Some((numbered(number)?, rows))) {
             self.receipts.keep_log(log.id, rows, (0..rows.num_columns()).collect());
         }
         let entry = entry_of(&staging, (&terms.catalog, &terms.target), Staged::Log(log), commits);
-        let objects = objects.map(|(objects, _)| NewObjects { founded: of_objects, ..objects });
+        let objects = objects.map(|objects| NewObjects { founded, tombstones, ..objects });
         Ok((staging, Publish { objects, ..entry }))
     }
 
@@ -262,9 +265,7 @@ impl Writer {
         rows: RecordBatch,
     ) -> Result<Published> {
         let logs = Vec::from_iter(entry.segments().map(|log| log.id));
-        let mut later_counts =
-            entry.objects.iter().flat_map(|new| new.founded_counts.iter().skip(1));
-        let has_later_objects = later_counts.any(|&count| count > 0);
+        let has_later_objects = entry.objects.as_ref().is_some_and(NewObjects::has_later_changes);
         let (outcome, state) = self.publish(staging, entry).await?;
         logs.into_iter().for_each(|log| self.flushing.note_own(log));
         Ok(Published { rows, has_later_objects, outcome, state })
@@ -313,7 +314,7 @@ impl Writer {
 /// A group that the ledger has judged.
 pub(super) struct Published {
     rows: RecordBatch,
-    /// Whether any but the first batch founded objects.
+    /// Whether any but the first batch changed an object.
     has_later_objects: bool,
     outcome: Outcome,
     state: State,
@@ -337,8 +338,8 @@ fn with_lasting_ids(
 }
 
 /// The log segment that has `rows`, before any disk has confirmed it.
-fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
-    let keys = rows.column(layout.key()).as_primitive::<UInt64Type>().values();
+fn describe(id: SegmentId, rows: &RecordBatch) -> Segment {
+    let keys = keys_in(rows);
     let logged = Footprint::of(keys.iter().copied()).for_log();
     let point = point_of_log(keys, &logged.footprint);
     Segment { log: Some(logged.into()), ..Segment::saved(id, point, rows) }

@@ -127,6 +127,7 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
         });
         right.created <= brief.planned
             && has_same_columns(name)
+            && !right.has_merged_after(brief.planned)
             && !right.has_lost_rows(brief.planned, version)
             && near.all(|of| of.versions.newest <= brief.planned || of.versions.oldest > version)
     };

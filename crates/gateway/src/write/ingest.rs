@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use skyweave_batch::needs_latest_columns;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, columns_changed, conflict};
+use skyweave_ledger::{Fingerprint, columns_changed, conflict, is_companion};
 use skyweave_protocol::{Acknowledgement, Ingest, Rows, Stopwatch, Withdraws};
 use skyweave_runtime::turns::Asker;
 
 use super::Writer;
 use super::admit::{Admitted, check};
 use super::commit::{Pending, Route};
+use super::object_edits::{Edit, as_objects};
 use super::objects::with_object_column;
 use super::withdrawing::{ids_of, within_limits};
 use crate::receipt::Stored;
@@ -51,8 +52,15 @@ impl Writer {
         let rows = with_object_column(ingest, within_limits(ingest, rows)?)?;
         self.view.enrol().await?;
         self.view.check_era(ingest.as_of, ingest.era).await?;
-        if ingest.withdraws == Withdraws::Listed {
-            return Box::pin(self.withdraw(ingest, rows, stopwatch)).await;
+        match ingest.withdraws {
+            Withdraws::Listed => return Box::pin(self.withdraw(ingest, rows, stopwatch)).await,
+            Withdraws::Duplicates => {
+                return Box::pin(self.merge_objects(ingest, rows, stopwatch)).await;
+            }
+            _ if is_companion(&ingest.catalog) => {
+                return Box::pin(self.seed(ingest, rows, stopwatch)).await;
+            }
+            _ => {}
         }
         let hopeful = match self
             .view
@@ -83,6 +91,21 @@ impl Writer {
         }
     }
 
+    /// The same for a table of objects, which may have any columns besides their ids and positions.
+    async fn seed(
+        self: &Arc<Self>,
+        ingest: &Ingest,
+        rows: Rows,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Stored> {
+        let (ingest, state) =
+            (&Ingest { may_evolve: true, ..ingest.clone() }, self.view.roster.latest().await?);
+        state.check_has_reached(ingest.as_of)?;
+        let rows = as_objects(rows, state.catalogs.is_seeded_with_tallies(&ingest.catalog))?;
+        let admitted = self.admit(state, ingest, &rows.heading).await?;
+        self.store_admitted(ingest, admitted, rows, stopwatch).await
+    }
+
     async fn store_admitted(
         self: &Arc<Self>,
         ingest: &Ingest,
@@ -91,6 +114,8 @@ impl Writer {
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
         let target = admitted.target(ingest);
+        let name = Some(&ingest.catalog).filter(|name| is_companion(name));
+        let is_tallied = name.map(|name| admitted.state.catalogs.is_seeded_with_tallies(name));
         let Admitted { intake, earlier, .. } = admitted;
         let incoming = Incoming {
             intake: Arc::new(intake),
@@ -121,7 +146,11 @@ impl Writer {
         }
         stopwatch.lap("sort");
         let mut batch = Pending::new(ingest, target, sorted.fingerprint, &sorted.seen);
-        if ingest.withdraws == Withdraws::SameIds {
+        if let Some(is_tallied) = is_tallied {
+            let route = Box::pin(self.stage_alone(ingest, &sorted, stopwatch)).await?;
+            let edit = Edit::Seed { sorted: &sorted, is_tallied };
+            return Box::pin(self.commit_edit((batch, edit), route, stopwatch)).await;
+        } else if ingest.withdraws == Withdraws::SameIds {
             batch = batch.withdrawing(ids_of(&sorted).await?);
         }
         let route = match self.fit_for_a_group(&batch, &sorted).await? {

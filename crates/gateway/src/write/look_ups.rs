@@ -16,7 +16,6 @@ use skyweave_batch::tombstones_for;
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
     Catalog, Entry, IdList, Ids, Layout, Reservation, State, Version, Versions, Withdrawal,
-    rows_changed,
 };
 use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
 use skyweave_query::{Plan, Side, Task};
@@ -59,12 +58,18 @@ impl LookUp {
     pub(super) fn note(&mut self, verdict: &Result<Stored>) {
         let stale = verdict.as_ref().err().and_then(Error::what_is_stale);
         self.defeats += usize::from(stale == Some(Stale::Rows));
-        let Some((_, Some(staging))) = &self.last else { return };
-        match verdict {
-            Ok(stored) => staging.note_committed(stored.state.position),
-            Err(_) if stale.is_some() => staging.note_refused(),
-            Err(_) => {}
+        if let Some((_, Some(staging))) = &self.last {
+            note_verdict(staging, verdict);
         }
+    }
+}
+
+/// Notes the `verdict` on an entry that named the tombstones in `staging`.
+pub(super) fn note_verdict(staging: &Staging, verdict: &Result<Stored>) {
+    match verdict {
+        Ok(stored) => staging.note_committed(stored.state.position),
+        Err(refusal) if refusal.what_is_stale().is_some() => staging.note_refused(),
+        Err(_) => {}
     }
 }
 
@@ -141,9 +146,6 @@ impl Writer {
         };
         catalog.check_has_positions()?;
         catalog.check_keeps_ids(state.catalogs.layout_of(name, &batch.target)?, true)?;
-        if batch.read_at.is_some_and(|version| catalog.may_have_changed(range, version)) {
-            return Err(rows_changed());
-        }
 
         let stands =
             |(last, _): &(Arc<Withdrawal>, _)| !catalog.has_lost_rows(last.looked_at, looked_at);
@@ -172,7 +174,7 @@ impl Writer {
     }
 
     /// Stages the tombstones of the rows of `catalog` that were `found` for the ids that are `sought`.
-    async fn stage_tombstones(
+    pub(super) async fn stage_tombstones(
         &self,
         ingest: &Ingest,
         sought: &IdList,

@@ -7,6 +7,7 @@
 //! | a large batch or a part, through the gateway | [`admit`] | [`cells`] |
 //! | small batches | [`admit`] | [`group`], in a shared log segment |
 //! | batches that ask for objects | [`admit`] | [`group`], after their [`association`] |
+//! | a seed or a merge of objects | [`admit`], [`merging`] | [`cells`], and is published as one of the [`object_edits`] |
 //! | a visit that goes straight to the nodes | [`orders`] | its sender, who brings vouchers to [`handover`] |
 //! | a withdrawal, and what an upsert withdraws | [`withdrawing`] | [`look_ups`], as tombstones |
 //! | an answer that is saved | [`save`] | the nodes that make it |
@@ -27,6 +28,8 @@ mod handover;
 mod headings;
 mod ingest;
 mod look_ups;
+mod merging;
+mod object_edits;
 mod objects;
 mod orders;
 mod pacing;
@@ -35,6 +38,7 @@ mod repeats;
 mod reruns;
 mod restore;
 mod save;
+mod seeded_ids;
 mod settling;
 mod shares;
 mod turns;

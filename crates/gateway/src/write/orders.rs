@@ -96,7 +96,9 @@ impl Writer {
         let Outline { visit, cuts } = outline;
         let catalog = charted(state, &visit)?;
         let policy = self.view.tiling_policy(state);
-        if cuts.len() > MOST_CUTS
+        // Only a gateway that sees a table's own columns can tell whether it brings its rows' objects.
+        if state.catalogs.companion(&visit.catalog, state.version()).is_some()
+            || cuts.len() > MOST_CUTS
             || !self.has_credit(
                 state,
                 &visit.catalog,
@@ -216,6 +218,10 @@ fn matched_on_nodes<'a>(
         right.check_has_positions()?;
         if wanted.own_radii.is_some() {
             // A galaxy may reach the visit from far beyond any margin.
+            return Ok(None);
+        }
+        // An order would repeat the merges of its objects for each segment.
+        if right.has_merged_after(Default::default()) {
             return Ok(None);
         }
         if *name != visit.catalog && assuming::is_widened(wanted, [&own.layout, &right.layout]) {

@@ -16,13 +16,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Entry, Fingerprint, Queueing, Spots, Turn};
-use skyweave_protocol::Priority;
+use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Priority};
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Writer;
-use super::group::Member;
 use crate::view::roster::Roster;
 
 /// A group joins the queue once it has lost or waited this often, and for this long. A queue moves
@@ -63,17 +62,17 @@ pub(super) struct LocalTurns {
 }
 
 impl LocalTurns {
-    fn note_sent_away(&self, members: &[Member]) {
+    fn note_sent_away(&self, batches: Vec<Fingerprint>) {
         let mut all = self.sent_away.lock();
-        members.iter().for_each(|member| all.push_front(member.commit.fingerprint));
+        batches.into_iter().for_each(|batch| all.push_front(batch));
         all.truncate(MOST_BATCHES_REMEMBERED);
     }
 
     /// Whether any of these had been sent away. That is then forgotten.
-    fn take_back(&self, members: &[Member]) -> bool {
+    fn take_back(&self, batches: &[Fingerprint]) -> bool {
         let mut all = self.sent_away.lock();
         let before = all.len();
-        all.retain(|sent| members.iter().all(|member| member.commit.fingerprint != *sent));
+        all.retain(|sent| !batches.contains(sent));
         all.len() < before
     }
 
@@ -117,17 +116,17 @@ pub(super) struct Contender<'a> {
 }
 
 impl<'a> Contender<'a> {
-    /// Waits for the gateway's earlier groups that are near the `spots` of these `members`.
+    /// Waits for the gateway's earlier groups that are near the `spots` of these `batches`.
     pub(super) async fn enter(
         writer: &'a Writer,
         catalog: &str,
-        members: &[Member],
+        batches: Vec<Fingerprint>,
         spots: Spots,
     ) -> Self {
         let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
         let local_turns = &writer.turns;
-        let has_come_back = local_turns.take_back(members);
-        let rows: u64 = members.iter().map(|member| member.commit.fingerprint.rows).sum();
+        let has_come_back = local_turns.take_back(&batches);
+        let rows = batches.iter().map(|batch| batch.rows).sum::<u64>().min(MOST_ROWS_OF_A_VISIT);
         // An embedded store has no other gateway to send them to.
         let longest_turn = match has_come_back || writer.view.is_embedded() {
             true => LONG_TURN,
@@ -153,8 +152,8 @@ impl<'a> Contender<'a> {
         }
     }
 
-    /// Notes that a rival has founded objects nearby since its last attempt began, and fails if it should give up.
-    pub(super) fn note_defeat(&mut self, members: &[Member]) -> Result<()> {
+    /// Notes that a rival has changed objects nearby since its last attempt began, and fails if it should give up.
+    pub(super) fn note_defeat(&mut self, batches: Vec<Fingerprint>) -> Result<()> {
         let took = self.attempt_began.elapsed();
         self.setbacks += 1;
         self.is_slow |= took > LEAST_PATIENCE;
@@ -166,7 +165,7 @@ impl<'a> Contender<'a> {
         if self.overruns < MOST_OVERRUNS {
             return Ok(());
         } else if took < LONG_TURN {
-            self.local_turns.note_sent_away(members);
+            self.local_turns.note_sent_away(batches);
         }
         Err(Error::unavailable(format!(
             "the gateway needs {took:.0?} to find the batch's objects, and other senders keep adding \

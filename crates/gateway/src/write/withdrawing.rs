@@ -12,12 +12,13 @@ use arrow::datatypes::DataType;
 use futures::stream::{StreamExt, TryStreamExt};
 use skyweave_batch::{Noted, id_type};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Fingerprint, IdList, Target, conflict};
+use skyweave_ledger::{Fingerprint, IdList, State, Target, conflict, is_companion};
 use skyweave_protocol::{Ingest, Rows, Stopwatch, Withdraws};
 use skyweave_store::batch_bytes;
 
 use super::Writer;
 use super::commit::{Pending, Route};
+use super::object_edits::Edit;
 use crate::receipt::Stored;
 use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
@@ -49,7 +50,7 @@ fn too_many() -> Error {
     )
 }
 
-/// The ids of an upsert that has these `sorted` rows.
+/// The ids of an upsert or a seed that has these `sorted` rows.
 pub(super) async fn ids_of(sorted: &Sorted) -> Result<IdList> {
     let (runs, column) = (sorted.runs.clone(), sorted.layout.id);
     let list = move || {
@@ -64,7 +65,7 @@ pub(super) async fn ids_of(sorted: &Sorted) -> Result<IdList> {
         let texts = texts.collect::<Result<Vec<_>>>()?;
         let twice = texts.iter().flat_map(each_text).find(|&id| !seen.insert(id));
         Err(invalid!(
-            "the id {:.80} is in the table twice, and an upsert keeps one row for each id; leave out the one that is not wanted",
+            "the id {:.80} is in the table twice, and only one row can be kept for it; leave out the one that is not wanted",
             twice.unwrap_or_default()
         ))
     };
@@ -126,7 +127,7 @@ impl Writer {
         rows: Rows,
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
-        let Ingest { catalog: name, key, as_of, .. } = ingest;
+        let name = &ingest.catalog;
         let is_plain =
             ingest.matches.is_empty() && ingest.replaces.is_empty() && ingest.associate.is_none();
         let mut bytes = 0;
@@ -140,11 +141,7 @@ impl Writer {
         };
         let given: Vec<ArrayRef> = rows.batches.map(only_column).try_collect().await?;
 
-        let state = self.view.roster.latest().await?;
-        state.check_has_reached(*as_of)?;
-        state.check_attempt(name, key, None, *as_of)?;
-        state.catalogs.check_name(name, false)?;
-        let state = self.view.keys.recall_batch(state, (name, key, &[])).await?;
+        let state = self.state_to_withdraw_from(ingest).await?;
         let catalog = state.catalogs.at(name, state.version())?;
         let (own_name, layout) = (name.clone(), catalog.layout.clone());
         let list = move || {
@@ -157,10 +154,33 @@ impl Writer {
             return Err(too_many());
         }
         let fingerprint = Fingerprint { rows: 0, hash: ids.hash(), ids: ids.range()? };
+        self.commit_without_rows(ingest, (state, fingerprint), Edit::Withdraw(ids), stopwatch).await
+    }
+
+    /// The latest state, with the key of `ingest` looked up, if that may still change its catalog.
+    pub(super) async fn state_to_withdraw_from(&self, ingest: &Ingest) -> Result<State> {
+        let Ingest { catalog: name, key, as_of, .. } = ingest;
+        let state = self.view.roster.latest().await?;
+        state.check_has_reached(*as_of)?;
+        state.check_attempt(name, key, None, *as_of)?;
+        state.catalogs.check_name(name, false)?;
+        self.view.keys.recall_batch(state, (name, key, &[])).await
+    }
+
+    /// Commits an `edit` for which its sender has brought no rows, unless `state` has its `fingerprint` under its key.
+    pub(super) async fn commit_without_rows(
+        self: &Arc<Self>,
+        ingest: &Ingest,
+        (state, fingerprint): (State, Fingerprint),
+        edit: Edit<'_>,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Stored> {
+        let Ingest { catalog: name, key, .. } = ingest;
+        let catalog = state.catalogs.at(name, state.version())?;
         match state.catalogs.earlier(name, key, None)? {
             Some((version, stored)) if stored == fingerprint => {
                 state.catalogs.check_has_withdrawn((name, key), true)?;
-                return Ok(Stored::new(state.clone(), version, 0));
+                return Ok(Stored::new(state.clone(), version, stored.rows));
             }
             None if !ingest.must_repeat => {}
             _ => return Err(conflict(name, key)),
@@ -172,11 +192,16 @@ impl Writer {
             Target::Existing(catalog.created, state.version()),
             Noted::of_all(catalog.layout.key(), []),
         );
-        let batch = Pending::new(ingest, target, fingerprint, &seen).withdrawing(ids);
+        let batch = Pending::new(ingest, target, fingerprint, &seen);
         let staging = Staging::new(self.view.roster.lease(&state), state.position);
         let (epoch, _credit) =
             (staging.lease.epoch, self.grant_credit(ingest, [].into_iter()).await?);
         let route = Route::Alone { staging, segments: Vec::new(), epoch, _credit };
-        self.commit(batch, route, stopwatch).await
+        match edit {
+            Edit::Withdraw(ids) if !is_companion(name) => {
+                self.commit(batch.withdrawing(ids), route, stopwatch).await
+            }
+            edit => Box::pin(self.commit_edit((batch, edit), route, stopwatch)).await,
+        }
     }
 }

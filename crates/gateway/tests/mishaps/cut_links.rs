@@ -87,6 +87,7 @@ pub(crate) async fn work_on_anothers_rows() -> Work {
     let left = Slice {
         numbering: None,
         usage: None,
+        merged: None,
         places: None,
         segment: segment.id,
         versions: segment.versions,

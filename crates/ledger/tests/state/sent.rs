@@ -48,6 +48,7 @@ fn entry(rows: Staged, batches: Vec<Sent>) -> Publish {
             call,
             look,
             withdrawal: Default::default(),
+            edit: None,
         }
     };
     let batches = batches.into_iter().map(commit).collect();

@@ -88,8 +88,15 @@ impl<'a> Gathered<'a> {
         let first = &units[0].left;
         let versions = units.iter().fold(first.versions, |all, of| all.spanning(of.left.versions));
         let rows = 0..rows.len() as u32;
-        let left =
-            Slice { versions, shown: None, rows, places: None, numbering: None, ..first.clone() };
+        let left = Slice {
+            versions,
+            shown: None,
+            rows,
+            places: None,
+            numbering: None,
+            merged: None,
+            ..first.clone()
+        };
         Ok(Some(Self { unit: Unit { left, ..units[0].clone() }, columns, segments }))
     }
 }

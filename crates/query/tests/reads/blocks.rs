@@ -143,6 +143,7 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
     Slice {
         numbering: None,
         usage: None,
+        merged: None,
         places: None,
         segment,
         versions,

@@ -45,6 +45,7 @@ fn slices(count: u32) -> Vec<Slice> {
         Slice {
             numbering: None,
             usage: None,
+            merged: None,
             places: None,
             segment,
             versions,

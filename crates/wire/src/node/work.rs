@@ -1,6 +1,6 @@
 //! Units and their piece, each as the note and the batches of one parcel.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Segment;
+use skyweave_ledger::{Merges, Segment};
 use skyweave_protocol::{Addresses, Destination, Node, User, Work};
 use skyweave_query::{Piece, Slice, Task, Unit};
 use skyweave_store::{SegmentId, batch_bytes};
@@ -161,10 +161,32 @@ impl Units {
             rivals: alike[0].rivals.clone(),
             each: alike.iter().map(|unit| (unit.left.clone(), unit.is_for_unmatched)).collect(),
         };
-        Self(units.chunk_by(Unit::searches_like).map(together).collect())
+        let mut units = Self(units.chunk_by(Unit::searches_like).map(together).collect());
+        let mut sent = BTreeSet::new();
+        units.change_merges(|merges| {
+            if !sent.insert(merges.owner) {
+                merges.all = Arc::default();
+            }
+        });
+        units
     }
 
-    fn apart(self) -> Vec<Unit> {
+    /// A catalog's merges travel only with the first of its slices that shows them.
+    fn change_merges(&mut self, mut change: impl FnMut(&mut Merges)) {
+        for Alike { right, rivals, each } in &mut self.0 {
+            let shared =
+                [right, rivals].into_iter().filter(|all| all.iter().any(|it| it.merged.is_some()));
+            let slices =
+                shared.flat_map(Arc::make_mut).chain(each.iter_mut().map(|(left, _)| left));
+            slices.filter_map(|slice| slice.merged.as_mut()).for_each(|it| change(&mut it.merges));
+        }
+    }
+
+    fn apart(mut self) -> Vec<Unit> {
+        let mut known = BTreeMap::new();
+        self.change_merges(|merges| {
+            merges.all = known.entry(merges.owner).or_insert_with(|| merges.all.clone()).clone();
+        });
         let apart = |Alike { right, rivals, each }| {
             each.into_iter().map(move |(left, is_for_unmatched)| Unit {
                 left,
@@ -194,6 +216,7 @@ mod tests {
                 numbering: None,
                 near: None,
                 usage: None,
+                merged: None,
                 segment,
                 versions,
                 shown,

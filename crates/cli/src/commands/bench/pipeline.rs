@@ -65,6 +65,9 @@ pub(crate) struct Options {
     /// Leave out the object ids that a camera asks for, to see what they cost
     #[arg(long)]
     no_objects: bool,
+    /// Have each object move to the mean of its detections, as with position="mean"
+    #[arg(long, conflicts_with_all = ["ids_only", "no_objects"])]
+    mean_objects: bool,
     /// Which sky, and which fields in it
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -170,6 +173,7 @@ impl Options {
             columns: self.columns.unwrap_or(usual.columns),
             is_ids_only: self.ids_only,
             has_objects: usual.has_objects && !self.ids_only && !self.no_objects,
+            has_mean_objects: self.mean_objects,
             light_curves_per_second: self
                 .light_curves_per_second
                 .unwrap_or(usual.light_curves_per_second),

@@ -1,0 +1,157 @@
+//! What the ledger remembers so that objects get the right ids, and which rows a catalog with objects takes.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Result, invalid};
+
+use crate::{
+    Catalog, Catalogs, Ids, Merge, OBJECT_ID, ObjectRules, Version, governing_name, is_companion,
+};
+
+/// With more, neighbours are joined. That can only make a seed look for its ids again.
+const MOST_RANGES_OF_NEW_IDS: usize = 32;
+
+/// What a catalog or a companion remembers about objects. It is empty if they have none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ObjectNotes {
+    /// The highest id of an object that its senders have brought, or 0.
+    highest_brought: i64,
+
+    /// How many of a catalog's batches had a column of objects or no rows, the retracted ones included.
+    batches_with_objects: u64,
+    pub(crate) merges: Arc<[Merge]>,
+    pub(crate) last_merged: Version,
+
+    /// Whether a companion's objects count their detections and times.
+    pub(crate) is_tallied: bool,
+    /// Set by the first association, if they do.
+    pub(crate) rules: Option<Arc<ObjectRules>>,
+    /// The last id that the store has given, less the leap of the latest restore. Earlier releases
+    /// did not note it, for they had given one to each of the companion's rows.
+    last_number: Option<i64>,
+    /// The ids that have come into use lately, as ranges, each with the last version that added to it.
+    new_ids: Arc<[(Version, Ids)]>,
+}
+
+impl Catalog {
+    /// Whether this companion's objects have `detections`, `first_time` and `last_time`.
+    pub fn is_tallied(&self) -> bool {
+        self.objects.is_tallied
+    }
+
+    /// The settings of this companion's first association, if it has had one.
+    pub fn object_rules(&self) -> Option<Arc<ObjectRules>> {
+        if self.is_tallied() { self.objects.rules.clone() } else { Some(Arc::default()) }
+    }
+
+    /// False only if none of these `ids` has come into use in this companion after `version`.
+    pub fn may_have_new_ids(&self, ids: Ids, version: Version) -> bool {
+        let mut later = self.objects.new_ids.iter().filter(|(at, _)| *at > version);
+        later.any(|(_, new)| !new.shared_with(ids).is_empty())
+    }
+
+    fn last_number(&self) -> i64 {
+        self.objects.last_number.unwrap_or(self.totals().rows as i64)
+    }
+
+    /// Notes that these `ids` have come into use `at` this version.
+    pub(crate) fn note_new_ids(&mut self, ids: Ids, at: Version) {
+        if ids.is_empty() {
+            return;
+        }
+        let mut all = self.objects.new_ids.to_vec();
+        if all.len() >= MOST_RANGES_OF_NEW_IDS {
+            let join = |two: &[(Version, Ids)]| {
+                two.iter().copied().reduce(|(_, older), (at, newer)| (at, older.spanning(newer)))
+            };
+            all = all.chunks(2).filter_map(join).collect();
+        }
+        all.push((at, ids));
+        self.objects.new_ids = all.into();
+    }
+
+    /// Notes the objects that a batch brings, before it is added. It has so many `rows` with these
+    /// `ids`, and this `highest_object` if it has a column of objects.
+    pub(crate) fn note_brought(&mut self, (rows, ids): (u64, Ids), highest_object: Option<i64>) {
+        if is_companion(&self.name) {
+            // A companion that a seed begins is tallied, and one that a plain radius has begun is not.
+            self.objects.is_tallied |= self.totals().batches == 0;
+            self.objects.last_number = Some(self.last_number());
+            self.objects.highest_brought = self.objects.highest_brought.max(ids.most);
+        } else if let Some(highest) = highest_object.or((rows == 0).then_some(0)) {
+            self.objects.batches_with_objects += 1;
+            self.objects.highest_brought = self.objects.highest_brought.max(highest);
+        }
+    }
+}
+
+impl Catalogs {
+    /// Sets aside `count` ids for new objects of the catalog `name`, and gives the one before them.
+    ///
+    /// Ids count from 1, and leap at a restore as versions do, because the lost store went on giving
+    /// ids after its back-up. It may have been seeded too, so the leap is added even to a seed's ids.
+    pub(crate) fn id_before_new_objects(&self, name: &str, count: u64) -> Result<i64> {
+        let leap = self.leaps.last_landing().0 as i64;
+        let companion = self.companion(name, self.version);
+        let both = companion.into_iter().chain(self.get(name));
+        let brought = both.map(|catalog| catalog.objects.highest_brought).max().unwrap_or(0);
+        let given = companion.map_or(0, Catalog::last_number).saturating_add(leap);
+        let earlier = if brought > given { brought.saturating_add(leap) } else { given };
+        if count > 0 && earlier.checked_add_unsigned(count).is_none() {
+            return Err(invalid!(
+                "no 64-bit id is left above those that the objects of '{name}' have had; use a new catalog, with new_id"
+            ));
+        }
+        Ok(earlier)
+    }
+
+    /// Notes that the store has given the objects of `name` the ids up to `last`.
+    pub(crate) fn note_ids_given(&mut self, name: &str, last: i64) {
+        let leap = self.leaps.last_landing().0 as i64;
+        if let Some(id) = self.companion(name, self.version).map(Catalog::id) {
+            self.by_creation[&id].objects.last_number = Some(last - leap);
+        }
+    }
+
+    /// Whether the rows of a seed of the companion `name` are to have tallies.
+    pub fn is_seeded_with_tallies(&self, name: &str) -> bool {
+        self.get(name).is_none_or(Catalog::is_tallied)
+    }
+
+    /// Succeeds if `name` can have objects, because it has them already or all its rows name one.
+    fn check_may_have_objects(&self, name: &str) -> Result<()> {
+        let lacks_some = |of: &Catalog| {
+            of.totals().rows > 0 && of.totals().batches > of.objects.batches_with_objects
+        };
+        if self.companion(name, self.version).is_none() && self.get(name).is_some_and(lacks_some) {
+            return Err(invalid!(
+                "catalog '{name}' has rows without objects; use associate from the first batch of a new catalog, or load the rows there with a column of 64-bit integers, '{OBJECT_ID}'"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Succeeds if a batch of `name` can be associated by these `rules`, or by a plain radius.
+    pub fn check_may_associate(&self, name: &str, rules: Option<&Arc<ObjectRules>>) -> Result<()> {
+        self.check_may_have_objects(name)?;
+        let kept = self.companion(name, self.version).and_then(Catalog::object_rules);
+        kept.map_or(Ok(()), |kept| {
+            kept.check_same(rules.map_or(&Default::default(), |it| it), name)
+        })
+    }
+
+    /// Succeeds if `name` can take rows that are not to be associated, and that may `bring_objects` of their own.
+    pub fn check_may_take(&self, name: &str, bring_objects: bool) -> Result<()> {
+        if is_companion(name) {
+            self.check_name(governing_name(name), false)?;
+            return self.check_may_have_objects(governing_name(name));
+        }
+        if !bring_objects && self.companion(name, self.version).is_some() {
+            return Err(invalid!(
+                "every row of catalog '{name}' has an object; set associate to a radius or, to load a history, give the rows a column of 64-bit integers, '{OBJECT_ID}', besides their id"
+            ));
+        }
+        Ok(())
+    }
+}
