@@ -7,6 +7,7 @@ import pyarrow as pa
 import skyweave
 from tests.cluster.conftest import racks
 from tests.local_cluster import Cluster
+from tests.object_replay import check_night, make_until_settled, night
 from tests.test_objects import FIELDS, check, visit
 
 
@@ -64,3 +65,21 @@ def test_objects_equal_a_replay_through_restarts_and_a_restore(cluster, sky, tmp
         new.operate("restore", vault)
         last = send_until_stored(restored, tables, 120)
         check(restored, "night", tables, [*receipts, last], leap=last.version - 1)
+
+
+def test_seeds_merges_withdrawals_and_upserts_equal_a_replay_while_servers_die(cluster, sky):
+    rule, calls = skyweave.Associate(1.0, found_where="snr > 5", time="mjd"), night(100, seed=2)
+    lost = cluster.processes(role="gateway")[0]["rack"]
+    other = next(rack for rack in racks(cluster) if rack != lost)
+    victims = cluster.processes(rack=lost) + cluster.processes(rack=other, role="node")[:1]
+
+    def make(number):
+        if number == 40:
+            cluster.send(victims)
+        return make_until_settled(sky, "night", calls, number, rule)
+
+    first = [make(0), make(1)]
+    with ThreadPoolExecutor(16) as senders:
+        outcomes = [*first, *senders.map(make, range(2, len(calls)))]
+    cluster.start(victims)
+    check_night(sky, "night", calls, outcomes, rule)

@@ -14,6 +14,7 @@ use skyweave_reference::Source;
 use skyweave_store::Epoch;
 
 use crate::asked::Asked;
+use crate::checkers::surveys::{OBJECTS, Survey};
 use crate::checkers::{self, objects::ObjectIds, saving::Saving};
 use crate::extras::Extra;
 use crate::stars::id;
@@ -28,7 +29,7 @@ pub(crate) struct Parcel {
     pub(crate) extras: Vec<Extra>,
     pub(crate) replaces: Vec<String>,
     pub(crate) withdraws: Withdraws,
-    /// The ids that it withdraws, if it has no rows of its own.
+    /// The ids that it withdraws, if it has no rows of its own. Those of a merge are in pairs.
     pub(crate) listed: Vec<i64>,
 }
 
@@ -38,6 +39,11 @@ impl Parcel {
     pub(crate) fn new(catalog: String, key: String, part: Option<Part>, rows: Vec<Source>) -> Self {
         let (extras, replaces, withdraws, listed) = Default::default();
         Self { catalog, key, part, rows, extras, replaces, withdraws, listed }
+    }
+
+    /// Each duplicate and its kept object, if it is a merge.
+    pub(crate) fn pairs(&self) -> impl Iterator<Item = (i64, i64)> {
+        self.listed.chunks(2).map(|pair| (pair[0], pair[1]))
     }
 
     pub(crate) fn name(&self) -> ParcelName {
@@ -71,11 +77,13 @@ pub(crate) struct Batch {
     /// The ids whose earlier rows it withdrew, in order, and those of its own that have been withdrawn since.
     pub(crate) withdrew: Vec<i64>,
     lost: imbl::OrdSet<i64>,
+    /// If it is a merge, the objects that it keeps. They are its rows.
+    kept: Option<Arc<[Source]>>,
 }
 
 impl Batch {
     pub(crate) fn rows(&self) -> impl Iterator<Item = &Source> {
-        self.parcels.iter().flat_map(|parcel| &parcel.rows)
+        self.parcels.iter().flat_map(|parcel| self.kept.as_deref().unwrap_or(&parcel.rows))
     }
 
     /// Whether its row with this id is neither retracted nor withdrawn.
@@ -110,6 +118,7 @@ pub(crate) struct History {
     pub(crate) recalled: BTreeMap<NodeId, Epoch>,
     /// The objects of each batch that has any, by its version.
     pub(crate) object_ids: BTreeMap<Version, ObjectIds>,
+    pub(crate) survey: Survey,
     /// From version 1 on.
     versions: Vec<Catalogs>,
     times: Vec<Option<skyweave_ledger::Time>>,
@@ -171,8 +180,9 @@ impl History {
         let empty = Batch { version, ..Batch::default() };
         if let Some(objects) = founded {
             let (name, key) = (objects.catalog.clone(), objects.key.clone());
-            let batch = Batch { parcels: vec![objects.into()], ..empty.clone() };
-            catalogs.entry(name).or_default().insert(key, batch);
+            let batches = catalogs.entry(name).or_default();
+            withdraw(batches, &objects);
+            batches.insert(key, Batch { parcels: vec![objects.into()], ..empty.clone() });
         }
         match (&step.entry, step.batch()) {
             (_, Some((entry, commit))) if self.keepsake_of(commit).is_some() => {
@@ -194,6 +204,13 @@ impl History {
                 } else {
                     let batches = catalogs.entry(name.0).or_default();
                     batch.withdrew = withdraw(batches, &batch.parcels[0]);
+                    if entry.catalog == OBJECTS {
+                        let objects = self.rows(OBJECTS, step.before.version());
+                        batch.kept =
+                            self.survey.edit(&batch.parcels[0], &objects, version).map(Arc::from);
+                        let kept = batch.kept.clone().unwrap_or_default();
+                        batch.withdrew.retain(|&gone| kept.iter().all(|it| id(it) != gone));
+                    }
                     for old in batch.parcels.iter().flat_map(|parcel| &parcel.replaces) {
                         batches.get_mut(old).into_iter().for_each(|old| old.is_retracted = true);
                     }

@@ -53,7 +53,7 @@ use crate::dice::Dice;
 pub use crate::peak::{Blow, Night};
 pub use crate::setup::{
     FIRST_LARGE_SEED, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS, SEEDS_WITH_OVERTAKING,
-    SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS,
+    SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS,
 };
 pub use crate::trace::Outcome;
 use crate::trace::Trace;

@@ -25,6 +25,10 @@ pub const SEEDS_WITH_TURNS: Range<u64> = 900_000..FIRST_LARGE_SEED;
 /// With these seeds, clients also withdraw and upsert rows. Every third has objects too.
 pub const SEEDS_WITH_WITHDRAWALS: Range<u64> = 400_000..450_000;
 
+/// With these seeds, the objects of "night" move, and clients seed, upsert, merge and withdraw them.
+/// With every second, they change rows too, and with every fifth their entries are late.
+pub const SEEDS_WITH_SURVEYS: Range<u64> = 450_000..480_000;
+
 /// With these seeds, an entry is always held up, and filings and resent batches may overtake it.
 pub const SEEDS_WITH_OVERTAKING: Range<u64> = 498_000..SEEDS_SHORT_OF_RACKS.start;
 

@@ -110,6 +110,14 @@ pub(crate) fn table_of_ids(ids: &[i64]) -> Rows {
     rows_of([("id".into(), Arc::new(Int64Array::from(ids.to_vec())) as ArrayRef)].into_iter())
 }
 
+pub(crate) fn table_of_pairs(pairs: impl Iterator<Item = (i64, i64)>) -> Rows {
+    let (gone, kept): (Vec<_>, Vec<_>) = pairs.unzip();
+    let column = |(name, ids): (&str, Vec<i64>)| {
+        (name.to_owned(), Arc::new(Int64Array::from(ids)) as ArrayRef)
+    };
+    rows_of([("duplicate", gone), ("kept", kept)].into_iter().map(column))
+}
+
 fn rows_of(columns: impl Iterator<Item = (String, ArrayRef)>) -> Rows {
     let batch = RecordBatch::try_from_iter(columns).expect("the columns are of one length");
     let heading = Heading { schema: batch.schema(), names: ColumnNames::default() };

@@ -98,6 +98,10 @@ impl Story {
                 let change = |client: Arc<Client>| async move { client.change_rows().await };
                 dice.pick(&self.clients).begin(&mut self.cluster, change);
             }
+            if world.has_survey && dice.one_in(3) {
+                let edit = |client: Arc<Client>| async move { client.edit_objects().await };
+                dice.pick(&self.clients).begin(&mut self.cluster, edit);
+            }
             if !faults.is_empty() && dice.one_in(calls_per_fault) {
                 // A call takes some tens of milliseconds, so this strikes in the midst of one.
                 self.pass(dice.within(0..50));

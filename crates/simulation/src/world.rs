@@ -18,8 +18,8 @@ use crate::network::Network;
 use crate::requests::Requests;
 use crate::setup::{
     FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS,
-    Scenario, Setup,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS,
+    SEEDS_WITH_WITHDRAWALS, Scenario, Setup,
 };
 use crate::trace::Trace;
 use crate::{Bug, Night};
@@ -38,6 +38,8 @@ pub(crate) struct World {
     pub(crate) wrong_clock: Option<(Host, bool)>,
     /// Whether clients withdraw and upsert rows.
     pub(crate) has_withdrawals: bool,
+    /// Whether the objects of "night" move, and clients change them.
+    pub(crate) has_survey: bool,
     /// Whether the batches of "night" and "scratch" ask for objects.
     has_objects: bool,
     /// Whether a visit's handover is sometimes late. It is not where visits' waits are measured.
@@ -91,11 +93,15 @@ impl World {
         }
         let of_objects = [Bug::TrustsOldObjects, Bug::ShowsObjectNumbers];
         let of_revisions = [Bug::KeepsReplaced, Bug::TrustsOldColumns];
+        let has_survey = SEEDS_WITH_SURVEYS.contains(&seed);
         Arc::new(Self {
+            has_survey,
             has_followers: bug.map_or(seed % 4 == 3, |bug| bug == Bug::SkipsPages),
             has_revisions: bug.map_or(seed % 4 >= 2, |bug| of_revisions.contains(&bug)),
-            has_withdrawals: SEEDS_WITH_WITHDRAWALS.contains(&seed),
+            has_withdrawals: SEEDS_WITH_WITHDRAWALS.contains(&seed)
+                || (has_survey && seed.is_multiple_of(2)),
             has_objects: SEEDS_WITH_OBJECTS.contains(&seed)
+                || has_survey
                 || (SEEDS_WITH_WITHDRAWALS.contains(&seed) && seed.is_multiple_of(3))
                 || bug.is_some_and(|bug| of_objects.contains(&bug)),
             has_retention: SEEDS_WITH_RETENTION.contains(&seed)
@@ -106,7 +112,8 @@ impl World {
             )),
             has_late_handovers: true,
             has_overtaking: SEEDS_WITH_OVERTAKING.contains(&seed),
-            has_late_objects: SEEDS_WITH_TURNS.contains(&seed),
+            has_late_objects: SEEDS_WITH_TURNS.contains(&seed)
+                || (has_survey && seed.is_multiple_of(5)),
             ..Self::plain(setup, dice, bug, trace)
         })
     }
@@ -143,6 +150,7 @@ impl World {
             has_retention: false,
             wrong_clock: None,
             has_withdrawals: false,
+            has_survey: false,
             has_objects: false,
             has_late_handovers: false,
             has_overtaking: false,
@@ -155,6 +163,10 @@ impl World {
 
     pub(crate) fn has_objects_in(&self, catalog: &str) -> bool {
         self.has_objects && ["night", "scratch"].contains(&catalog)
+    }
+
+    pub(crate) fn is_survey(&self, catalog: &str) -> bool {
+        self.has_survey && catalog == crate::checkers::surveys::SURVEY
     }
 
     /// The radius with which `parcel` asks for objects. That of a large one is wider than the margin.

@@ -8,8 +8,8 @@ use std::process::Command;
 
 use skyweave_simulation::{
     Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS, reach,
-    run, run_all, run_peak,
+    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS,
+    SEEDS_WITH_WITHDRAWALS, reach, run, run_all, run_peak,
 };
 
 #[global_allocator]
@@ -173,6 +173,21 @@ fn withdrawals_and_upserts_keep_every_promise_too() {
     ];
     let first = SEEDS_WITH_WITHDRAWALS.start;
     assert_keep_promises_and_reach(first..first + 120, &reached);
+}
+
+#[test]
+fn objects_that_move_and_are_seeded_merged_and_withdrawn_keep_every_promise_too() {
+    let reached = [
+        ("objects that moved", 30),
+        ("seeds of objects", 20),
+        ("seeds of ids in use", 10),
+        ("upserts of objects", 20),
+        ("merges of objects", 20),
+        ("withdrawals of objects", 20),
+        ("edits of objects that were void", 15),
+    ];
+    let first = SEEDS_WITH_SURVEYS.start;
+    assert_keep_promises_and_reach(first..first + 60, &reached);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Ingest, Receipt};
 
 use super::Promise;
+use super::surveys::has_used_id;
 use super::withdrawals::lacks_an_id;
 use crate::history::{Parcel, Sending, Step};
 use crate::world::World;
@@ -99,9 +100,16 @@ pub(crate) fn on_result(
             world.trace.count("replacements that came too late", 1);
             true
         }
+        Err(Error::Conflict(why)) if why.contains("is in use") => {
+            let mut versions = (asked_at.0..=history.state.version().0).map(Version);
+            world.trace.count("seeds of ids in use", 1);
+            !is_stored && versions.any(|at| has_used_id(&history, parcel, at))
+        }
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,
-        Err(Error::NotFound(why)) if why.contains("nothing was withdrawn") => {
+        Err(Error::NotFound(why))
+            if why.contains("nothing was withdrawn") || why.contains("nothing was merged") =>
+        {
             let mut versions = (asked_at.0..=history.state.version().0).map(Version);
             world.trace.count("withdrawals of unknown ids", 1);
             !is_stored && versions.any(|at| lacks_an_id(&history, parcel, at))
@@ -128,6 +136,7 @@ pub(crate) fn on_result(
     let is_final = match result {
         Ok(_) | Err(Error::Unavailable(_) | Error::Cancelled(_)) => parcel.part.is_none(),
         Err(Error::NotFound(_)) => !parcel.listed.is_empty(),
+        Err(Error::Conflict(why)) => why.contains("is in use"),
         Err(_) => false,
     };
     history.sendings.entry(parcel.name()).and_modify(|sending| sending.may_commit = !is_final);

@@ -18,6 +18,7 @@ pub(crate) mod patience;
 pub(crate) mod racks;
 pub(crate) mod rollback;
 pub(crate) mod saving;
+pub(crate) mod surveys;
 pub(crate) mod tails;
 pub(crate) mod times;
 pub(crate) mod withdrawals;
@@ -69,6 +70,7 @@ pub(crate) fn on_step(world: &World, step: &Step) {
     keys::on_step(world, step);
     atomicity::on_step(world, step);
     objects::on_step(world, step);
+    surveys::on_step(world, step);
     saving::on_step(world, step);
     tails::on_step(world, step);
     times::on_step(world, step);

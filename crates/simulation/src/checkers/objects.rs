@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use skyweave_ledger::{OBJECT_ID, Publish, Version, companion_name};
-use skyweave_protocol::Receipt;
+use skyweave_protocol::{Receipt, Withdraws};
 use skyweave_reference::{Source, separation_arcsec};
 
 use super::Promise;
+use super::surveys::Survey;
 use crate::history::{Parcel, Step};
 use crate::stars::id;
 use crate::world::World;
@@ -16,8 +17,13 @@ use crate::world::World;
 /// The object of each row of one batch, by the row's id.
 pub(crate) type ObjectIds = BTreeMap<i64, i64>;
 
-/// Settles one batch by brute force, and adds the `objects` that it founds.
-fn replay(objects: &mut Vec<Source>, rows: &[Source], radius_arcsec: f64) -> ObjectIds {
+/// Settles one batch by brute force, and adds the `objects` that it founds. Those of a `survey` move too.
+/// Also gives the objects that are new or have moved.
+fn replay(
+    objects: &mut Vec<Source>,
+    (rows, radius_arcsec): (&[Source], f64),
+    mut survey: Option<&mut Survey>,
+) -> (ObjectIds, Vec<Source>) {
     let mut pairs = Vec::new();
     for (place, row) in rows.iter().enumerate() {
         for object in objects.iter().filter(|of| (of.dec_deg - row.dec_deg).abs() < 0.01) {
@@ -27,22 +33,31 @@ fn replay(objects: &mut Vec<Source>, rows: &[Source], radius_arcsec: f64) -> Obj
         }
     }
     pairs.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-    let (mut settled, mut taken) = (ObjectIds::new(), BTreeSet::new());
+    let (mut settled, mut taken, mut changed) = (ObjectIds::new(), BTreeSet::new(), Vec::new());
     for (_, (object, place)) in pairs {
         if !settled.contains_key(&id(&rows[place])) && taken.insert(object) {
             settled.insert(id(&rows[place]), object);
+            if let Some((survey, old)) =
+                survey.as_mut().zip(objects.iter_mut().find(|it| id(it) == object))
+            {
+                *old = survey.join(old, &[(&rows[place], 1)]);
+                changed.push(old.clone());
+            }
         }
     }
     for row in rows {
         settled.entry(id(row)).or_insert_with(|| {
-            objects.push(Source::new(objects.len() as i64 + 1, row.ra_deg, row.dec_deg));
-            objects.len() as i64
+            let plain = Source::new(objects.len() as i64 + 1, row.ra_deg, row.dec_deg);
+            let new = survey.as_mut().map_or(plain, |survey| survey.found(row));
+            objects.push(new.clone());
+            changed.push(new);
+            id(&objects[objects.len() - 1])
         });
     }
-    settled
+    (settled, changed)
 }
 
-/// Replays the batches of an `association`, whose `last` has that version. Gives the new objects
+/// Replays the batches of an `association`, whose `last` has that version. Gives the new and moved objects
 /// of each, which come in its own version.
 pub(crate) fn on_commit(world: &World, association: &Publish, last: Version) -> Vec<Parcel> {
     let (mut history, commits) = (world.history.lock(), &association.batches);
@@ -52,20 +67,29 @@ pub(crate) fn on_commit(world: &World, association: &Publish, last: Version) -> 
     for commit in commits {
         let (parcel, before) = (history.sending_of(commit).parcel.clone(), objects.len());
         let radius = world.association_radius(&parcel).expect("it asked for objects");
-        let settled = replay(&mut objects, &parcel.rows, radius.angle().arcsec());
+        let is_survey = world.is_survey(&association.catalog);
+        let survey = is_survey.then_some(&mut history.survey);
+        let (settled, changed) =
+            replay(&mut objects, (&parcel.rows, radius.angle().arcsec()), survey);
         rows += settled.len();
         version.0 += 1;
         history.object_ids.insert(version, settled);
-        let (key, new) = (format!("from-{}", before + 1), objects[before..].to_vec());
-        each.push(Parcel::new(companion.clone(), key, None, new));
+        let key = if is_survey {
+            format!("from-version-{version}")
+        } else {
+            format!("from-{}", before + 1)
+        };
+        let withdraws = if is_survey { Withdraws::SameIds } else { Withdraws::Nothing };
+        each.push(Parcel { withdraws, ..Parcel::new(companion.clone(), key, None, changed) });
     }
-    let founded = objects.len() - earlier;
+    let (founded, changed) = (objects.len() - earlier, each.iter().map(|it| it.rows.len()).sum());
     let claimed = association.segments().nth(1).map_or(0, |log| log.home_rows as usize);
-    if (claimed, last) != (founded, version) {
-        let how = format!("{claimed} objects were founded by {last}, not {founded} by {version}");
+    if (claimed, last) != (changed, version) {
+        let how = format!("{claimed} objects were changed by {last}, not {changed} by {version}");
         world.trace.violate(Promise::Objects, how);
     }
     world.trace.count("rows that joined an object", rows - founded);
+    world.trace.count("objects that moved", changed - founded);
     world.trace.count("associations of several", (commits.len() > 1).into());
     each
 }
@@ -97,12 +121,20 @@ pub(crate) fn on_rows(
     let history = world.history.lock();
     let stored = history.at(version).get(catalog).cloned().unwrap_or_default();
     let expected = stored.values().filter_map(|batch| {
-        Some(history.object_ids.get(&batch.version)?.iter().filter(|(row, _)| batch.shows(**row)))
+        let shown =
+            history.object_ids.get(&batch.version)?.iter().filter(|(row, _)| batch.shows(**row));
+        let (survey, through) =
+            (&history.survey, if world.is_survey(catalog) { version } else { batch.version });
+        Some(
+            shown.map(move |(row, &object)| {
+                (row, survey.after_merges(object, batch.version, through))
+            }),
+        )
     });
     let expected = BTreeMap::from_iter(expected.flatten());
     for (row, object) in pairs_in(batches, prefix) {
         world.trace.count("object ids checked", 1);
-        if expected.get(&row) != Some(&&object) {
+        if expected.get(&row) != Some(&object) {
             let how = format!("row {row} has object {object}, not {:?}", expected.get(&row));
             return world.trace.violate(Promise::Objects, how);
         }

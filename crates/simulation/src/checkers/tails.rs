@@ -49,6 +49,16 @@ fn tail(state: &State, owner: OwnerId) -> impl Iterator<Item = &Segment> {
 fn is_as_sent(world: &World, state: &State, log: &Segment) -> bool {
     let catalogs = world.history.lock().at(log.versions.newest);
     let own = state.catalogs.iter().filter(|of| of.segments.get(log.key()).is_some());
+    let own = Vec::from_iter(own);
+    if let Some(hidden) = own.first().and_then(|tombstones| state.catalogs.hidden_by(tombstones)) {
+        // No object goes when it moves, so each new state of an old one has a tombstone.
+        let (history, name) = (world.history.lock(), &hidden.name);
+        let [before, after] = [Version(log.versions.oldest.0 - 1), log.versions.newest]
+            .map(|at| history.rows(name, at).len());
+        let new = catalogs[name].values().filter(|of| log.versions.contains(of.version));
+        return new.flat_map(|of| of.rows()).count() == after - before + log.rows() as usize;
+    }
+    let own = own.into_iter();
     let batches = own.filter_map(|of| catalogs.get(&of.name)).flat_map(|batches| batches.values());
     let batches = Vec::from_iter(batches.filter(|of| log.versions.contains(of.version)));
     let numbering = &log.log.as_ref().expect("it is a log segment").numbering;

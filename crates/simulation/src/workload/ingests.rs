@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
-use skyweave_ledger::{Change, Condition, Find, Keep, Match, Part, Side};
+use skyweave_ledger::{
+    Change, Condition, Find, Keep, Match, ObjectOptions, ObjectRules, Part, Placing, Side,
+};
 use skyweave_protocol::{Hints, Ingest, Withdraws};
 use skyweave_reference::Source;
 use skyweave_sky::Cell;
@@ -17,7 +19,7 @@ use super::queries::PATIENCE;
 use super::{Client, within};
 use crate::checkers::{atomicity, exactness, freshness, objects};
 use crate::history::Parcel;
-use crate::stars::{position, table, table_of_ids};
+use crate::stars::{position, table, table_of_ids, table_of_pairs};
 
 impl Client {
     pub(super) async fn send_visit(&self) {
@@ -191,7 +193,7 @@ impl Client {
     ) -> bool {
         let (world, Parcel { catalog, key, part, rows, extras, replaces, withdraws, listed }) =
             (&self.world, &*parcel);
-        let is_withdrawal = *withdraws == Withdraws::Listed;
+        let is_withdrawal = matches!(withdraws, Withdraws::Listed | Withdraws::Duplicates);
         let matches = if is_withdrawal { Vec::new() } else { matches };
         let patch = rows.first().filter(|_| world.busy_until_ms.is_some());
         let patch = patch.map(|row| Cell::containing(position(row).key(), 6));
@@ -202,6 +204,10 @@ impl Client {
             may_evolve: world.has_revisions,
             replaces: replaces.clone(),
             associate: world.association_radius(&parcel).filter(|_| !is_withdrawal),
+            object_options: world.is_survey(catalog).then(|| {
+                let rules = ObjectRules { position: Placing::Mean, ..ObjectRules::default() };
+                ObjectOptions { rules: rules.into(), found_where: None }.into()
+            }),
             withdraws: *withdraws,
             ..Ingest::new(catalog, key)
         };
@@ -211,7 +217,11 @@ impl Client {
         atomicity::on_send(world, &parcel);
         let asked_at = world.history.lock().state.version();
         let count = Some(rows.len() as u64);
-        let table = || if is_withdrawal { table_of_ids(listed) } else { table(rows, extras) };
+        let table = || match withdraws {
+            Withdraws::Listed => table_of_ids(listed),
+            Withdraws::Duplicates => table_of_pairs(parcel.pairs()),
+            _ => table(rows, extras),
+        };
         let sending = self.session.send(&ingest, &doubt, table, count, Some(patience));
         let sent = within(patience, sending).await;
         let result = self.session.conclude(ingest.clone(), true, doubt, sent).await;

@@ -6,6 +6,7 @@ mod ingests;
 mod queries;
 mod revisions;
 mod saves;
+mod surveys;
 mod withdrawals;
 
 use std::sync::Arc;

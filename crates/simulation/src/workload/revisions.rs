@@ -6,6 +6,7 @@ use futures::future::join_all;
 use skyweave_ledger::Part;
 
 use super::Client;
+use crate::checkers::surveys::OBJECTS;
 use crate::extras::Extra;
 use crate::history::Parcel;
 
@@ -25,7 +26,8 @@ impl Client {
     /// Replaces one or two earlier batches: with a batch, with a load, or with two rivals at once.
     pub(super) async fn send_replacement(&self) {
         let dice = &self.world.dice;
-        let pick = || dice.pick_any(self.sent.lock().iter().cloned());
+        let pick =
+            || dice.pick_any(self.sent.lock().iter().filter(|of| of.catalog != OBJECTS).cloned());
         let Some(old) = pick() else { return };
         let other = pick().filter(|other| other.catalog == old.catalog);
         let replaces = Vec::from_iter([&old].into_iter().chain(&other).map(|of| of.key.clone()));
