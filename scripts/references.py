@@ -18,6 +18,7 @@ PYTHON_CHAPTERS = {
     "Answers": ["Result", "Partition"],
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
     "The tables of a receipt": ["Match"],
+    "Objects": ["Associate"],
     "Private spaces": ["Space"],
     "Probabilities": ["Prior"],
     "Records": ["Receipt", "Batch", "Change", "Catalog", "Catalogs", "Export", "RunningQuery"],

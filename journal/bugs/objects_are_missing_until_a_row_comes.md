@@ -1,6 +1,6 @@
 # A catalog has no `@objects` until one of its batches has a row
 
-**This is open.** Nothing is lost, and no answer is wrong.
+**This is fixed.** Nothing was lost, and no answer was wrong.
 
 **Found by** an independent check of how pipelines use lasting objects.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The ledger makes the catalog of objects when the first object is founded (`add_objects` in `crates/ledger/src/objects.rs`). An empty batch goes the way of a batch without objects, so nothing records that it asked for them.
 
-**What a fix needs.** The empty batch's entry must say that it asked, and the ledger must then make an empty catalog of objects. Such a catalog has no batch, which back-ups and restores have never met. That has not been tried.
+**The fix.** An empty batch that asks for objects now says so in its entry, and the ledger judges it as an association that founds nothing. That begins the catalog of objects with one empty batch, so back-ups and listings never meet a catalog without any. It also settles the catalog's `position`, `new_id` and `time`.
 
-**Its test** is [`objects_are_missing_until_a_row_comes.py`](../../tests/known_issues/objects_are_missing_until_a_row_comes.py), which is expected to fail.
+**Its test** is `test_an_empty_first_batch_begins_the_objects`, in [`test_survey_objects.py`](../../tests/test_survey_objects.py).
