@@ -9,6 +9,7 @@ import hats
 import lsdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
@@ -116,6 +117,27 @@ def test_a_match_in_a_region_reads_only_the_partitions_near_it(sky, stored, tmp_
         partition.unlink()
     for result, pair in zip(found, [(catalog, others), (others, catalog)], strict=True):
         assert id_pairs(result.to_arrow()) == id_pairs(sky.match(*pair, **ask).to_arrow()) != {}
+
+
+@pytest.mark.parametrize("options", [{}, {"find": "mutual"}, {"k": 2, "find": "nearest"}])
+def test_a_match_with_a_table_reads_only_the_partitions_near_its_rows(
+    sky, stored, tmp_path, options
+):
+    catalog = stored(pa.concat_tables([all_sky(1, 3000, first_id=1000), crowds(1)]))
+    sky.export(catalog, folder := tmp_path / "hats", rows_per_partition=100)
+    # These lie in one of the four partitions at the pole, and have partners in the others.
+    near = crowds(2).filter((pc.field("dec") > 89) & (pc.field("ra") < 90))
+    whole = [sky.match(folder, near, 20, keep=keep).count() for keep in ("left", "both")]
+    assert whole == [sky.match(catalog, near, 20, keep=keep).count() for keep in ("left", "both")]
+    found = [sky.match(*pair, 20, **options) for pair in [(folder, near), (near, folder)]]
+    nothing = sky.match(near[:0], folder, 20, **options)
+    for partition in folder.glob("catalog/dataset/Norder=*/*/*.parquet"):
+        if max(pq.read_table(partition)["dec"].to_pylist()) < 30:
+            partition.unlink()
+    assert nothing.count() == 0
+    for result, pair in zip(found, [(catalog, near), (near, catalog)], strict=True):
+        wanted = sky.match(*pair, 20, **options).to_arrow()
+        assert id_pairs(result.to_arrow()) == id_pairs(wanted) != {}
 
 
 def test_the_index_is_kept_if_it_is_to_be_the_id(sky, name, imported):

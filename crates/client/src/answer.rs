@@ -138,9 +138,12 @@ impl Answer {
             let may_move = query.at_epoch.is_some()
                 || query.batch.is_some()
                 || uploads.iter().any(|input| input.names.motion.is_of_time());
-            let near =
-                |(number, input): (usize, Input)| input.near_region_of(query, number, may_move);
-            uploads = uploads.into_iter().enumerate().map(near).collect();
+            let needed = |(number, input): (usize, &Input)| {
+                input.clone().only_needed_by(query, (number, &uploads), may_move)
+            };
+            if uploads.iter().any(|input| input.table.hats().is_some()) {
+                uploads = uploads.iter().enumerate().map(needed).collect();
+            }
         }
         if let Question::Query(query) = &question
             && !query.conditions.is_empty()

@@ -8,7 +8,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type};
 use skyweave_batch::{ColumnNames, FILLS_SKY_IN, convertible, unit_by_range, unit_of};
 use skyweave_error::{Result, invalid};
-use skyweave_sky::Position;
+use skyweave_sky::{Key, Position};
 
 use super::position_in;
 use crate::Table;
@@ -40,6 +40,28 @@ impl Table {
         let table =
             self.keeping(&position, Some(kept), |of| valid_positions(of.column(0), of.column(1)))?;
         Ok((table, skipped))
+    }
+
+    /// The keys of the `position` in these two columns, in order, unless there are over `most_rows`.
+    pub fn keys_in(&self, position: [&str; 2], most_rows: usize) -> Result<Option<Vec<Key>>> {
+        if self.rows().is_some_and(|rows| rows > most_rows as u64) {
+            return Ok(None);
+        }
+        let mut keys = Vec::new();
+        for batch in self.select(&position)?.read()? {
+            let batch = batch?;
+            let [ra, dec] = [numbers(batch.column(0))?, numbers(batch.column(1))?];
+            let rows =
+                ra.as_primitive::<Float64Type>().iter().zip(dec.as_primitive::<Float64Type>());
+            for (ra, dec) in rows.filter_map(|(ra, dec)| ra.zip(dec)) {
+                keys.extend(Position::of_row(ra, dec).map(|position| position.key()));
+            }
+            if keys.len() > most_rows {
+                return Ok(None);
+            }
+        }
+        keys.sort_unstable();
+        Ok(Some(keys))
     }
 
     /// The same table with a mark on its RA, if that has no unit and the position that `names` leads to
