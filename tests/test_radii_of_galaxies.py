@@ -164,3 +164,12 @@ def test_the_command_line_takes_a_column_as_the_radius(tmp_path):
     for path in "pairs.parquet", "tables/g.parquet":
         wanted = expected(ALERTS, GALAXIES, **KINDS["scaled"])
         brute_force.assert_same(pq.read_table(tmp_path / path), wanted)
+
+
+def test_a_receipt_heeds_a_radius_that_has_been_corrected(sky, name):
+    catalog, visit = f"{name}_hosts", {"id": [1], "ra": [45.0], "dec": [0.0]}
+    galaxy = {"id": [7], "ra": [40.0], "dec": [0.0]}
+    for reach, hosts in (5.0, []), (30_000.0, [7]), (6.0, []):
+        sky.ingest(catalog, galaxy | {"reach": [reach]}, upsert=True)
+        found = sky.ingest(name, visit, match={catalog: "reach"}).matches[catalog]
+        assert found["right_id"].to_pylist() == hosts

@@ -28,7 +28,13 @@ def matches(match: object, radius: object) -> list[tuple[str, Question]]:
 
 
 def _as_match(name: str, given: object) -> Match:
-    return given if isinstance(given, Match) else Match(radius_arcsec(f"match[{name!r}]", given))
+    return given if isinstance(given, Match) else Match(_radius(f"match[{name!r}]", given))
+
+
+def _radius(name: str, given: object) -> float | str:
+    """Arcseconds, or the name of a column. A text such as "1" is a mistake for the first."""
+    is_column = isinstance(given, str) and given.isidentifier()
+    return str(given) if is_column else radius_arcsec(name, given)
 
 
 def _has_match(given: object) -> bool:
@@ -37,7 +43,7 @@ def _has_match(given: object) -> bool:
     return any(isinstance(item, Match) for item in many)
 
 
-def _radii(match: object, radius: object) -> list[tuple[str, float]]:
+def _radii(match: object, radius: object) -> list[tuple[str, float | str]]:
     """The catalogs that a batch is matched with, and the radius for each."""
     if isinstance(match, Mapping):
         raise wrong("radius", radius, "leave it out, for match has a radius for each catalog")
@@ -45,14 +51,14 @@ def _radii(match: object, radius: object) -> list[tuple[str, float]]:
     if not isinstance(radius, Mapping):
         if match is None and radius is not None:
             raise wrong("radius", radius, "name the catalogs in match, or leave it out")
-        return [(name, radius_arcsec("radius", radius)) for name in catalogs]
+        return [(name, _radius("radius", radius)) for name in catalogs]
     if match is None:
         catalogs = [text("a key of radius", name) for name in radius]
     if lacking := [name for name in catalogs if name not in radius]:
         raise wrong("radius", radius, f"give one for {lacking[0]!r} too")
     if surplus := [name for name in radius if name not in catalogs]:
         raise wrong("radius", radius, f"add {surplus[0]!r} to match, or leave it out")
-    return [(name, radius_arcsec(f"radius[{name!r}]", radius[name])) for name in catalogs]
+    return [(name, _radius(f"radius[{name!r}]", radius[name])) for name in catalogs]
 
 
 def part(given: object) -> tuple[int, int]:
