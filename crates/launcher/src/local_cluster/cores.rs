@@ -48,9 +48,11 @@ fn keep_to(cores: &[usize]) -> Result<()> {
     let list = cores.iter().map(|core| core.to_string()).collect::<Vec<_>>().join(",");
     let mut taskset = Command::new("taskset");
     taskset.args(["--all-tasks", "--pid", "--cpu-list", &list]);
-    match taskset.arg(std::process::id().to_string()).stdout(Stdio::null()).status() {
-        Ok(status) if status.success() => Ok(()),
-        _ => Err(invalid!("no core is left beside the cluster's; do not pin it")),
+    taskset.arg(std::process::id().to_string()).stdout(Stdio::null()).stderr(Stdio::null());
+    // It fails if one of the threads ends while it goes through them.
+    match (0..10).any(|_| taskset.status().is_ok_and(|status| status.success())) {
+        true => Ok(()),
+        false => Err(invalid!("no core is left beside the cluster's; do not pin it")),
     }
 }
 
