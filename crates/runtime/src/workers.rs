@@ -81,16 +81,6 @@ impl Workers {
         (self.threads == Threads::Pooled).then(|| processor_time() / self.cores as u32)
     }
 
-    /// For how long a server's usual thread for visits has had work. Unlike its processor time, this
-    /// includes the time that others took from it. It is none in a simulation too.
-    pub fn busy_with_visits(&self) -> Option<Duration> {
-        (self.threads == Threads::Pooled).then(|| {
-            let threads = Priority::High.runtime().metrics();
-            let each = (0..threads.num_workers()).map(|of| threads.worker_total_busy_duration(of));
-            each.sum::<Duration>() / threads.num_workers().min(self.cores) as u32
-        })
-    }
-
     /// Tells how much processor time this thread spends from now on. In a simulation, that is none.
     pub fn time_this_thread(&self) -> impl Fn() -> Duration + use<> {
         let began = (self.threads == Threads::Pooled).then(thread_cpu_time);

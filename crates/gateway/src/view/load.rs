@@ -54,14 +54,19 @@ impl Load {
 }
 
 impl View {
-    /// How long a batch may be kept for a larger group. A simulation has no load.
+    /// How long a batch may be kept for a larger group.
     pub(crate) fn linger(&self) -> Duration {
-        linger_at(self.load.share(|| {
+        linger_at(self.load())
+    }
+
+    /// The part of the time for which the threads have lately been awake. A simulation has no load.
+    pub(crate) fn load(&self) -> f64 {
+        self.load.share(|| {
             let threads = Priority::High.runtime().metrics();
             let each = (0..threads.num_workers()).map(|of| threads.worker_total_busy_duration(of));
             let mean = || each.sum::<Duration>() / threads.num_workers() as u32;
             self.workers.clock().map(|_| mean()).unwrap_or_default()
-        }))
+        })
     }
 }
 

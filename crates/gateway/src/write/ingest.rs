@@ -31,9 +31,7 @@ impl Writer {
         let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
         let mut acknowledgement = self.receipts.acknowledge(ingest, stored, &[], arrival).await?;
         let user = ingest.author.as_ref().map(|author| author.user.clone());
-        let busy = ingest.hints.patch.and_then(|_| self.view.workers.busy_with_visits());
-        let steer = |busy| self.relief.steer(user, ingest.hints, busy);
-        acknowledgement.receipt.steering = busy.map(steer);
+        acknowledgement.receipt.steering = self.relief.steer(user, ingest.hints, self.view.load());
         Ok(acknowledgement)
     }
 

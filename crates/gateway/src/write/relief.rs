@@ -7,13 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use skyweave_protocol::{GatewayMark, Hints, Steering, TIME_TO_MOVE_A_PATCH};
+use skyweave_protocol::{Alternative, GatewayMark, Hints, Steering, TIME_TO_MOVE_A_PATCH};
 use skyweave_sky::Cell;
 use tokio::time::Instant;
 
-/// The gateway measures itself over at least this long, and then gives at most one patch away.
-/// A shorter time would take the burst of one visit for a lasting load.
-const PERIOD: Duration = Duration::from_millis(400);
+/// At most one patch is given away in this time, so that the load can show what that has done.
+const PERIOD: Duration = Duration::from_millis(200);
 
 /// Below this, bursts seldom meet, and nothing is worth moving.
 const LEAST_BUSY_PERCENT: u8 = 70;
@@ -29,11 +28,6 @@ pub(super) struct Relief(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// When this period began, and how long the gateway had been busy by then.
-    period: Option<(Instant, Duration)>,
-    /// That of the last period.
-    busy_percent: u8,
-    may_give: bool,
     /// The patch of the latest batch, and when one of another patch last came.
     latest: Option<UsersPatch>,
     had_several: Option<Instant>,
@@ -41,26 +35,26 @@ struct State {
 }
 
 impl Relief {
-    /// What to tell the sender of a batch with these `hints`, if the gateway has been `busy` for so long in all.
-    pub(super) fn steer(&self, user: Option<Arc<str>>, hints: Hints, busy: Duration) -> Steering {
-        let (mut state, now) = (self.0.lock(), Instant::now());
-        state.measure(now, busy);
-        let detour = hints.patch.and_then(|cell| state.detour_of((user, cell), hints, now));
-        Steering { busy_percent: state.busy_percent, detour }
+    /// What to tell the sender of a batch with these `hints`, if the gateway has this `load`.
+    pub(super) fn steer(
+        &self,
+        user: Option<Arc<str>>,
+        hints: Hints,
+        load: f64,
+    ) -> Option<Steering> {
+        let (patch, busy_percent) = ((user, hints.patch?), (100.0 * load).round() as u8);
+        let is_better = |other: &Alternative| {
+            busy_percent >= LEAST_BUSY_PERCENT
+                && busy_percent.saturating_sub(other.busy_percent) >= LEAST_DIFFERENCE_PERCENT
+        };
+        let better = hints.alternative.filter(is_better).map(|other| other.gateway);
+        Some(Steering { busy_percent, detour: self.0.lock().detour_of(patch, better) })
     }
 }
 
 impl State {
-    fn measure(&mut self, now: Instant, busy: Duration) {
-        let (began, before) = *self.period.get_or_insert((now, busy));
-        if now - began >= PERIOD {
-            let share = busy.saturating_sub(before).div_duration_f32(now - began).min(1.0);
-            (self.busy_percent, self.may_give) = ((100.0 * share).round() as u8, true);
-            self.period = Some((now, busy));
-        }
-    }
-
-    fn detour_of(&mut self, patch: UsersPatch, hints: Hints, now: Instant) -> Option<GatewayMark> {
+    fn detour_of(&mut self, patch: UsersPatch, better: Option<GatewayMark>) -> Option<GatewayMark> {
+        let now = Instant::now();
         self.given.retain(|&(.., at)| now - at < TIME_TO_MOVE_A_PATCH);
         if let Some(&(_, gateway, _)) = self.given.iter().find(|(given, ..)| *given == patch) {
             return Some(gateway);
@@ -70,34 +64,27 @@ impl State {
         }
         // A patch that fills a gateway by itself would fill the next one too.
         self.had_several.filter(|&at| now - at < TIME_TO_MOVE_A_PATCH)?;
-        let other = hints.alternative.filter(|other| {
-            self.busy_percent >= LEAST_BUSY_PERCENT
-                && self.busy_percent.saturating_sub(other.busy_percent) >= LEAST_DIFFERENCE_PERCENT
-        })?;
-        std::mem::take(&mut self.may_give).then(|| {
-            metrics::counter!("skyweave_patches_given_away_total").increment(1);
-            self.given.push((patch, other.gateway, now));
-            other.gateway
-        })
+        let better =
+            better.filter(|_| self.given.last().is_none_or(|&(.., at)| now - at >= PERIOD))?;
+        metrics::counter!("skyweave_patches_given_away_total").increment(1);
+        self.given.push((patch, better, now));
+        Some(better)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use skyweave_protocol::Alternative;
-
     use super::*;
 
-    /// What each of `batches` is told after a period. Each has a user, a patch, and another gateway's mark and load.
-    async fn detours(busy_percent: u32, batches: &[(&str, u64, u64, u8)]) -> Vec<Option<u64>> {
+    /// What each of `batches` is told. Each has a user, a patch, and another gateway's mark and load.
+    fn detours(busy_percent: u8, batches: &[(&str, u64, u64, u8)]) -> Vec<Option<u64>> {
         let relief = Relief::default();
-        relief.steer(None, Hints::default(), Duration::ZERO);
-        tokio::time::advance(PERIOD).await;
         let steer = |&(user, patch, other, load): &(&str, u64, u64, u8)| {
             let alternative = Some(Alternative { gateway: GatewayMark(other), busy_percent: load });
             let hints = Hints { patch: Cell::new(6, patch).ok(), alternative, ..Hints::default() };
-            let steering = relief.steer(Some(user.into()), hints, PERIOD * busy_percent / 100);
-            assert_eq!(u32::from(steering.busy_percent), busy_percent);
+            let steering =
+                relief.steer(Some(user.into()), hints, f64::from(busy_percent) / 100.0).unwrap();
+            assert_eq!(steering.busy_percent, busy_percent);
             steering.detour.map(|GatewayMark(mark)| mark)
         };
         batches.iter().map(steer).collect()
@@ -112,14 +99,14 @@ mod tests {
             ("ada", 3, 7, 20),
             ("vera", 2, 7, 20),
         ];
-        assert_eq!(detours(90, &batches).await, [None, Some(7), Some(7), None, None]);
+        assert_eq!(detours(90, &batches), [None, Some(7), Some(7), None, None]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn nothing_moves_if_the_gateway_has_room_or_no_other_has_or_it_has_one_patch() {
         for (busy_percent, second_patch, elsewhere) in [(60, 2, 0), (100, 2, 80), (100, 1, 0)] {
             let batches = [1, second_patch].map(|patch| ("ada", patch, 7, elsewhere));
-            assert_eq!(detours(busy_percent, &batches).await, [None, None]);
+            assert_eq!(detours(busy_percent, &batches), [None, None]);
         }
     }
 }
