@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use skyweave_protocol::{Alternative, GatewayMark, Steering, TIME_TO_MOVE_A_PATCH};
+use skyweave_protocol::{AddressMark, Alternative, Steering, TIME_TO_MOVE_A_PATCH};
 use skyweave_sky::Cell;
 use tokio::time::Instant;
 
@@ -21,8 +21,8 @@ const LIFE_OF_NEWS: Duration = Duration::from_secs(2);
 /// What a connection has been told by its gateways, and when.
 #[derive(Default)]
 pub(crate) struct Detours {
-    busy_percents: Mutex<BTreeMap<GatewayMark, (u8, Instant)>>,
-    moved: Mutex<BTreeMap<Cell, (GatewayMark, Instant)>>,
+    busy_percents: Mutex<BTreeMap<AddressMark, (u8, Instant)>>,
+    moved: Mutex<BTreeMap<Cell, (AddressMark, Instant)>>,
 }
 
 impl Detours {

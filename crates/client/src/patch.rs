@@ -9,7 +9,7 @@ use std::iter::once;
 use arrow::array::{AsArray, Float64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
-use skyweave_protocol::{GatewayMark, Hints};
+use skyweave_protocol::{AddressMark, Hints};
 use skyweave_sky::{Cell, Position};
 use skyweave_store::batch_bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -28,12 +28,12 @@ const FEWEST_GATEWAYS_FOR_THAT: u64 = 8;
 pub(crate) struct Patch {
     pub(crate) cell: Cell,
     /// The gateway that its own has [passed it to](crate::detours).
-    pub(crate) detour: Option<GatewayMark>,
+    pub(crate) detour: Option<AddressMark>,
 }
 
 /// What senders call the gateway at `address` when they speak of it to another.
-pub(crate) fn mark_of(address: &str) -> GatewayMark {
-    GatewayMark(xxh3_64_with_seed(address.as_bytes(), 0))
+pub(crate) fn mark_of(address: &str) -> AddressMark {
+    AddressMark(xxh3_64_with_seed(address.as_bytes(), 0))
 }
 
 /// What a gateway is told of `input` before it reads a row. It has a patch only if it is small, is no
@@ -131,9 +131,9 @@ mod tests {
     #[test]
     fn a_detector_has_one_patch_whichever_row_is_first_and_a_wider_batch_that_of_its_first() {
         let of = |ra: &[f32]| patch_at(ra.iter().copied().map(Some).collect(), 0.6).unwrap();
-        // At this declination, two patches meet where RA is 0.
-        assert_ne!(of(&[359.95]), of(&[0.15]));
-        assert_eq!([of(&[359.95, 0.15]), of(&[0.15, 359.95])], [of(&[0.05]); 2]);
+        // At this declination, one patch reaches from RA 359.3 to 0.7.
+        assert_ne!(of(&[359.25]), of(&[0.05]));
+        assert_eq!([of(&[359.25, 0.05]), of(&[0.05, 359.25])], [of(&[0.05]); 2]);
         assert_eq!([of(&[10.0, 13.0]), of(&[13.0, 10.0])], [of(&[10.0]), of(&[13.0])]);
     }
 

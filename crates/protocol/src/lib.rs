@@ -69,6 +69,6 @@ pub use service::{
     MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want, Withdraws,
 };
 pub use skyweave_ledger::{Principal, Right, TokenId, check_user_name};
-pub use steering::{Alternative, GatewayMark, Steering, TIME_TO_MOVE_A_PATCH};
+pub use steering::{AddressMark, Alternative, Steering, TIME_TO_MOVE_A_PATCH};
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

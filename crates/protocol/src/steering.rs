@@ -13,13 +13,13 @@ pub const TIME_TO_MOVE_A_PATCH: Duration = Duration::from_secs(2);
 
 /// Stands for a gateway's address as its senders write it, which the gateway itself need not know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GatewayMark(pub u64);
+pub struct AddressMark(pub u64);
 
 /// Another gateway, to which a sender could send its patch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Alternative {
     /// Which one.
-    pub gateway: GatewayMark,
+    pub gateway: AddressMark,
     /// How busy it last said it was.
     pub busy_percent: u8,
 }
@@ -30,5 +30,5 @@ pub struct Steering {
     /// How much of the time its threads for visits have lately had work.
     pub busy_percent: u8,
     /// Where the batch's patch is to go from now on, if not here.
-    pub detour: Option<GatewayMark>,
+    pub detour: Option<AddressMark>,
 }

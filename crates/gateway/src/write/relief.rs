@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use skyweave_protocol::{Alternative, GatewayMark, Hints, Steering, TIME_TO_MOVE_A_PATCH};
+use skyweave_protocol::{AddressMark, Alternative, Hints, Steering, TIME_TO_MOVE_A_PATCH};
 use skyweave_sky::Cell;
 use tokio::time::Instant;
 
@@ -31,7 +31,7 @@ struct State {
     /// The patch of the latest batch, and when one of another patch last came.
     latest: Option<UsersPatch>,
     had_several: Option<Instant>,
-    given: Vec<(UsersPatch, GatewayMark, Instant)>,
+    given: Vec<(UsersPatch, AddressMark, Instant)>,
 }
 
 impl Relief {
@@ -53,7 +53,7 @@ impl Relief {
 }
 
 impl State {
-    fn detour_of(&mut self, patch: UsersPatch, better: Option<GatewayMark>) -> Option<GatewayMark> {
+    fn detour_of(&mut self, patch: UsersPatch, better: Option<AddressMark>) -> Option<AddressMark> {
         let now = Instant::now();
         self.given.retain(|&(.., at)| now - at < TIME_TO_MOVE_A_PATCH);
         if let Some(&(_, gateway, _)) = self.given.iter().find(|(given, ..)| *given == patch) {
@@ -80,12 +80,12 @@ mod tests {
     fn detours(busy_percent: u8, batches: &[(&str, u64, u64, u8)]) -> Vec<Option<u64>> {
         let relief = Relief::default();
         let steer = |&(user, patch, other, load): &(&str, u64, u64, u8)| {
-            let alternative = Some(Alternative { gateway: GatewayMark(other), busy_percent: load });
+            let alternative = Some(Alternative { gateway: AddressMark(other), busy_percent: load });
             let hints = Hints { patch: Cell::new(6, patch).ok(), alternative, ..Hints::default() };
             let steering =
                 relief.steer(Some(user.into()), hints, f64::from(busy_percent) / 100.0).unwrap();
             assert_eq!(steering.busy_percent, busy_percent);
-            steering.detour.map(|GatewayMark(mark)| mark)
+            steering.detour.map(|AddressMark(mark)| mark)
         };
         batches.iter().map(steer).collect()
     }
