@@ -23,6 +23,7 @@ pub(super) struct Rounds {
     earlier_clients: usize,
     period_began: Option<Instant>,
     last_began: Option<Instant>,
+    last_read_index: Option<Instant>,
 }
 
 impl Rounds {
@@ -47,8 +48,21 @@ impl Rounds {
 
     /// When the next round may begin, unless it may now.
     pub(super) fn next(&self) -> Option<Instant> {
+        self.after(self.last_began?)
+    }
+
+    /// A read index takes as many messages as a round, and so those are spaced out alike.
+    pub(super) fn begin_read_index(&mut self) {
+        self.last_read_index = Some(Instant::now());
+    }
+
+    pub(super) fn next_read_index(&self) -> Option<Instant> {
+        self.after(self.last_read_index?)
+    }
+
+    fn after(&self, last: Instant) -> Option<Instant> {
         let gap = Duration::from_millis((self.clients() / CLIENTS_PER_MS) as u64).min(LONGEST_GAP);
-        Some(self.last_began? + gap).filter(|&due| due > Instant::now())
+        Some(last + gap).filter(|&due| due > Instant::now())
     }
 }
 

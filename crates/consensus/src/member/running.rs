@@ -160,6 +160,7 @@ impl Running {
     }
 
     pub(super) fn read_index(&mut self, context: u64) {
+        self.rounds.begin_read_index();
         self.node.read_index(context.to_le_bytes().into());
     }
 

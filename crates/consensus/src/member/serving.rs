@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::running::{Leader, Running};
 use super::waiting::{LONG_PATIENCE, PATIENCE};
@@ -262,6 +262,10 @@ impl Member {
     /// Gives the number of a new read index, and its result. The number is Raft's context too, so
     /// a late answer to an earlier one cannot be taken for an answer to this.
     async fn confirm_once(&self) -> Result<(u64, u64), Failure> {
+        let due = self.core.lock().running().and_then(|running| running.rounds.next_read_index());
+        if let Some(due) = due {
+            sleep_until(due).await;
+        }
         let leader = self.leader_by(Instant::now()).await?;
         let (number, ledger) = {
             let core = &mut *self.core.lock();
