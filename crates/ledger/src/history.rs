@@ -113,7 +113,8 @@ impl Record {
         let Batch { parts, shapes, matches, hidden, .. } = &*self.batch;
         let mut written = self.key.len() + size_of_val(&**parts) + size_of_val(&**shapes);
         written += hidden.ids.as_ref().map_or(0, IdList::bytes);
-        if previous.is_none_or(|previous| previous.batch.matches != *matches) {
+        let differ = |theirs| !Arc::ptr_eq(theirs, matches) && theirs != matches;
+        if previous.is_none_or(|previous| differ(&previous.batch.matches)) {
             written += size_of_val(&**matches) + serialized_size(matches).unwrap_or_default();
         }
         BYTES_PER_RECORD + COPIES_WHILE_WRITTEN * written
@@ -300,15 +301,17 @@ impl Catalog {
     /// Forgets the records up to version `through`, which are in files now.
     pub(crate) fn give_up_records(&mut self, through: Version) {
         let History { arrivals, unfiled_bytes, totals, .. } = &mut self.history;
+        let mut previous = None;
         while let Some(&(version, _)) = arrivals.get_min().filter(|(of, _)| *of <= through)
             && let Some(record) = arrivals.remove(&version)
         {
-            if let Some((_, next)) = arrivals.get_min() {
-                *unfiled_bytes += next.bytes_after(None) - next.bytes_after(Some(&record));
-            }
-            *unfiled_bytes = unfiled_bytes.saturating_sub(record.bytes_after(None));
+            *unfiled_bytes = unfiled_bytes.saturating_sub(record.bytes_after(previous.as_ref()));
             self.filed.highest.note(&record.key);
             self.unfiled.remove(&record.key);
+            previous = Some(record);
+        }
+        if let Some((_, next)) = arrivals.get_min() {
+            *unfiled_bytes += next.bytes_after(None) - next.bytes_after(previous.as_ref());
         }
         self.filed.totals = arrivals.get_min().map_or(*totals, |(_, next)| next.before);
     }

@@ -10,6 +10,7 @@ use skyweave_store::SegmentId;
 
 use crate::codec::{decode, decode_with_trailer, encode};
 use crate::latest_logs::LatestLogs;
+use crate::replay::Replay;
 use crate::{
     Checkpoint, Entry, Level, Log, Mark, Outcome, Position, Run, Spots, Stamp, State, WriteError,
 };
@@ -200,12 +201,11 @@ impl Ledger {
             *self.growth.lock() =
                 Growth { checkpoint_bytes: checkpoint.state.len(), entry_bytes: 0 };
         }
+        let mut replay = Replay::from(state);
         for &(position, ref bytes) in &stretch.entries {
-            let (entry, stamp) = Entry::decode_stamped(position, bytes)?;
-            stamp.into_iter().for_each(|stamp| state.hear_time(stamp));
-            self.latest_logs.lock().note(&entry);
-            let verdict = state.judge(position, entry);
-            state.level.check_known()?;
+            let verdict =
+                replay.apply((position, bytes), |entry| self.latest_logs.lock().note(entry))?;
+            replay.state.level.check_known()?;
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
             self.count_unfolded(position, bytes.len() + BYTES_PER_ENTRY);
             let mut verdicts = self.verdicts.lock();
@@ -214,6 +214,7 @@ impl Ledger {
                 verdicts.pop_first();
             }
         }
+        let Replay { state, .. } = replay;
         if state.position < through {
             return Err(Error::unavailable(format!(
                 "the ledger has lost entry {through}; restore its newest copy"

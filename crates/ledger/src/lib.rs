@@ -55,6 +55,7 @@ mod proofs;
 mod publish;
 mod quota;
 mod renaming;
+mod replay;
 mod replicated;
 mod retention;
 pub mod schema_bytes;

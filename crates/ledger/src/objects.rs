@@ -349,7 +349,8 @@ impl State {
         Ok(())
     }
 
-    /// Each batch makes a version, which has its new objects too.
+    /// Each batch makes a version, which has its new objects too. If a later one is refused, the
+    /// caller must [undo](Self::judge) the earlier ones.
     pub(crate) fn associate(&mut self, entry: &Publish, new: &NewObjects) -> Result<Outcome> {
         let (name, is_alone) = (&entry.catalog, entry.batches.len() == 1);
         let alone = |refusal| if is_alone { refusal } else { group_is_divided() };
@@ -378,9 +379,9 @@ impl State {
         let of_states =
             of_states.map(|log| coarsened(log.homes().to_vec(), MOST_CELLS_OF_A_FOOTPRINT));
         let mut judging = Judging::new(entry, self, object_bytes);
-        let (mut next, mut last_id) = (self.clone(), earlier);
+        let mut last_id = earlier;
         for (number, commit @ Commit { key, fingerprint, .. }) in entry.batches.iter().enumerate() {
-            let verdict = next.judge_batch(&mut judging, commit);
+            let verdict = self.judge_batch(&mut judging, commit);
             let is_stored = matches!(verdict, Verdict::Stored(_));
             of_batches.note(key, fingerprint.rows, verdict);
             if !is_stored {
@@ -388,9 +389,9 @@ impl State {
             }
             let founded = new.founded_counts.get(number).copied().unwrap_or(0);
             let changes = new.changes.get(number).copied().unwrap_or(ObjectChanges::NONE);
-            let (version, rows) = (next.version(), founded + changes.superseded);
-            let time = next.catalogs.timeline.began().map(|_| next.catalogs.timeline.latest());
-            let objects = next.catalogs.companion_for(name, new.rules.as_ref())?;
+            let (version, rows) = (self.version(), founded + changes.superseded);
+            let time = self.catalogs.timeline.began().map(|_| self.catalogs.timeline.latest());
+            let objects = self.catalogs.companion_for(name, new.rules.as_ref())?;
             let before = last_id;
             last_id += numbered(founded);
             let after = |id: i64| {
@@ -414,21 +415,20 @@ impl State {
             }
         }
         if last_id > earlier {
-            next.catalogs.note_ids_given(name, last_id);
+            self.catalogs.note_ids_given(name, last_id);
         }
-        let version = next.version();
-        let companion = next.catalogs.companion(name, version).map(Catalog::id);
+        let version = self.version();
+        let companion = self.catalogs.companion(name, version).map(Catalog::id);
         if let Some((founded, companion)) = new.founded.as_ref().zip(companion) {
-            next.add_log(&companion_name(name), founded, &of_objects);
+            self.add_log(&companion_name(name), founded, &of_objects);
             if let Some(tombstones) = &new.tombstones {
-                next.add_tombstone_log(&companion_name(name), tombstones, &of_tombstones);
+                self.add_tombstone_log(&companion_name(name), tombstones, &of_tombstones);
             }
-            next.foundings.note_change(companion, version, new.founded_at.clone());
+            self.foundings.note_change(companion, version, new.founded_at.clone());
         }
         if let Some(log) = log {
-            next.add_log(name, log, &of_batches);
+            self.add_log(name, log, &of_batches);
         }
-        *self = next;
         self.turns.end(new.turn);
         of_batches.end()
     }

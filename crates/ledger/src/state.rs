@@ -180,8 +180,30 @@ impl State {
 
     /// As [`Self::apply`], with the verdict on each batch that it brings.
     pub fn judge(&mut self, position: Position, entry: Entry) -> Result<Outcome> {
+        self.reach(position);
+        let has_objects = matches!(&entry, Entry::Publish(publish) if publish.objects.is_some());
+        let before = has_objects.then(|| self.clone());
+        let verdict = self.judge_without_undoing(position, entry);
+        if let Some(before) = before.filter(|it| verdict.is_err() && it.version() != self.version())
+        {
+            *self = before;
+        }
+        verdict
+    }
+
+    fn reach(&mut self, position: Position) {
         self.position = position;
         self.calls.begin_by(self.version());
+    }
+
+    /// The same, but an entry with objects may be void after its first batches have been stored.
+    /// The version has then risen, and the state must be thrown away.
+    pub(crate) fn judge_without_undoing(
+        &mut self,
+        position: Position,
+        entry: Entry,
+    ) -> Result<Outcome> {
+        self.reach(position);
         match entry {
             Entry::Close(call, as_of) => {
                 self.check_has_reached(as_of)?;

@@ -17,7 +17,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
     Amendment, Beat, Change, ChangeRequest, Checkpoint, Decision, Doubt, EmbeddedLog, Entry,
-    Fingerprint, Fit, Footprint, Holder, Holders, Layout, Ledger, Look, Match, Member, Move,
+    Fingerprint, Fit, Footprint, Holder, Holders, Layout, Ledger, Log, Look, Match, Member, Move,
     NewObjects, News, NodeId, OwnerId, Part, Position, Publish, Replacement, Seen, Segment, Spots,
     State, Status, Swap, Target, Verdict, Version, Versions, columns_changed, group_is_divided,
     objects_changed, rows_came_meanwhile,
@@ -857,4 +857,24 @@ async fn a_batch_is_void_if_one_that_its_look_missed_shares_a_row_even_after_a_c
     assert_eq!(cluster.apply(batch("b", 0, [2, 3])), Err(rows_came_meanwhile("stars")));
     assert_eq!(cluster.apply(batch("c", 0, [4, 5])), Ok(Version(2)));
     assert_eq!(cluster.apply(batch("b", 1, [2, 3])), Ok(Version(3)));
+}
+
+#[tokio::test]
+async fn a_follower_that_reads_many_entries_at_once_keeps_nothing_of_a_group_that_is_void_halfway()
+{
+    let folder = tempfile::tempdir().unwrap();
+    let (log, mut cluster) =
+        (Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap()), Cluster::new());
+    log.append(Entry::join((0..5).map(|node| member(node, node)).collect()).encode().unwrap())
+        .await
+        .unwrap();
+    log.append(Entry::Claim("first".into(), Default::default()).encode().unwrap()).await.unwrap();
+    for keys in [&["a"][..], &["b", "c"], &["d", "a"], &["e"], &["f", "g", "b"], &["d"]] {
+        let entry = association(&cluster, keys, 0);
+        log.append(entry.encode().unwrap()).await.unwrap();
+        drop(cluster.apply(entry));
+    }
+    let followed = Ledger::new(log).latest().await.unwrap();
+    assert_eq!(followed.version(), Version(5));
+    assert_eq!(Checkpoint::of(&followed).unwrap().state, Checkpoint::of(&cluster.0).unwrap().state);
 }
