@@ -1,0 +1,15 @@
+# Following the ledger cheaply
+
+## The problem
+
+Every gateway applies every entry. With 30 gateways on one-core machines and 3,465 batches a second, that took 35% of a gateway's own time: 10% to test whether objects had been founded nearby, 7% to judge batches, and 7% to copy parts of the state's maps.
+The example `following` had not shown this, because its groups had one spot each and were never compared with another. It now has 60 rows for a batch, and sixteen neighbouring groups that race.
+
+## The changes
+
+- **Spots are compared along their common border only.** The old test descended from the twelve faces, and asked a library for a cell's neighbours at each step. Now one side lists the cells of order 9 around its spots, once for all its comparisons, and the two sorted lists leap over each other. The verdicts are the same.
+- **A cell's neighbours are found by arithmetic** on its index, unless it lies at the edge of a face. The library allocated twice for each call. Association and planning gain from this too.
+- **A footprint is filed by blocks** of sixteen cells, with a bit for each. A camera's log segment takes one or two items in the index where it took about eight, and a search no longer looks up seven ancestors of each cell.
+- **Entries that are read together change one copy of the state.** An entry with objects is void if its last batch is refused, so each was applied to a copy of its own, and copied the same parts of a dozen maps again.
+  Now the follower keeps only the state before the stretch. If an entry turns out to be void halfway, it goes back to that and applies the stretch again, with a copy for each entry.
+
