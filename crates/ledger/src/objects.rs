@@ -136,10 +136,11 @@ struct Founding {
 impl Foundings {
     /// A camera that only founds objects fills either in a few seconds, and a match takes far less.
     const MOST: usize = 1024;
-    const MOST_CELLS: usize = 1 << 17;
+    const MOST_CELLS: usize = 1 << 19;
 
     /// Older foundings are kept in no more than so many larger cells, before any is forgotten.
-    const ROUGH_CELLS: usize = Self::MOST_CELLS / Self::MOST;
+    /// Those must leave most of the room to the newer ones, for a rough founding touches all its neighbours.
+    const ROUGH_CELLS: usize = 128;
 
     fn note(&mut self, founding: Founding) {
         self.cell_count += founding.spots.cell_count();

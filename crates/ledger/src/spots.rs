@@ -52,16 +52,19 @@ impl Spots {
     }
 
     /// The finest cells, of this `order` or larger, of which the `keys` need at `most` so many.
-    fn within(keys: &[Key], mut order: u8, most: usize) -> Self {
-        let mut keys = keys.to_vec();
-        loop {
-            keys.iter_mut().for_each(|key| *key = Cell::containing(*key, order).keys().start);
-            keys.dedup();
-            if keys.len() <= most || order == 0 {
-                return Self { order, keys: keys.into(), around: OnceLock::new() };
-            }
-            order -= 1;
+    fn within(keys: &[Key], finest: u8, most: usize) -> Self {
+        // How many keys are in another cell than the one before, from each order on.
+        let mut partings = [0; Cell::DEEPEST_ORDER as usize + 1];
+        for (key, next) in keys.iter().zip(keys.iter().skip(1)).filter(|_| keys.len() > most) {
+            let Some(bit) = (key ^ next).checked_ilog2() else { continue };
+            partings[usize::from(Cell::DEEPEST_ORDER.saturating_sub(bit as u8 / 2))] += 1;
         }
+        let fits = |order: &u8| partings[..=usize::from(*order)].iter().sum::<usize>() < most;
+        let order = (0..=finest).rev().find(fits).unwrap_or(0);
+        let mut keys =
+            Vec::from_iter(keys.iter().map(|&key| Cell::containing(key, order).keys().start));
+        keys.dedup();
+        Self { order, keys: keys.into(), around: OnceLock::new() }
     }
 
     /// The same rows in larger cells, of which there are at `most` so many.
@@ -187,6 +190,18 @@ mod tests {
         keys.sort_unstable();
         let spots = Spots::of(&keys, Radius::from_arcsec(radius_arcsec).unwrap());
         Spots::try_from(Steps::from(spots)).unwrap()
+    }
+
+    #[test]
+    fn too_many_spots_become_the_finest_cells_of_which_there_are_few_enough() {
+        let hash = |row: u64| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes()) >> (4 + row % 40);
+        let mut keys = Vec::from_iter((0..500).map(hash));
+        keys.sort_unstable();
+        for most in 1..600 {
+            let Spots { order, keys: kept, .. } = Spots::within(&keys, 20, most);
+            assert!(kept.len() <= most || order == 0);
+            assert!(order == 20 || Spots::within(&keys, order + 1, 500).cell_count() > most);
+        }
     }
 
     #[test]

@@ -776,7 +776,7 @@ fn large_visits_to_other_fields_void_no_slow_association() {
     cluster.apply(rival).unwrap();
     let field = Cell::new(5, 7 << 10).unwrap().keys();
     let keys = Vec::from_iter(field.clone().step_by((field.end - field.start) as usize >> 14));
-    for number in 0..20 {
+    for number in 0..80 {
         let Entry::Publish(mut visit) = association(&cluster, &[&format!("v{number}")], keys[0])
         else {
             unreachable!()
