@@ -1,17 +1,21 @@
 //! What it costs a gateway to decode and apply a camera's groups, for each batch.
 //!
-//! `cargo run --release -p skyweave-ledger --example following -- BATCHES_IN_A_GROUP CATALOGS`
+//! `cargo run --release -p skyweave-ledger --example following -- BATCHES_IN_A_GROUP CATALOGS ENTRIES_IN_A_READ`
 
 #![expect(clippy::unwrap_used, reason = "a benchmark fails by panicking")]
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use arrow::datatypes::{DataType, Field, Schema};
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use skyweave_error::Result;
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Footprint, Holder, Layout, Match, MatchList, Member,
-    NewObjects, NodeId, Position, Principal, Publish, Right, Segment, Spots, Staged, State, Target,
-    Version,
+    Checkpoint, Commit, Entry, Fingerprint, Fit, Footprint, Holder, Layout, Ledger, Log, Match,
+    MatchList, Member, NewObjects, NodeId, Position, Principal, Publish, Right, Segment, Spots,
+    Staged, State, Stretch, Target, Version, WriteError,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{DiskId, StagingId};
@@ -86,6 +90,36 @@ fn cluster(catalogs: u64) -> State {
     state
 }
 
+/// A log that hands out these stretches in turn.
+struct Stretches(Mutex<VecDeque<Stretch>>);
+
+#[async_trait]
+impl Log for Stretches {
+    async fn append(&self, _: Vec<u8>) -> Result<Position, WriteError> {
+        unreachable!()
+    }
+
+    async fn pin(&self) -> Result<Position> {
+        Ok(self.0.lock()[0].entries.last().unwrap().0)
+    }
+
+    async fn read(&self, _: Position, _: Position) -> Result<Stretch> {
+        Ok(self.0.lock().pop_front().unwrap())
+    }
+
+    async fn fold(&self, _: Checkpoint) -> Result<()> {
+        unreachable!()
+    }
+
+    async fn absent_members(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn members(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
 fn main() {
     let argument =
         |place, usual| std::env::args().nth(place).map_or(usual, |it| it.parse().unwrap());
@@ -101,7 +135,8 @@ fn main() {
         catalogs: Vec::new(),
         takes_ownership: true,
     };
-    let (mut took, mut bytes, mut matched_at) = (Duration::ZERO, 0, state.version());
+    let (mut checkpoint, mut matched_at) = (Some(Checkpoint::of(&state).unwrap()), state.version());
+    let mut entries = Vec::new();
     for group in 0..BATCHES / size {
         let (as_of, keys) = (state.version(), keys_of(group, 60 * size, group));
         let (place, new_keys) = (keys[0], keys_of(group, 12 * size, group));
@@ -136,14 +171,22 @@ fn main() {
         let entry =
             Publish { objects, ..entry(&state, target, rows, (0..size).map(commit).collect()) };
         let encoded = Entry::Publish(entry.into()).encode().unwrap();
-
-        // A gateway's calls hold earlier states, so whatever an entry changes is copied.
-        let (held, began) = (state.clone(), Instant::now());
+        entries.push((next(&state), encoded.clone()));
         // Rows of two patches are now and then neighbours, which voids the second entry.
         let _ = state.apply(next(&state), Entry::decode(next(&state), &encoded).unwrap());
-        drop(held);
-        (took, bytes) = (took + began.elapsed(), bytes + encoded.len() as u64);
     }
+    let bytes: u64 = entries.iter().map(|(_, entry)| entry.len() as u64).sum();
+    let stretch = |some: &[_]| Stretch { checkpoint: checkpoint.take(), entries: some.to_vec() };
+    let stretches = VecDeque::from_iter(entries.chunks(argument(3, PATCHES) as usize).map(stretch));
+    let (reads, ledger) = (stretches.len(), Ledger::new(Arc::new(Stretches(stretches.into()))));
+    let (runtime, began) = (tokio::runtime::Builder::new_current_thread().build(), Instant::now());
+    runtime.unwrap().block_on(async {
+        for _ in 0..reads {
+            ledger.latest().await.unwrap();
+        }
+    });
+    let took = began.elapsed();
+    assert_eq!(ledger.known().version(), state.version());
     println!(
         "{:.1} µs and {} bytes for each batch",
         took.as_secs_f64() * 1e6 / BATCHES as f64,
