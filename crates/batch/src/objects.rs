@@ -1,6 +1,7 @@
 //! Giving each detection of a group its object, just as if its batches came one after another.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt64Array};
@@ -209,14 +210,14 @@ impl<'a> Settler<'a> {
     /// Every pair of one of these `rows` and an object within the radius, in the order of their claims.
     fn pairs_of(&self, rows: &[usize]) -> Result<Vec<(f64, &Object, usize)>> {
         let (mut pairs, radius) = (Vec::new(), self.detections.radius.angle());
+        let order = Cell::point(0).surroundings(radius).map(Cell::order).min().unwrap_or(0);
         for &row in rows {
             let here = Position::new(self.ra[row], self.dec[row])?;
             let later = &self.stored[self.stored.partition_point(|(of, _)| (*of as usize) < row)..];
             let own = later.iter().take_while(|(of, _)| *of as usize == row).map(|(_, it)| it);
             let unchanged = own.filter(|object| !self.latest.contains_key(&object.id));
             pairs.extend(unchanged.map(|old| (here.separation(old.position).arcsec(), old, row)));
-            let around = (!self.by_key.is_empty()).then(|| Cell::point(self.keys[row]));
-            for cell in around.into_iter().flat_map(|point| point.surroundings(radius)) {
+            for cell in self.cells_with_states_around(Cell::containing(self.keys[row], order)) {
                 for &(_, state) in self.by_key.range((cell.keys().start, 0)..(cell.keys().end, 0)) {
                     let object = &self.states[state].object;
                     let separation = here.separation(object.position);
@@ -232,6 +233,18 @@ impl<'a> Settler<'a> {
         let tie = |&(_, object, row): &(f64, &Object, usize)| (rank(object.id), self.places[row]);
         pairs.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then_with(|| tie(a).cmp(&tie(b))));
         Ok(pairs)
+    }
+
+    /// `cell` and its neighbours, unless it is plain that none of them has a state. One look usually shows that.
+    fn cells_with_states_around(&self, cell: Cell) -> impl Iterator<Item = Cell> + use<> {
+        let span = |all: Range<Key>, near: Cell| {
+            all.start.min(near.keys().start)..all.end.max(near.keys().end)
+        };
+        let has_any = !self.by_key.is_empty() && {
+            let Range { start, end } = cell.with_neighbours().fold(cell.keys(), span);
+            self.by_key.range((start, 0)..(end, 0)).next().is_some()
+        };
+        has_any.then(|| cell.with_neighbours()).into_iter().flatten()
     }
 
     /// Settles one batch, which has these `rows` in this order. Gives how many objects it founds, and what else it does.

@@ -13,12 +13,16 @@ use skyweave_protocol::Reply;
 use skyweave_query::{Carried, Join, MOST_SPREAD_BYTES, Piece};
 use skyweave_runtime::lane::Lane;
 use skyweave_runtime::shelf::Kept;
-use skyweave_sky::Cell;
+use skyweave_sky::{Angle, Cell};
 use skyweave_store::batch_bytes;
 
 use super::Reader;
 use super::dispatch::Job;
 use crate::sharing::{Holding, Ticket};
+
+/// So many left rows are spread or joined in a millisecond or two at such a radius. That is not worth another thread.
+pub(crate) const MOST_QUICK_ROWS: usize = 4096;
+pub(crate) const WIDEST_QUICK_RADIUS: Angle = Angle::from_arcsec(60.0);
 
 /// So much is copied in less time than it takes to hand the work to another thread.
 const SMALL_UPLOAD_BYTES: usize = 512 << 10;
@@ -103,8 +107,10 @@ impl Reader {
         let Some(radius) = job.plan.wide_radius() else { return Ok(None) };
         let (rows, versions, tiling) =
             (rows.clone(), job.plan.sources[0].versions, job.plan.tiling.clone());
+        let is_quick = rows.num_rows() <= MOST_QUICK_ROWS && radius.angle() <= WIDEST_QUICK_RADIUS;
         let spread = move || Carried::spread(&rows, versions, &tiling, radius);
-        Ok(self.lane_of(job).compute(spread).await?.and_then(|left| {
+        let spread = if is_quick { spread() } else { self.lane_of(job).compute(spread).await };
+        Ok(spread?.and_then(|left| {
             let held = job.ticket.hold_rows(left.rows.values().map(batch_bytes).sum())?;
             Some((left, vec![held]))
         }))

@@ -20,13 +20,11 @@ use super::Receipts;
 use super::left::{Chosen, Left, keys_in};
 use super::tail::{Needs, Tail};
 use crate::read::dispatch::Job;
+use crate::read::spreading::{MOST_QUICK_ROWS, WIDEST_QUICK_RADIUS};
 use crate::sharing::{Holding, Room, Ticket};
 
 /// At a wider radius, nearly any log segment whose footprint is near has a row within reach.
 const WIDEST_SPOTS: Angle = Angle::from_arcsec(60.0);
-
-/// So many left rows are joined in a millisecond or two.
-const MOST_QUICK_ROWS: usize = 4096;
 
 /// One match of some batches.
 pub(crate) struct Search {
@@ -134,7 +132,7 @@ fn is_quick(task: &Task, units: &[Unit]) -> bool {
     // The size of a piece bounds the search for every pair, but not that for the nearest.
     let finds_all = query.join.as_ref().is_some_and(|join| join.is_every_pair());
     query.conditions.is_empty()
-        && task.plain_radius().is_some_and(|radius| radius.angle() <= WIDEST_SPOTS)
+        && task.plain_radius().is_some_and(|radius| radius.angle() <= WIDEST_QUICK_RADIUS)
         && left <= MOST_QUICK_ROWS
         && right <= if finds_all { 8 * MOST_QUICK_ROWS } else { 0 }
 }
