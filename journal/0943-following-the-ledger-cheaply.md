@@ -13,3 +13,10 @@ The example `following` had not shown this, because its groups had one spot each
 - **Entries that are read together change one copy of the state.** An entry with objects is void if its last batch is refused, so each was applied to a copy of its own, and copied the same parts of a dozen maps again.
   Now the follower keeps only the state before the stretch. If an entry turns out to be void halfway, it goes back to that and applies the stretch again, with a copy for each entry.
 
+## Foundings that were too rough
+
+The state remembered 1,024 foundings in 131,072 cells, and made room by coarsening the oldest to 128 cells. Once a camera had run for a few seconds, the rough ones alone could take nearly all of that.
+Then only the last few were fine, and a rough founding touches all its neighbours, so a group whose match was older than those was void for nothing. Larger groups would have made that worse.
+We found this by reading. On real machines in an overload about one staging in five was discarded, and this may have been part of it. There are now 524,288 cells, of which three quarters stay fine, for a megabyte more in a checkpoint.
+Coarsening also finds its order in one pass, where it tried each in turn.
+
