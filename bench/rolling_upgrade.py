@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 STORIES = ("finish", "go-back", "rack-dies")
-PATIENCE_SECONDS = 300
+PATIENCE_SECONDS, SECONDS_BETWEEN_RACKS = 300, 8
 
 
 class Site:
@@ -46,6 +46,7 @@ class Site:
             assert time.monotonic() < deadline, "the cluster does not become healthy"
             time.sleep(0.5)
         self.say(f"{rack} runs {build}, and the cluster is healthy")
+        time.sleep(SECONDS_BETWEEN_RACKS)
 
     def kill(self, rack: str) -> None:
         for process in json.loads(self.cluster(self.old, "status", "--json"))["nodes"]:

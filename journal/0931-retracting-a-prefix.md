@@ -31,3 +31,20 @@ So a cluster waits until a quarter of its versions have gone. The new segment's 
 ## Replacing many batches
 
 `PackedMap::insert_all` writes each block once, and the stretches are added a run at a time, or made anew if the runs are many. That ends [the stall](bugs/replacing_many_batches_holds_up_all_visits.md) of large replacements.
+The slowest visit beside four replacements of 10,000 batches each took 0.14 s in one run, where it had taken 0.65 s.
+
+## A quarter of an hour
+
+Five nodes took 45 batches a second, of 200 rows each, in one field. The retention was 30 s, and versions were kept for 20 s. This is one run, on a machine that was overloaded.
+
+| minute | batches so far | rows shown | on the disks, MB | checkpoint, kB |
+|--:|--:|--:|--:|--:|
+| 2 | 5,401 | 290,400 | 847 | 349 |
+| 5 | 13,507 | 292,400 | 673 | 532 |
+| 8 | 21,616 | 297,600 | 934 | 561 |
+| 11 | 29,733 | 301,600 | 999 | 552 |
+| 14 | 37,844 | 308,600 | 971 | 577 |
+| 85 s after the last batch | 40,392 | 0 | 24 | |
+
+The checkpoint grows until the list of tonight's batches has its 10,000, which we first took for a leak. What is left on the disks at the end is about 600 bytes a batch, in three copies, and is presumably the keys.
+While batches come, the disks hold several times what the rows take, and swing widely. Their peaks rose from 850 to 1,260 MB. All of that was freed afterwards, but we did not find out why they rose.

@@ -40,6 +40,8 @@ class Receipt:
             catalog, and sending it again has not brought them back. A new key does.
         retracted_at: The first version without the batch, if it has been retracted.
         skipped: How many rows `skip_invalid` left out of the table. Only `ingest` knows that.
+        waited_for: If a cluster took over 200 ms, what it waited for: the addresses of nodes,
+            `ledger`, or the name of the gateway.
     """
 
     key: str
@@ -54,6 +56,7 @@ class Receipt:
     retracted_at: int | None = field(default=None, compare=False)
     skipped: int = field(default=0, compare=False)
     _objects: Objects | None = field(default=None, compare=False)
+    waited_for: list[str] = field(default_factory=list, repr=False, compare=False)
 
     @property
     def objects(self) -> pa.Table | None:

@@ -1,7 +1,9 @@
 """What a load balancer and Prometheus see of a cluster, and what a monitor's token cannot do."""
 
+import itertools
 import json
 import re
+import signal
 import subprocess
 
 import pytest
@@ -136,3 +138,24 @@ def test_in_a_large_cluster_only_one_gateway_calls_the_nodes_for_a_scrape(tmp_pa
         eventually(lambda: all(sum(of.series("node_up").values()) == 33 for of in both))
         # Each process has this series, and the gateway's own is among them.
         eventually(lambda: sorted(len(of.series("incarnation")) for of in both) == [1, 34])
+
+
+def test_a_slow_visit_names_the_node_that_it_waited_for(tmp_path):
+    with Cluster(tmp_path, "--nodes=5", "--gateways=1") as cluster, cluster.connect() as sky:
+        places = itertools.count()
+
+        def waited_for():
+            star = {"id": [1], "ra": [next(places) * 37.0 % 360], "dec": [20.0]}
+            return sky.ingest("night", star, key=str(next(places)), timeout=180).waited_for
+
+        def is_named_once_paused():
+            cluster.send([node], signal.SIGSTOP)
+            named = any(node["address"] in waited_for() for _ in range(10))
+            cluster.send([node], signal.SIGCONT)
+            return named
+
+        waited_for()
+        node = cluster.processes(role="node")[0]
+        eventually(is_named_once_paused, every_seconds=1)
+        log = tmp_path / "logs" / f"{cluster.processes(role='gateway')[0]['name']}.log"
+        eventually(lambda: re.search(f'"waited_for":"[^"]*{node["address"]}', log.read_text()))

@@ -11,6 +11,7 @@ import signal
 import sqlite3
 import subprocess
 from contextlib import ExitStack, closing
+from datetime import datetime, timezone
 from itertools import count
 from pathlib import Path
 
@@ -20,7 +21,7 @@ import skyweave
 from tests.backup.commands import run
 from tests.backup.late_sender import admin_token
 from tests.cluster.test_moving_from_etcd import claimed_ports, started
-from tests.local_cluster import BINARY
+from tests.local_cluster import BINARY, eventually
 from tests.upgrade import past
 from tests.web.sites import serve
 
@@ -117,6 +118,19 @@ def test_its_store_is_read_though_its_ledger_cannot_be_written(told, tmp_path):
     rows, _ = told["store"]["answers"][f"sources at {told['store']['version']}"]
     assert subprocess.check_output(line, text=True).split()[-1] == str(rows)
     assert ledger.read_bytes() == before
+
+
+def test_its_batches_have_no_time_and_count_as_stored_at_the_upgrade(told, tmp_path):
+    before = datetime.now(timezone.utc)
+    with skyweave.open(tmp_path / "store") as sky:
+        opened, rows = datetime.now(timezone.utc), sky.search("sources").count()
+        assert {batch.time for batch in sky.batches("sources")} == {None}
+        for days in [1, 1e-9]:
+            assert sky.search("sources").count() == sky.search("sources", at=opened).count() == rows
+            with pytest.raises(skyweave.NotFound):
+                sky.search("sources", at=before)
+            sky.retain("sources", days=days)
+        eventually(lambda: sky.search("sources").count() == 0)
 
 
 def test_its_back_up(told, tmp_path):

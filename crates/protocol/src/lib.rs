@@ -11,6 +11,7 @@ mod builds;
 mod chain;
 mod chores;
 mod clock;
+mod delays;
 mod direct;
 mod expected;
 mod flushing;
@@ -42,6 +43,7 @@ pub use builds::{Build, Server, ServerRole, Upgrade};
 pub use chain::{Chain, Relay, Relayed, Stop};
 pub use chores::{Errand, Made, RowsDigest, SegmentList, Stock, Sweep, WRITES_AT_ONCE};
 pub use clock::machine_time;
+pub use delays::{SLOW_VISIT, waited_for};
 pub use direct::{
     Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Visit,
     Voucher,

@@ -18,6 +18,7 @@ use skyweave_store::DiskCondition;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Priority;
+use crate::delays::Delays;
 
 /// Silence is counted in these, not read off a clock, so a process that was paused blames nobody.
 const TICK: Duration = Duration::from_millis(100);
@@ -131,6 +132,8 @@ pub struct Peer<Far: ?Sized> {
     has_dead_disk: AtomicBool,
     /// When it was last shunned, and for how long.
     shunned: parking_lot::Mutex<Option<(Instant, Duration)>>,
+    /// When it last kept a visit waiting.
+    pub(crate) delays: Delays,
 }
 
 impl<Far: Ping + ?Sized> Peer<Far> {
@@ -151,6 +154,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             is_ailing: AtomicBool::default(),
             has_dead_disk: AtomicBool::default(),
             shunned: None.into(),
+            delays: Delays::default(),
         })
     }
 
@@ -174,10 +178,16 @@ impl<Far: Ping + ?Sized> Peer<Far> {
 
     /// Notes that a repeat has ended before a call to it did, and shuns it if that keeps happening.
     pub fn note_overtaken(self: &Arc<Self>) {
+        self.note_passed_over();
         let since = *self.overtaken_since.lock().get_or_insert_with(Instant::now);
         if since.elapsed() > A_BAD_MOMENT {
             self.shun();
         }
+    }
+
+    /// Notes that a call has stopped waiting for it, and has turned to another.
+    pub fn note_passed_over(&self) {
+        self.delays.note_passed_over();
     }
 
     /// Notes that a call which stores rows has ended before any repeat of it.
@@ -218,7 +228,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
 
     /// The result of a call to this peer, or an error once it has long been silent or its disk is dead.
     pub async fn watch<T>(self: &Arc<Self>, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let _counted = Counted::new(&self.calls);
+        let (_counted, began) = (Counted::new(&self.calls), Instant::now());
         let result = tokio::select! {
             biased;
             result = call => result,
@@ -227,6 +237,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
                 Err(Error::unavailable(format!("the disk of {} stands still", self.address)))
             }
         };
+        self.delays.note_call(began);
         match &result {
             Ok(_) => {
                 self.results.fetch_add(1, Relaxed);
@@ -263,6 +274,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             () = self.falls_silent(patience.silence) => {}
             () = self.wait_for_news(&self.is_ailing, if_ailing) => {}
         }
+        self.note_passed_over();
     }
 
     /// Ends when it has been silent for so long, and is then suspect.

@@ -51,6 +51,10 @@ pub struct Receipt {
     /// Where its sender's next small batches should go. The client heeds this by itself too.
     #[serde(default)]
     pub steering: Option<crate::Steering>,
+    /// If the batch was [slow](crate::SLOW_VISIT), what it waited for: the addresses of nodes, `ledger`,
+    /// or the name of its gateway. This comes with the timings.
+    #[serde(skip)]
+    pub waited_for: Vec<String>,
 }
 
 /// One table of a receipt.
@@ -93,6 +97,8 @@ pub enum Sequel {
     Unanswerable(usize),
     /// Where the time went, which is known last.
     Timings(Timings),
+    /// The same for a batch that was slow, with what it waited for.
+    Slow(Timings, Vec<String>),
 }
 
 impl Sequel {
@@ -128,7 +134,7 @@ impl Acknowledgement {
                     renumbered(number).map(|new| Sequel::Pairs(new, pairs))
                 }
                 Sequel::Unanswerable(number) => renumbered(number).map(Sequel::Unanswerable),
-                Sequel::Timings(_) => Some(sequel),
+                Sequel::Timings(_) | Sequel::Slow(..) => Some(sequel),
             }))
         });
         Self { receipt: self.receipt, rest: rest.boxed() }
@@ -142,6 +148,9 @@ impl Acknowledgement {
         while let Some(sequel) = rest.try_next().await? {
             match sequel {
                 Sequel::Timings(timings) => receipt.timings = timings,
+                Sequel::Slow(timings, machines) => {
+                    (receipt.timings, receipt.waited_for) = (timings, machines)
+                }
                 Sequel::Pairs(number, batches) => {
                     bytes += batches.iter().map(batch_bytes).sum::<usize>();
                     if bytes > MOST_GATHERED_BYTES {

@@ -62,6 +62,14 @@ impl Peers {
             .collect()
     }
 
+    /// The addresses of those that have kept visits waiting `since` some time.
+    pub fn waited_for(&self, since: tokio::time::Instant) -> Vec<String> {
+        skyweave_protocol::waited_for(
+            self.known.lock().by_address.values().map(|(peer, _)| &**peer),
+            since,
+        )
+    }
+
     /// The node at `address`, without waiting to reach it.
     pub fn get(&self, address: &str) -> Result<NodePeer> {
         let Known { by_address, look_ups } = &mut *self.known.lock();

@@ -74,6 +74,7 @@ pub(crate) fn receipt_fields(
     fields.set_item("retracted", receipt.retracted.is_some())?;
     fields.set_item("retracted_at", receipt.retracted.map(|version| version.0))?;
     fields.set_item("timings", timings)?;
+    fields.set_item("waited_for", &receipt.waited_for)?;
     fields.set_item("rest", Unread(receipt))?;
     Ok(fields)
 }

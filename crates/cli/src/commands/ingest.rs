@@ -205,7 +205,7 @@ fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64], skipped: u64) -> Va
     });
     let timings = receipt.timings.0.iter();
     let timings = timings.map(|(phase, took)| (phase.clone(), took.as_secs_f64().into()));
-    json!({
+    let mut line = json!({
         "catalog": catalog,
         "key": receipt.key,
         "version": receipt.version.0,
@@ -217,5 +217,9 @@ fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64], skipped: u64) -> Va
         "retracted": receipt.retracted.is_some(),
         "retracted_at": receipt.retracted.map(|version| version.0),
         "timings": timings.collect::<Map<_, _>>(),
-    })
+    });
+    if !receipt.waited_for.is_empty() {
+        line["waited_for"] = json!(receipt.waited_for);
+    }
+    line
 }

@@ -66,6 +66,8 @@ pub(crate) struct Staged {
     /// For each voucher, the pairs that came with it.
     matches: Vec<Vec<RecordBatch>>,
     timings: Timings,
+    /// The nodes that made it slow, if it was.
+    waited_for: Vec<String>,
 }
 
 impl Courier {
@@ -169,6 +171,7 @@ impl Courier {
                 if finer.is_empty() { break } else { continue }
             };
             stopwatch.lap("route");
+            let routed = tokio::time::Instant::now();
             let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
             let at_most = MOST_SPELLS * Patience::SHORT.storing(bytes).at_most;
             let (hedge, slowness) = self.delivering[usize::from(hints.is_backlog)].clone();
@@ -189,7 +192,12 @@ impl Courier {
             let delivered = collect(delivered, at_most, round.hedge.budget()).await?;
             let Some(delivered) = delivered else { break };
             stopwatch.lap("link");
-            return Ok(Some(Staged::new(brief, delivered, stopwatch.stop())));
+            let is_slow = routed.elapsed() >= skyweave_protocol::SLOW_VISIT;
+            let waited_for = if is_slow { nodes.waited_for(routed) } else { Vec::new() };
+            return Ok(Some(Staged {
+                waited_for,
+                ..Staged::new(brief, delivered, stopwatch.stop())
+            }));
         }
         Ok(None)
     }
@@ -224,7 +232,7 @@ impl Staged {
         }
         let (vouchers, matches) =
             delivered.into_iter().filter_map(|of| Some((of.voucher?, of.matches))).unzip();
-        Self { brief, vouchers, matches, timings }
+        Self { brief, vouchers, matches, timings, waited_for: Vec::new() }
     }
 
     pub(crate) fn handover(&self, &Ingest { as_of, era, waited, call, .. }: &Ingest) -> Handover {
@@ -252,6 +260,7 @@ impl Staged {
                 batches.extend((pairs.num_rows() > 0).then(|| pairs.clone()));
             }
         }
+        receipt.waited_for.splice(..0, self.waited_for.iter().cloned());
         receipt.timings.0.splice(..0, self.timings.0.iter().cloned());
         Ok(receipt)
     }

@@ -136,13 +136,20 @@ impl Receipts {
         let Receipt { rows, version, .. } = receipt;
         let finish = async move {
             stopwatch.lap("match");
-            receipts.waits.end(wait, version);
+            let arrived = receipts.waits.end(wait, version);
             let (timings, version) = (stopwatch.finish("skyweave_ingest_seconds"), version.0);
+            let machines = receipts.waited_for(arrived, &timings);
             if let Some((user, catalog, key)) = line {
-                let user = user.as_deref();
-                tracing::info!(user, catalog, key, rows, version, %timings, "ingested");
+                let (user, waited_for) =
+                    (user.as_deref(), machines.as_ref().map(|all| all.join(" ")));
+                tracing::info!(user, catalog, key, rows, version, %timings, waited_for, "ingested");
+            } else if let Some(machines) = &machines {
+                receipts.waits.log_slow(version, &timings, machines);
             }
-            Ok(Sequel::Timings(timings))
+            Ok(match machines {
+                Some(machines) => Sequel::Slow(timings, machines),
+                None => Sequel::Timings(timings),
+            })
         };
         let rest = ticket.deliver_pairs(pairs.chain(stream::once(finish)).boxed(), place);
         Ok(Acknowledgement { receipt, rest: rest.map_err(although_stored).boxed() })
@@ -266,6 +273,7 @@ fn bare(key: &str, version: Version, rows: u64) -> Receipt {
         has_expired,
         retracted,
         timings,
+        waited_for: Vec::new(),
         era,
         digest,
         objects: None,

@@ -130,6 +130,10 @@ impl Stager {
             _ = sleep(every_turn).then(|()| hedge.budget().draw()) => None,
         };
         let holders = holders.ok_or_else(|| Error::unavailable("too few of its nodes answer"))?;
+        for &node in nodes.iter().filter(|&&node| holders.iter().all(|holder| holder.node != node))
+        {
+            self.roster.peer(members, node)?.note_passed_over();
+        }
         for node in holders.iter().map(|holder| holder.node) {
             staging.involve(node, &self.roster.peer(members, node)?);
         }

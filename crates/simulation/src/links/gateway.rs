@@ -133,6 +133,7 @@ async fn acknowledge_early(
         retracted: None,
         objects: None,
         timings,
+        waited_for: Vec::new(),
         era,
         digest: None,
         widening: 0.0,

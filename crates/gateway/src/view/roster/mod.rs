@@ -114,6 +114,11 @@ impl Roster {
         self.peers.get(&members.get(node).address)
     }
 
+    /// The addresses of the nodes that have kept visits waiting `since` some time.
+    pub(crate) fn waited_for(&self, since: Instant) -> Vec<String> {
+        self.peers.waited_for(since)
+    }
+
     /// Keeps whatever `state` names, and whatever is written from now on, until it is dropped.
     pub(crate) fn lease(&self, state: &State) -> Lease {
         self.leases.take(state.calendar.now)
