@@ -48,10 +48,13 @@ impl View {
         if state.catalogs.timeline.has_passed(time) {
             return Ok(state);
         }
-        let now = self.roster.clock.now().ok_or_else(|| {
-            Error::unavailable("no node has lately said what time it is; try again")
-        })?;
-        if time.since(now) > LONGEST_WAIT {
+        let clock = &self.roster.clock;
+        let (now, latest) = clock.now().zip(clock.at_latest()).ok_or_else(unsure)?;
+        if time.since(latest) > LONGEST_WAIT {
+            // If only the nodes' word makes it so, that may be from before this process was paused.
+            if time.since(clock.own()) <= LONGEST_WAIT {
+                return Err(unsure());
+            }
             return Err(invalid!(
                 "{time} is in the future, for it is {now}; ask for an earlier time"
             ));
@@ -60,11 +63,12 @@ impl View {
             return Ok(state);
         }
         if time >= now {
-            sleep(time.since(now) + Duration::from_millis(1)).await;
+            sleep(time.since(now).min(LONGEST_WAIT) + Duration::from_millis(1)).await;
         }
         match self.roster.record(&Entry::Tick).await {
             // A store that cannot be written to has no commit under way, and must still be read.
             Err(_) if self.is_embedded() => Ok(state),
+            Ok(state) if !state.catalogs.timeline.has_passed(time) => Err(unsure()),
             ticked => ticked,
         }
     }
@@ -93,4 +97,8 @@ impl View {
         }
         Ok(Some(found).filter(|&version| version > after))
     }
+}
+
+fn unsure() -> Error {
+    Error::unavailable("this gateway is not sure what time it is; try again")
 }

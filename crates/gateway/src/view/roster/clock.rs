@@ -85,6 +85,11 @@ impl Clock {
         Some(if bounds.contains(&own) { own } else { *bounds.start() })
     }
 
+    /// The latest that it can be, by most of the clocks. A slow greeting leaves this well after [`Self::now`].
+    pub(crate) fn at_latest(&self) -> Option<Time> {
+        self.median(self.own(), |vote| vote.time.plus(vote.asked.elapsed()))
+    }
+
     /// A time that most of the clocks have themselves shown. It rests on no sense of how long ago that was.
     pub(crate) fn surely_past(&self) -> Option<Time> {
         self.median(self.own(), |vote| vote.time)
