@@ -119,6 +119,8 @@ pub(crate) struct History {
     /// The objects of each batch that has any, by its version.
     pub(crate) object_ids: BTreeMap<Version, ObjectIds>,
     pub(crate) survey: Survey,
+    /// The versions in which a retention retracted batches.
+    pub(crate) lapses: BTreeSet<Version>,
     /// From version 1 on.
     versions: Vec<Catalogs>,
     times: Vec<Option<skyweave_ledger::Time>>,
@@ -232,6 +234,7 @@ impl History {
                 }
             }
             (Entry::Lapse(aged), _) => {
+                self.lapses.insert(step.after.version());
                 let name = &step
                     .after
                     .catalogs

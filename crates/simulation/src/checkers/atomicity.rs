@@ -72,6 +72,8 @@ pub(crate) fn on_result(
     let is_retracted = |receipt: &Receipt, version| {
         batch_at(version).is_some_and(|of| of.version == receipt.version && of.is_retracted)
     };
+    // A batch whose lapse has expired may be told of a later lapse that has expired too.
+    let may_be_joined = |at| at <= history.state.calendar.horizon && history.lapses.contains(&at);
     let has_rival = |other: &Sending| {
         other.parcel.key == *key && other.parcel.part == parcel.part && !is_ours(&other.parcel)
     };
@@ -91,7 +93,8 @@ pub(crate) fn on_result(
                 && batch.rows().count() as u64 == receipt.rows
                 && match receipt.retracted {
                     Some(at) => {
-                        is_retracted(receipt, at) && !is_retracted(receipt, Version(at.0 - 1))
+                        is_retracted(receipt, at)
+                            && (!is_retracted(receipt, Version(at.0 - 1)) || may_be_joined(at))
                     }
                     None => !is_retracted(receipt, asked_at),
                 }
