@@ -37,3 +37,8 @@ the gateway therefore appends an empty entry first. Whatever is still on its way
 
 One of three gateways ran an hour ahead under libfaketime, and was the steward. Another ran an hour behind. Each took a third of 14,700 batches in 330 s.
 All times were in order, and every one lay between the start and the end of its own call. With a retention of 30 s, `follow` reported 13,356 retractions, at ages from 30.4 to 42.2 s.
+
+## What the simulation found
+
+A fast clock that was outvoted first took the upper bound, which a slow greeting leaves seconds ahead. It now takes the lower. That lags, so past times were then refused as being in the future.
+A time is now `InvalidInput` only if it is after both the upper bound and the gateway's own clock. If those disagree it is `Unavailable`, and the client asks another gateway.
