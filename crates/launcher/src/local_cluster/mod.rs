@@ -16,6 +16,7 @@ mod trial;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,9 +33,9 @@ pub use self::shape::{Process, Role, Shape};
 const DYING: Duration = Duration::from_secs(3);
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A new gateway shakes hands with every node. On a few cores, more such pairs than this would
+/// A new gateway shakes hands with every node. More such pairs than this for each core would
 /// outlast their time limits and begin again, so the gateways of a large cluster start in waves.
-const PAIRS_AT_ONCE: usize = 2500;
+const PAIRS_PER_CORE: usize = 400;
 
 /// Tests that fork or probe ports take turns, since a new child briefly holds its parent's sockets.
 #[cfg(test)]
@@ -258,10 +259,17 @@ impl LocalCluster {
         // The ledger's members wait for one another, so all are started before any is waited for.
         start(&started)?;
         self.await_servers(&started)?;
-        for wave in gateways.chunks((PAIRS_AT_ONCE / started.len().max(1)).max(1)) {
+        let pairs = PAIRS_PER_CORE * thread::available_parallelism().map_or(1, usize::from);
+        for wave in gateways.chunks((pairs / started.len().max(1)).max(1)) {
             start(wave)?;
             started.extend_from_slice(wave);
-            wave.iter().try_for_each(|gateway| self.await_gateway(gateway, &started))?;
+            thread::scope(|scope| {
+                let (cluster, started) = (&*self, &started);
+                let wait = |gateway| scope.spawn(move || cluster.await_gateway(gateway, started));
+                Vec::from_iter(wave.iter().map(wait)).into_iter().try_for_each(|waiting| {
+                    waiting.join().map_err(|_| Error::internal("a wait has panicked"))?
+                })
+            })?;
         }
         self.check_alive(&started)?;
         self.record.is_founded = true;
