@@ -25,6 +25,15 @@ impl Roster {
     /// The ledger may take no entry, as when most nodes are still down. Queries and `health` must work
     /// even then. The next greeting tries again, and `health` never passes until it has been done.
     pub(super) async fn note_starts(&self, state: State, greeted: &[Member]) -> State {
+        let starts = self.starts(&state, greeted);
+        self.doubt(state.clone(), starts).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot record that a node has restarted");
+            state
+        })
+    }
+
+    /// The starts of those members that `state` does not know of.
+    pub(super) fn starts(&self, state: &State, greeted: &[Member]) -> Vec<Doubt> {
         let addresses: BTreeSet<_> = greeted.iter().map(|member| &member.address).collect();
         let start = |(node, member): (NodeId, &Member)| {
             let sightings = self.sightings.lock();
@@ -32,10 +41,6 @@ impl Roster {
             (!state.knows_start(node, new)).then_some(Doubt::Started(node, new))
         };
         let members = state.members.iter().filter(|(_, of)| addresses.contains(&of.address));
-        let starts = members.filter_map(start).collect();
-        self.doubt(state.clone(), starts).await.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot record that a node has restarted");
-            state
-        })
+        members.filter_map(start).collect()
     }
 }

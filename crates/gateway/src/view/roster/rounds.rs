@@ -76,8 +76,15 @@ impl Roster {
         if !self.is_out_of_touch() {
             self.note_answer(began);
         }
-        let state = self.ledger.known();
-        if state.members.named(&member.name) != Some(&member) && !self.is_stray(&state, &member) {
+        let is_news = |state: &State| {
+            state.members.named(&member.name) != Some(&member) && !self.is_stray(state, &member)
+        };
+        let mut state = self.ledger.known();
+        // Every gateway meets a returning node within a second, and most are not the first.
+        if is_news(&state) || !self.starts(&state, std::slice::from_ref(&member)).is_empty() {
+            state = self.latest().await.unwrap_or(state);
+        }
+        if is_news(&state) {
             surprise.notify_one();
         } else {
             self.note_starts(state, &[member]).await;
