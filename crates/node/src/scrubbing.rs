@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use skyweave_store::PackCheck;
+use skyweave_store::{PackCheck, Store};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::StorageNode;
@@ -27,7 +27,22 @@ const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 /// During that rest, a node looks this often for files that something else has written to.
 const LOOK_FOR_CHANGES_EVERY: Duration = Duration::from_secs(5);
 
+/// What a node has written since it last vouched for its files is all read if it starts again.
+const VOUCH_EVERY: Duration = Duration::from_secs(60);
+
 impl StorageNode {
+    /// Keeps the list by which the next process need not read all of a large disk.
+    pub(super) async fn keep_vouching(&self) {
+        loop {
+            sleep(VOUCH_EVERY).await;
+            let store = self.store.clone();
+            let vouch = move || Ok(store.vouch_for_packs(Store::BYTES_CHECKED_AT_START));
+            if let Ok(Err(cause)) = self.workers.as_chore(vouch).await {
+                tracing::warn!(%cause, "cannot list the sound files");
+            }
+        }
+    }
+
     /// Checks the stored files again and again, for as long as the process lives.
     pub async fn keep_scrubbing(&self) {
         loop {

@@ -23,6 +23,8 @@ const TRIAL_ROWS: u64 = 8192;
 #[derive(Default)]
 pub(crate) struct Distrust {
     has_failed: AtomicBool,
+    /// Whether the disk may have a [list of sound packs](crate::vouching).
+    pub(crate) has_vouched: AtomicBool,
     /// Why the last pack could not be read back, if it could not.
     fault: Mutex<Option<String>>,
 }
@@ -45,6 +47,7 @@ impl Packs {
     pub(crate) fn distrust(&self) {
         if !self.distrust.has_failed.swap(true, SeqCst) {
             self.uncheck_unread();
+            self.disavow();
         }
     }
 

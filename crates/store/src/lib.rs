@@ -48,6 +48,7 @@ mod strips;
 mod sweep;
 mod threads;
 mod vectors;
+mod vouching;
 mod warming;
 mod watchdog;
 

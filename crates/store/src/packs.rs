@@ -104,7 +104,7 @@ pub(crate) struct Notes {
     pub(crate) damaged: BTreeSet<u32>,
     /// This process did not write the file as it now is, and no scrub has read all of it since.
     pub(crate) is_unchecked: bool,
-    /// This process wrote it on a disk that had never failed, and has not read it since.
+    /// This process wrote it on a disk that had never failed, or the last one vouched for it, and it has not been read since.
     pub(crate) is_on_trust: bool,
     /// A scrub has begun on the file as it now is.
     pub(crate) is_being_scrubbed: bool,
@@ -113,7 +113,7 @@ pub(crate) struct Notes {
     /// The numbers of the segments of an unsigned pack that have been [shown](crate::Store::prove) to be its own.
     pub(crate) proven: BTreeSet<u32>,
     /// This process has neither written nor synced the file as it now is.
-    may_be_unsynced: bool,
+    pub(crate) may_be_unsynced: bool,
     /// Its writer may yet fail and remove it, so nothing may rely on it.
     is_draft: bool,
 }

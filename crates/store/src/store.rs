@@ -101,7 +101,11 @@ impl Store {
     pub fn open_for_node(folder: &Path) -> Result<Self> {
         let disk = Folder::open(folder, false, Access::default())?;
         forget_unclaimed_id(&disk).map_err(|cause| unwritable(folder, &cause))?;
-        Self::on(Arc::new(disk)).inspect(|store| store.packs.demands_proof.store(true, Relaxed))
+        let store = Self::on(Arc::new(disk))?;
+        store.packs.demands_proof.store(true, Relaxed);
+        // Without a list, all the packs are checked.
+        let _ = store.trust_vouched_packs(Self::BYTES_CHECKED_AT_START);
+        Ok(store)
     }
 
     /// Opens the store on `disk`.
