@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use futures::future::join_all;
+use futures::future::{TryFutureExt, join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -19,6 +19,7 @@ use skyweave_store::{Scratch, SegmentId, batch_bytes, budget, nameless};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use super::caches::Cached;
 use super::strays::Strays;
 use super::{StorageNode, caches};
 
@@ -48,16 +49,16 @@ pub(super) struct Fetcher {
     pub(super) spill: Scratch,
     workers: Workers,
     turns: Semaphore,
-    fetched: Cache<Columns, Arc<Kept>, ByCost>,
+    pub(super) fetched: Cache<Columns, Arc<Cached<Kept>>, ByCost>,
 }
 
 #[derive(Clone)]
-struct ByCost;
+pub(super) struct ByCost;
 
-impl Weighter<Columns, Arc<Kept>> for ByCost {
+impl Weighter<Columns, Arc<Cached<Kept>>> for ByCost {
     /// Memory is dearer than disk, and even an empty segment takes some.
-    fn weight(&self, _: &Columns, kept: &Arc<Kept>) -> u64 {
-        let bytes = kept.rows.bytes();
+    fn weight(&self, _: &Columns, kept: &Arc<Cached<Kept>>) -> u64 {
+        let bytes = kept.item.rows.bytes();
         (if bytes > SMALL_SEGMENT_BYTES { bytes } else { 8 * (bytes + 1024) }) as u64
     }
 }
@@ -167,9 +168,9 @@ impl Fetcher {
             let read = small.remove(&slice.segment);
             fetches.push(async move {
                 let name = (slice.segment, columns.clone());
-                let fetch = self.keep(work, (slice, columns), read);
+                let fetch = self.keep(work, (slice, columns), read).map_ok(Cached::new);
                 let kept = self.fetched.get_or_insert_async(&name, fetch).await?;
-                Ok((slice.segment, (name.1, kept)))
+                Ok((slice.segment, (name.1, kept.used())))
             });
         }
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_collect().await

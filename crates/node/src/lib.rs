@@ -180,8 +180,9 @@ impl StorageNode {
     pub async fn keep_house(self: Arc<Self>) {
         tokio::join!(
             self.keep_scrubbing(),
+            self.keep_vouching(),
             self.keep_crowds_warm(),
-            self.keep_closing_idle_files(),
+            self.keep_letting_go(),
             self.traffic.keep_measuring()
         );
     }

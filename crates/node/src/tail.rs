@@ -17,6 +17,7 @@ use skyweave_query::{Need, Slice, Unit};
 use skyweave_runtime::shelf::Fetched;
 use skyweave_store::SegmentId;
 
+use super::caches::Cached;
 use super::sky_rows::{Found, rows_fetched};
 use super::strays::{Strays, searched_for_few};
 use super::{StorageNode, caches};
@@ -33,7 +34,7 @@ const MOST_COLUMNS_KEPT: usize = 32;
 const MOST_AREAS_KEPT: usize = 32;
 
 /// The latest excerpts that matches have used, by their segments and columns.
-pub(super) struct KeptExcerpts(Cache<(SegmentId, Vec<usize>), Arc<Excerpt>, ByMemory>);
+pub(super) struct KeptExcerpts(Cache<(SegmentId, Vec<usize>), Arc<Cached<Excerpt>>, ByMemory>);
 
 /// The rows that a segment has in some areas, or else all its rows.
 struct Excerpt {
@@ -44,9 +45,13 @@ struct Excerpt {
 #[derive(Clone)]
 struct ByMemory;
 
-impl Weighter<(SegmentId, Vec<usize>), Arc<Excerpt>> for ByMemory {
-    fn weight(&self, (_, columns): &(SegmentId, Vec<usize>), excerpt: &Arc<Excerpt>) -> u64 {
-        let bytes = excerpt.found.rows.as_ref().map_or(0, |kept| kept.rows.bytes());
+impl Weighter<(SegmentId, Vec<usize>), Arc<Cached<Excerpt>>> for ByMemory {
+    fn weight(
+        &self,
+        (_, columns): &(SegmentId, Vec<usize>),
+        excerpt: &Arc<Cached<Excerpt>>,
+    ) -> u64 {
+        let bytes = excerpt.item.found.rows.as_ref().map_or(0, |kept| kept.rows.bytes());
         (bytes + BYTES_PER_COLUMN * columns.len()) as u64
     }
 }
@@ -54,6 +59,12 @@ impl Weighter<(SegmentId, Vec<usize>), Arc<Excerpt>> for ByMemory {
 impl Default for KeptExcerpts {
     fn default() -> Self {
         Self(caches::undivided(KEPT_BYTES, ByMemory))
+    }
+}
+
+impl KeptExcerpts {
+    pub(super) fn forget_idle(&self) {
+        caches::forget_idle(&self.0);
     }
 }
 
@@ -124,7 +135,7 @@ impl StorageNode {
                 continue;
             }
             let known = is_to_keep(work, &rows).then(|| kept.get(&(segment, rows.columns.clone())));
-            match known.flatten() {
+            match known.flatten().map(|known| known.used()) {
                 Some(known) if known.covers(rows.areas.as_deref()) => {
                     tail.excerpts.insert(segment, (rows.columns, known));
                     continue;
@@ -174,7 +185,9 @@ impl StorageNode {
             let is_kept = is_to_keep(work, &rows) && !is_spilled;
             let excerpt = Arc::new(Excerpt { areas: rows.areas, found });
             if is_kept {
-                self.kept_excerpts.0.insert((rows.segment, rows.columns.clone()), excerpt.clone());
+                self.kept_excerpts
+                    .0
+                    .insert((rows.segment, rows.columns.clone()), Cached::new(excerpt.clone()));
             }
             tail.excerpts.insert(rows.segment, (rows.columns, excerpt));
         }

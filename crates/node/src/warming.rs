@@ -1,13 +1,14 @@
 //! Reading a node's most crowded cells before any visit needs them, and keeping them in memory.
-//! Files that nobody reads are closed.
+//! Files and fetched rows that nobody reads are let go.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::Result;
 use skyweave_store::{Crowd, Crowds, budget};
 use tokio::time::{Instant, sleep};
 
-use super::StorageNode;
+use super::{StorageNode, caches};
 
 /// Some machines drop any page that has been idle for two minutes.
 const REST_BETWEEN_PASSES: Duration = Duration::from_secs(20);
@@ -15,16 +16,18 @@ const REST_BETWEEN_PASSES: Duration = Duration::from_secs(20);
 /// About 30 MB, after which the disk is left to others for as long as it was used.
 const CROWDS_AT_A_TIME: usize = 8;
 
-/// A file that is not read for one or two of these is closed. Opening it again takes under a millisecond.
-const CLOSE_IDLE_FILES_EVERY: Duration = Duration::from_secs(120);
+/// What is not read for one or two of these is let go. A telescope stays on a field for less time.
+const LET_GO_EVERY: Duration = Duration::from_secs(120);
 
 impl StorageNode {
-    pub(super) async fn keep_closing_idle_files(&self) {
+    pub(super) async fn keep_letting_go(self: &Arc<Self>) {
         loop {
-            sleep(CLOSE_IDLE_FILES_EVERY).await;
-            let store = self.store.clone();
+            sleep(LET_GO_EVERY).await;
+            let node = self.clone();
             let close = move || {
-                store.close_idle_packs();
+                node.store.close_idle_packs();
+                node.kept_excerpts.forget_idle();
+                caches::forget_idle(&node.fetcher.fetched);
                 Ok(())
             };
             let _ = self.workers.as_chore(close).await;
