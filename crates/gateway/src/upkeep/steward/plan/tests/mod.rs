@@ -1,5 +1,6 @@
 //! Plans for ten nodes in five racks. That they are carried out rightly is the simulation's to show.
 
+mod age;
 mod backlog;
 mod pods;
 
@@ -9,7 +10,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::Error;
 use skyweave_ledger::{
-    Commit, Entry, Layout, Member, Position, Publish, Segment, Staged, Target, Version, Versions,
+    Commit, Entry, Layout, Match, Member, Position, Publish, Segment, Staged, Target, Version,
+    Versions,
 };
 use skyweave_sky::Cell;
 use skyweave_sky::Radius;
@@ -71,8 +73,18 @@ impl Scene {
         bytes: u64,
         columns: usize,
     ) {
+        self.publish(("stars", columns, Vec::new()), cells.map(|cell| (cell, 1)), bytes);
+    }
+
+    /// Commits a batch that has so many rows in each of `cells`, and asks for `matches`.
+    fn publish(
+        &mut self,
+        (catalog, columns, matches): (&str, usize, Vec<Match>),
+        cells: impl Iterator<Item = (Cell, u64)>,
+        bytes_per_row: u64,
+    ) {
         let staging = StagingId::fresh();
-        let segment = |(cell, number)| {
+        let segment = |((cell, rows), number): ((Cell, u64), u32)| {
             let own = self.state.placement.nodes(cell).unwrap().iter();
             let holders = own.map(|&node| self.state.members.holder(node)).collect();
             let (id, versions) = (staging.segment(number), Versions::default());
@@ -82,9 +94,9 @@ impl Scene {
                 cell,
                 versions,
                 shape: Default::default(),
-                home_rows: 1,
+                home_rows: rows as u32,
                 margin_rows: 0,
-                bytes,
+                bytes: rows * bytes_per_row,
                 holders,
                 sifted: Default::default(),
             }
@@ -99,9 +111,15 @@ impl Scene {
             margin: Radius::USUAL_MARGIN,
             motion: Default::default(),
         };
-        let commit = Commit { key: staging.to_string(), ..Commit::default() };
+        let as_of = self.state.version();
+        let commit = Commit {
+            key: staging.to_string(),
+            matches: matches.into(),
+            as_of,
+            ..Commit::default()
+        };
         let entry = Publish {
-            catalog: "stars".into(),
+            catalog: catalog.into(),
             target: Target::Like(Arc::new(layout)),
             rows: Staged::Cells(cells.zip(0..).map(segment).collect()),
             epoch: self.state.calendar.now,
