@@ -52,6 +52,12 @@ const PATIENCE_OF_A_BACKLOG: u32 = 8;
 /// No more items than this are waited for. A larger group would save little for each of them.
 const MOST_EXPECTED: usize = 64;
 
+/// So many bytes cost far more than their group does, and a larger one would only be slower to copy.
+const MOST_LINGERING_BYTES: usize = 1 << 20;
+
+/// A sender of fewer items at once is not what keeps a gateway busy, and would wait for little.
+const FEWEST_TO_LINGER_FOR: usize = 4;
+
 /// A crowd is expected again for this long.
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
@@ -197,6 +203,10 @@ impl<Item> Lot<Item> {
         self.items.len() >= MOST_ITEMS || self.bytes >= MOST_BYTES
     }
 
+    fn may_linger(&self) -> bool {
+        self.bytes < MOST_LINGERING_BYTES
+    }
+
     fn is_worth_a_group(&self) -> bool {
         self.items.len() >= FEWEST_OF_A_FIELD || self.bytes >= MOST_BYTES / FEWEST_OF_A_FIELD
     }
@@ -217,6 +227,7 @@ impl<Item> Queue<Item> {
             self.lots.len() - 1
         });
         let lot = &mut self.lots[at];
+        let could_linger = lot.may_linger();
         lot.items.push(item);
         (lot.bytes, lot.last_came) = (lot.bytes + bytes, now);
         (self.present, self.is_backlog, self.linger) = (self.present + 1, is_backlog, linger);
@@ -225,7 +236,10 @@ impl<Item> Queue<Item> {
         if have_all_come {
             self.crowd = present;
         }
-        if matches!(lot.items.len(), 1 | FEWEST_OF_A_FIELD) || have_all_come || lot.is_full() {
+        let has_grown = matches!(lot.items.len(), 1 | FEWEST_OF_A_FIELD)
+            || could_linger != lot.may_linger()
+            || lot.is_full();
+        if has_grown || have_all_come {
             self.news.notify_one();
         }
     }
@@ -245,7 +259,8 @@ impl<Item> Queue<Item> {
             (few().map(|lot| lot.items.len()).sum(), few().map(|lot| lot.last_came).max());
         // Once a whole crowd is waiting, its senders may have no more to send until they are answered.
         let waiting: usize = self.lots.iter().map(|lot| lot.items.len()).sum();
-        let linger = if waiting < self.crowd.items { self.linger } else { Duration::ZERO };
+        let may_grow = waiting < self.crowd.items && self.crowd.items >= FEWEST_TO_LINGER_FOR;
+        let linger = if may_grow { self.linger } else { Duration::ZERO };
         let due = |lot: &Lot<Item>| {
             if lot.is_full() {
                 return now;
@@ -257,10 +272,14 @@ impl<Item> Queue<Item> {
             let others = if items < self.crowd.items { self.crowd.items - 1 } else { 0 };
             let pause = times * (PAUSE_PER_ITEM * others as u32).min(LONGEST_PAUSE);
             let gathered = (last_came + pause).min(lot.first_came + times * LONGEST_WAIT);
-            [has_room, self.end_of_gap(field, times), Some(lot.first_came + linger)]
-                .into_iter()
-                .flatten()
-                .fold(gathered, Instant::max)
+            [
+                has_room,
+                self.end_of_gap(field, times),
+                lot.may_linger().then(|| lot.first_came + linger),
+            ]
+            .into_iter()
+            .flatten()
+            .fold(gathered, Instant::max)
         };
         self.lots.iter().map(|lot| due(lot).max(now)).zip(0..).min()
     }
@@ -312,12 +331,22 @@ mod tests {
 
     /// The same for items that each have the number of a field, with the fields of each group's items.
     async fn groups(busy_ms: u64, items: impl Iterator<Item = (u64, u64)>) -> Vec<(u64, Vec<u64>)> {
+        lingering_groups(0, busy_ms, items).await
+    }
+
+    /// The same on a gateway that lets them linger.
+    async fn lingering_groups(
+        linger_ms: u64,
+        busy_ms: u64,
+        items: impl Iterator<Item = (u64, u64)>,
+    ) -> Vec<(u64, Vec<u64>)> {
         let (gathering, began) = (Gathering::default(), Instant::now());
         let left = Arc::new(Mutex::new(Vec::new()));
         for (time_ms, number) in items {
             tokio::time::sleep_until(began + Duration::from_millis(time_ms)).await;
             let (left, field) = (left.clone(), Field::of(Cell::new(2, number).unwrap()));
-            let traits = Traits { field: Some(field), ..Traits::default() };
+            let linger = Duration::from_millis(linger_ms);
+            let traits = Traits { field: Some(field), linger, ..Traits::default() };
             gathering.join((), number, traits, move |group| {
                 left.lock().push((began.elapsed().as_millis() as u64, group));
                 sleep(Duration::from_millis(busy_ms))
@@ -359,6 +388,16 @@ mod tests {
     async fn groups_grow_when_all_are_slow() {
         let times_ms = Vec::from_iter((0..50).map(|item| 1 + 10 * item));
         assert_eq!(departures(5000, &times_ms).await, [(1, 1), (26, 2), (126, 10), (526, 37)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn on_a_busy_gateway_visits_to_a_field_share_a_group_but_a_light_sender_does_not_wait() {
+        let visits = || (0..400).map(|item| (item / 10 * 40, item / 10 % 2));
+        let [idle, busy] =
+            [lingering_groups(0, 60, visits()).await, lingering_groups(300, 60, visits()).await];
+        assert!(idle.len() == 40 && busy.len() < 20, "{} and {}", idle.len(), busy.len());
+        let few = || [0, 1, 2, 500].map(|time_ms| (time_ms, 0)).into_iter();
+        assert_eq!(lingering_groups(300, 60, few()).await, groups(60, few()).await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,8 +17,9 @@ use super::View;
 const BUSY: f64 = 0.35;
 const FULL: f64 = 0.75;
 
-/// A camera that fills its gateways comes back to a field twice in this time.
-const LONGEST_LINGER: Duration = Duration::from_millis(320);
+/// A camera that fills its gateways comes back to a field in this time. With the rest of a batch's
+/// wait, it must stay below the 400 ms after which a sender may try another gateway.
+const LONGEST_LINGER: Duration = Duration::from_millis(200);
 
 /// A visit's batches come at once, so the load is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(500);
