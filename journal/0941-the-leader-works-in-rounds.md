@@ -40,3 +40,5 @@ A commit waits for half a gap on average, which is 5 ms with thirty gateways, un
 
 Every gateway needs every entry, which is 250 to 300 bytes for a batch, two thirds of that for its spots. At 12,000 batches a second and 50 gateways, each of the four followers would send 40 MB a second, which fills such a machine.
 Gateways would then have to pass entries on to each other.
+
+On real machines at 5,000 a second, the leader went from 95% busy with 3,465 answered to 78% with all of them. That was before read indexes were spaced out, and [0942](0942-a-busy-gateway-makes-larger-groups.md) has the run. The members then sent 18 MB a second each.

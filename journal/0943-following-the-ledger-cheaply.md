@@ -20,3 +20,19 @@ Then only the last few were fine, and a rough founding touches all its neighbour
 We found this by reading. On real machines in an overload about one staging in five was discarded, and this may have been part of it. There are now 524,288 cells, of which three quarters stay fine, for a megabyte more in a checkpoint.
 Coarsening also finds its order in one pass, where it tried each in turn.
 
+## What they gained
+
+These are microseconds for a batch in the example, as the best and the median of seven runs. The build had `opt-level` 2 and the system's allocator, and the machine's load average was 180, so differences under a quarter mean little.
+The later builds also give batches times and hidden rows, and their times include the rest of what a `Ledger` does for an entry.
+
+| batches in a group | 1 | 8 | 32 |
+|---|--:|--:|--:|
+| before | 46, 65 | 18.8, 19.8 | 10.8, 13.2 |
+| all the changes, with one entry in a read | 48, 50 | 14.7, 15.7 | 10.2, 12.2 |
+| with sixteen in a read, as among many gateways | 27, 29 | 10.0, 12.9 | 7.4, 8.1 |
+
+The last two rows show what sharing one copy gains alone. The new comparison of spots, with the neighbours, took the three figures from 59, 19.2 and 12.4 to 41, 13.5 and 10.5 in one earlier pair of runs.
+On real machines the test for nearby objects fell from 9.8% of a gateway's samples to 2.3%, at a higher rate. We did not time the blocks of footprints alone.
+
+**The aim was 10 µs for an entry and 1 for each batch, and it is missed:** this is about 20 and 7. Each batch still gets a record in two maps of its catalog and two of the companion, and an item in the night's list, all of which can be shared between states.
+To go much lower, a follower would have to keep a group's records as they came, and index them only when somebody asks.

@@ -12,13 +12,16 @@ It was the embedded store as a script uses it, in which the batch that finds a f
 
 ## What it gained
 
-The camera at 500 batches a second, without readers, had the server and the sender on four cores of a machine whose load average was about 100. There was one run of each, and every answer was right.
-The second build also has the changes of [0940](0940-a-neighbours-log-is-seldom-needed.md) and [0943](0943-following-the-ledger-cheaply.md).
+The camera at 500 batches a second, without readers, had the server and the sender on four cores of a shared machine. Every answer was right.
+The later builds also have the changes of [0940](0940-a-neighbours-log-is-seldom-needed.md) and [0943](0943-following-the-ledger-cheaply.md), and in the last two pairs a cheaper intake.
 
-| | before | after |
-|---|--:|--:|
-| the server's time for a batch, ms | 2.97 | 1.98 |
-| a visit's p50 and p99, ms | 245, 1,065 | 440, 1,354 |
-| a batch's p99, ms | 471 | 1,267 |
+| the store was in; the load average | build | the server's ms for a batch | a visit's p50 and p99, ms |
+|---|---|--:|--:|
+| a shared disk; about 100 | before | 2.97 | 245, 1,065 |
+| | after | 1.98 | 440, 1,354 |
+| memory; about 45 | before | 2.13 | 165, 750 |
+| | after | 1.47 | 146, 398 |
+| memory; about 45 | before | 2.11 | 364, 1,451 |
+| | after | 1.46 | 194, 455 |
 
-The waits were worse, but other work decided them on that machine. So this shows no gain in the p99, and the comparison with Q3C has to be made again on a quiet one.
+The first pair ran a quarter of an hour apart, and its waits got worse. The others ran alternately. The comparison with Q3C has not been made again.
