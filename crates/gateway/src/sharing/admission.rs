@@ -41,7 +41,7 @@ const TIME_TO_STORE_A_BACKLOG: Duration = Duration::from_secs(4);
 const LIVE_PER_BACKLOG: usize = 2;
 
 /// Beyond that, they may hold only this part of the places.
-const LEAST_LIVE_PART: usize = 16;
+const LEAST_LIVE_PART: usize = 8;
 
 /// The places for batches, and those who wait for them.
 pub(crate) struct Admission(Arc<Mutex<Books>>);
@@ -288,10 +288,10 @@ mod tests {
             (Admission::new(256), Hints { is_backlog: true, ..Hints::default() });
         let (mut under_way, _waiting) = ask_with(&admission, "ada", (300, backlog));
         let let_in = |user| ask(&admission, user, (100, 0)).0.len();
-        assert_eq!(["ada"; 4].map(let_in), [100, 100, 56, 16]);
+        assert_eq!(["ada"; 4].map(let_in), [100, 100, 56, 32]);
         assert_eq!(let_in("ben"), 100);
         under_way.truncate(128 - 20);
-        assert_eq!(["ada"; 2].map(let_in), [40, 16]);
+        assert_eq!(["ada"; 2].map(let_in), [40, 32]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -117,8 +117,15 @@ impl Writer {
     }
 
     /// Lets a batch in, once its catalog's flushing and merging allow that and there is room.
+    ///
+    /// A backlog is held back in its places, so that it comes more slowly. Before them, its senders
+    /// would only keep more under way, until the catalog's live batches were refused as well.
     async fn arrive(&self, ingest: &Ingest) -> Result<Arrival> {
         let wait = Wait::begin(ingest.waited);
+        if ingest.hints.is_backlog {
+            let arrival = self.arrive_after(wait, ingest).await?;
+            return self.pace(ingest).await.map(|()| arrival);
+        }
         self.pace(ingest).await?;
         self.arrive_after(wait, ingest).await
     }

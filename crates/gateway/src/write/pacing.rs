@@ -94,8 +94,7 @@ impl Writer {
         }
     }
 
-    /// Holds a batch back, or refuses it, if its catalog is behind with merging. This comes before
-    /// the batch takes a place that others may need.
+    /// Holds a batch back, or refuses it, if its catalog is behind with merging.
     pub(super) async fn pace(&self, ingest: &Ingest) -> Result<()> {
         let state = self.view.roster.ledger.known();
         let (standing, _) = self.pacing.reserve(&state, &ingest.catalog, 0);
