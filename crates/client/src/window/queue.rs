@@ -22,6 +22,9 @@ const BURST_GAP: Duration = Duration::from_millis(30);
 /// every detector sent a whole window as live ones, that would hold up everybody for a second.
 pub(super) const PROBATION: Duration = Duration::from_millis(100);
 
+/// A burst passes a backlog as live only on a connection whose live window has had to grow to this.
+const LEAST_LIMIT_FOR_BURSTS: f32 = 16.0;
+
 /// So many batches of one field go together, before older ones of other fields.
 const LONGEST_RUN: usize = 64;
 
@@ -122,12 +125,14 @@ impl Queue {
         &mut self,
         (waiter, field): (Waiter, Option<Field>),
         live_has_room: bool,
-        allowance @ Allowance { limits: [_, backlog_limit], .. }: Allowance,
+        allowance @ Allowance { limits: [live_limit, backlog_limit], .. }: Allowance,
     ) -> bool {
         let last_came = self.last_came.replace(waiter.came);
         self.is_in_a_burst = last_came.is_some_and(|last| waiter.came - last < BURST_GAP);
         let is_next = self.line.is_empty() && !self.is_on_probation(allowance);
-        let is_live = self.behind.as_ref().map_or(is_next, |behind| behind.passes >= 1.0);
+        // A flood that has paused has passes, but is no more live for that. A whole camera's window is wide.
+        let may_pass = !self.is_in_a_burst || live_limit >= LEAST_LIMIT_FOR_BURSTS;
+        let is_live = self.behind.as_ref().map_or(is_next, |it| may_pass && it.passes >= 1.0);
         self.add_passes(-1.0, backlog_limit);
         if is_live && live_has_room {
             return self
@@ -180,8 +185,9 @@ impl Queue {
         self.is_in_a_burst
     }
 
+    /// A thread that has several live batches under way is just a quick one, whose gaps vary.
     fn is_on_probation(&self, allowance: Allowance) -> bool {
-        self.is_in_a_burst && !allowance.expects_bursts
+        self.is_in_a_burst && !allowance.expects_bursts && self.under_way[Lane::Live as usize] <= 1
     }
 
     /// Gives the next batch its turn in `lane`, and says whether that still wanted one.

@@ -105,6 +105,12 @@ async fn batches_that_never_end_do_not_stop_their_connection() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_quick_sender_is_not_held_when_two_of_its_batches_come_together() {
+    let waits = send(&Windows::narrow(), (0.0, half_a_second), &[0, 40, 45, 80]).await;
+    assert_eq!(waits, [AT_ONCE; 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_small_burst_is_held_briefly_only_the_first_time() {
     let windows = Windows::narrow();
     let burst = async || send(&windows, (0.0, half_a_second), &[0, 1, 2]).await;

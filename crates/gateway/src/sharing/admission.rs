@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::WAIT_FOR_A_TURN;
+use crate::view::load::Backlogs;
 
 /// A batch takes one place, and one more for each time this. So many bytes cost about as much to
 /// move and store as the calls and the receipt of a batch do.
@@ -65,6 +66,8 @@ struct Account {
     /// The places that the batches in the line are waiting for.
     wanted: usize,
     line: Line<Waiter>,
+    /// How many of all its batches are a backlog's.
+    backlog: usize,
     /// The sum of the [weights](Admitted::weight) of all its batches.
     weights: f64,
     /// In the low pool, how many places the user's live batches may yet take ahead of this line.
@@ -99,6 +102,16 @@ impl Admission {
         Self(Arc::new(Books { size, pools, arrivals: 0 }.into()))
     }
 
+    /// Whose backlog is here, as `user` sees it.
+    pub(crate) fn backlogs(&self, user: &str) -> Backlogs {
+        let [_, low] = &self.0.lock().pools;
+        match low.users.get(user).filter(|own| own.backlog > 0) {
+            Some(_) => Backlogs::Own,
+            None if low.users.values().any(|other| other.backlog > 0) => Backlogs::OnlyOthers,
+            None => Backlogs::None,
+        }
+    }
+
     /// Waits for the places of one of `user`'s batches.
     pub(crate) async fn admit(&self, user: Arc<str>, hints: Hints) -> Result<Admitted> {
         let ((call, called), pool) = (oneshot::channel(), hints.priority() as usize);
@@ -108,7 +121,14 @@ impl Admission {
             let places = 1 + (hints.bytes / BYTES_PER_PLACE) as usize;
             let places = places.min(size / LARGEST_PART).max(1);
             let line = || Line::new(size / 2);
-            let open = || Account { held: 0, wanted: 0, line: line(), weights: 0.0, passes: size };
+            let open = || Account {
+                held: 0,
+                wanted: 0,
+                line: line(),
+                backlog: 0,
+                weights: 0.0,
+                passes: size,
+            };
             let account = books.pools[pool].users.entry(user.clone()).or_insert_with(open);
             if account.wanted >= size.saturating_mul(LONGEST_LINE) {
                 return Err(books.pools[pool].refusal(&user));
@@ -118,6 +138,7 @@ impl Admission {
             let weight = places as f64 / f64::from(hints.window.max(1));
             account.wanted += places;
             account.weights += weight;
+            account.backlog += usize::from(is_backlog);
             let waiter = Waiter { number, places, since, is_backlog, call };
             account.line.push(hints.patch.map(Field::of), waiter);
             books.let_in();
@@ -198,10 +219,10 @@ impl Admitted {
         let account = books.pools[self.pool].users.get(&self.user);
         let Some(Account { held, wanted, weights, .. }) = account else { return 0.0 };
         let present = (held + wanted) as f32;
-        // However slow they are, a few stay, for fewer would each cost more.
+        // However slow they are, enough stay to fill the user's places, for fewer would each cost more.
         let (time, fewest, most) = match self.is_backlog {
             true => (TIME_TO_STORE_A_BACKLOG, 0.75, 2.0),
-            false => (TIME_TO_STORE, 0.25, 1.0),
+            false => (TIME_TO_STORE, 0.5, 1.0),
         };
         let (in_time, size) =
             (present * time.div_duration_f32(self.since.elapsed()), books.size as f32);
@@ -216,6 +237,7 @@ impl Drop for Admitted {
         let pool = &mut books.pools[self.pool];
         let Some(account) = pool.users.get_mut(&self.user) else { return };
         account.weights -= self.weight;
+        account.backlog -= usize::from(self.is_backlog);
         match self.waiting.and_then(|number| account.line.remove(|other| other.number == number)) {
             Some(_) => account.wanted -= self.places,
             None => {
@@ -290,6 +312,8 @@ mod tests {
         let let_in = |user| ask(&admission, user, (100, 0)).0.len();
         assert_eq!(["ada"; 4].map(let_in), [100, 100, 56, 32]);
         assert_eq!(let_in("ben"), 100);
+        let seen = ["ada", "ben"].map(|user| admission.backlogs(user));
+        assert_eq!(seen, [Backlogs::Own, Backlogs::OnlyOthers]);
         under_way.truncate(128 - 20);
         assert_eq!(["ada"; 2].map(let_in), [40, 32]);
     }
@@ -300,8 +324,8 @@ mod tests {
             (4, 10, 126.0),
             (128, 10, 64.0),
             (512, 10, -128.0),
-            (128, 1400, -32.0),
-            (64, 9000, 0.0),
+            (256, 1400, -64.0),
+            (128, 9000, 0.0),
         ] {
             let admission = Admission::new(256);
             let (admitted, _waiting) = ask(&admission, "ada", (batches, 0));

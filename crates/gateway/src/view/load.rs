@@ -25,8 +25,20 @@ const LONGEST_LINGER: Duration = Duration::from_millis(200);
 const MEMORY: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
+/// Whether a gateway has batches of a backlog, as one user sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Backlogs {
+    None,
+    Own,
+    OnlyOthers,
+}
+
 #[derive(Default)]
-pub(super) struct Load(Mutex<Option<Look>>);
+pub(super) struct Load {
+    last: Mutex<Option<Look>>,
+    /// How long batches lingered when there was last no backlog.
+    calm_linger: Mutex<Duration>,
+}
 
 #[derive(Clone, Copy)]
 struct Look {
@@ -38,9 +50,21 @@ struct Look {
 }
 
 impl Load {
+    /// A backlog keeps these threads awake too, for they follow its entries. That is no reason to keep
+    /// the batches of other users for longer than before it came.
+    fn linger(&self, share: f64, backlogs: Backlogs) -> Duration {
+        let (mut calm, now) = (self.calm_linger.lock(), linger_at(share));
+        match backlogs {
+            Backlogs::None => *calm = now,
+            Backlogs::OnlyOthers => return now.min(*calm),
+            Backlogs::Own => {}
+        }
+        now
+    }
+
     /// The recent share of the time for which the threads were `awake`.
     fn share(&self, awake: impl FnOnce() -> Duration) -> f64 {
-        let (mut last, at) = (self.0.lock(), Instant::now());
+        let (mut last, at) = (self.last.lock(), Instant::now());
         if let Some(last) = last.filter(|last| at - last.at < LOOK_EVERY) {
             return last.share;
         }
@@ -56,8 +80,8 @@ impl Load {
 
 impl View {
     /// How long a batch may be kept for a larger group.
-    pub(crate) fn linger(&self) -> Duration {
-        linger_at(self.load())
+    pub(crate) fn linger(&self, backlogs: Backlogs) -> Duration {
+        self.load.linger(self.load(), backlogs)
     }
 
     /// The part of the time for which the threads have lately been awake. A simulation has no load.
@@ -88,5 +112,13 @@ mod tests {
             lingers.push(linger_at(load.share(|| awake)));
         }
         assert_eq!(lingers, [Duration::ZERO, Duration::ZERO, LONGEST_LINGER, Duration::ZERO]);
+    }
+
+    #[test]
+    fn one_users_backlog_does_not_make_anothers_batches_linger() {
+        let load = Load::default();
+        assert_eq!(load.linger(0.1, Backlogs::None), Duration::ZERO);
+        assert_eq!(load.linger(0.9, Backlogs::Own), LONGEST_LINGER);
+        assert_eq!(load.linger(0.9, Backlogs::OnlyOthers), Duration::ZERO);
     }
 }

@@ -14,7 +14,7 @@ mod lateness;
 pub(crate) mod latest;
 pub(crate) mod leases;
 pub(crate) mod listing;
-mod load;
+pub(crate) mod load;
 pub(crate) mod names;
 mod retention;
 pub(crate) mod room;

@@ -160,8 +160,9 @@ impl Writer {
             let width = width_class(catalog, *bytes, sorted.fingerprint.rows);
             let kind = (created, shape, is_urgent, bits, seat.apart_for.clone(), width);
             let (field, bytes) = (Some(Field::of(footprint[0])), *bytes);
-            let traits =
-                Traits { field, bytes, is_backlog: !is_urgent, linger: self.view.linger() };
+            let user = batch.ingest.author.as_ref().map_or("", |author| &author.user);
+            let linger = self.view.linger(self.admission.backlogs(user));
+            let traits = Traits { field, bytes, is_backlog: !is_urgent, linger };
             self.groups.join(kind, member, traits, run);
         } else {
             Priority::current().runtime().spawn(run(vec![member]));
