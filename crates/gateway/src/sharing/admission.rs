@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::WAIT_FOR_A_TURN;
-use crate::view::load::Backlogs;
+use crate::view::load::{Backlogs, FULL};
 
 /// A batch takes one place, and one more for each time this. So many bytes cost about as much to
 /// move and store as the calls and the receipt of a batch do.
@@ -42,7 +42,7 @@ const TIME_TO_STORE_A_BACKLOG: Duration = Duration::from_secs(4);
 const LIVE_PER_BACKLOG: usize = 2;
 
 /// Beyond that, they may hold only this part of the places.
-const LEAST_LIVE_PART: usize = 8;
+const LEAST_LIVE_PART: usize = 64;
 
 /// The places for batches, and those who wait for them.
 pub(crate) struct Admission(Arc<Mutex<Books>>);
@@ -53,6 +53,8 @@ struct Books {
     /// For each priority, so that loads and backlogs never take the places of live visits.
     pools: [Pool; 2],
     arrivals: u64,
+    /// Whether the threads of live batches leave little for the low ones.
+    is_full: bool,
 }
 
 struct Pool {
@@ -99,7 +101,12 @@ pub(crate) struct Admitted {
 impl Admission {
     pub(crate) fn new(size: usize) -> Self {
         let pools = [(); 2].map(|()| Pool { free: size, users: BTreeMap::new() });
-        Self(Arc::new(Books { size, pools, arrivals: 0 }.into()))
+        Self(Arc::new(Books { size, pools, arrivals: 0, is_full: false }.into()))
+    }
+
+    /// Notes for what part of the time the threads of live batches have lately been awake.
+    pub(crate) fn note_load(&self, load: f64) {
+        self.0.lock().is_full = load >= FULL;
     }
 
     /// Whose backlog is here, as `user` sees it.
@@ -157,13 +164,14 @@ impl Admission {
 
 impl Books {
     /// Live batches get a core before a backlog does. So in an overload, the senders who fell behind
-    /// first would get nothing while the rest kept up. Hence a user's live batches are held to a few
-    /// places once they have gone past too many of that user's backlog.
+    /// first would get nothing while the rest kept up. Hence, while live batches fill the
+    /// gateway, a user's are held to a few places once they have gone past too many of that user's backlog.
     fn let_in(&mut self) {
+        let is_full = self.is_full;
         let ([live, low], least) = (&mut self.pools, (self.size / LEAST_LIVE_PART).max(1));
         while low.let_one_in(|_, _| true).is_some() {}
         let has_backlog = |low: &Account| low.line.first().is_some_and(|first| first.is_backlog);
-        let is_starving = |low: &Account| low.passes == 0 && has_backlog(low);
+        let is_starving = |low: &Account| is_full && low.passes == 0 && has_backlog(low);
         while let Some((user, places)) = live
             .let_one_in(|user, held| held < least || !low.users.get(user).is_some_and(is_starving))
         {
@@ -310,12 +318,15 @@ mod tests {
             (Admission::new(256), Hints { is_backlog: true, ..Hints::default() });
         let (mut under_way, _waiting) = ask_with(&admission, "ada", (300, backlog));
         let let_in = |user| ask(&admission, user, (100, 0)).0.len();
-        assert_eq!(["ada"; 4].map(let_in), [100, 100, 56, 32]);
+        admission.note_load(1.0);
+        assert_eq!(["ada"; 4].map(let_in), [100, 100, 56, 4]);
         assert_eq!(let_in("ben"), 100);
         let seen = ["ada", "ben"].map(|user| admission.backlogs(user));
         assert_eq!(seen, [Backlogs::Own, Backlogs::OnlyOthers]);
         under_way.truncate(128 - 20);
-        assert_eq!(["ada"; 2].map(let_in), [40, 32]);
+        assert_eq!(["ada"; 2].map(let_in), [40, 4]);
+        admission.note_load(0.5);
+        assert_eq!(let_in("ada"), 100);
     }
 
     #[tokio::test(start_paused = true)]

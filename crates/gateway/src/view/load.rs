@@ -15,7 +15,7 @@ use super::View;
 
 /// Batches linger once the threads are awake for the first part of the time, and for longest at the second.
 const BUSY: f64 = 0.35;
-const FULL: f64 = 0.75;
+pub(crate) const FULL: f64 = 0.75;
 
 /// A camera that fills its gateways comes back to a field in this time. With the rest of a batch's
 /// wait, it must stay below the 400 ms after which a sender may try another gateway.

@@ -113,6 +113,7 @@ impl Writer {
 
     /// Waits until there is room for some work of `user`. Every kind of write begins with this.
     pub(crate) async fn take_place(&self, user: Arc<str>, hints: Hints) -> Result<Admitted> {
+        self.admission.note_load(self.view.load());
         self.admission.admit(user, hints).await
     }
 
