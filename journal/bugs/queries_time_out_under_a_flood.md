@@ -11,6 +11,6 @@ In a later run none did. With the camera's usual 10 queries and 100 light curves
 
 **What has changed.** A backlog now [runs on the same low threads](../0811-a-live-batch-passes-a-backlog.md), so it no longer starves queries outright. But each step of a query then waits behind its batches, and on two crowded cores small queries still took 11 s.
 
-With [two lanes in the sender](../0960-two-lanes-in-the-sender.md), no query failed in floods on gateways that had a core each. This script still failed 2,368 of 2,750, which were refused because their one user's places were full of slow queries.
+With [two lanes in the sender](../0960-two-lanes-in-the-sender.md), no query failed in floods on gateways that had a core each. This script still failed 2,368 of 2,750, and 1,249 once a full gateway held live batches to four places. In the first run they were refused because their one user's places were full of slow queries.
 
 **Test.** `tests/known_issues/queries_time_out_under_a_flood.py`.

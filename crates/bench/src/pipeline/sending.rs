@@ -9,10 +9,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use skyweave_client::{Batch, Outbox, Receipt, Sky};
 use skyweave_error::Result;
-use skyweave_protocol::Priority;
 
 use super::calls::Caller;
-use super::feeds::Stream;
 use super::plan::{Part, Plan};
 use super::record::Answered;
 use super::shape::Sender;
@@ -110,10 +108,6 @@ impl Caller<'_> {
 
     /// Makes each batch when it is taken, and sends it when it is due. A backlog is all made first.
     fn send(&self, lane: &Lane, parts: &[(usize, &Part)], is_held: bool) {
-        // A real flood is not made on the cores of those whom it is measured against.
-        if parts.iter().all(|(_, part)| part.stream == Stream::Excess) {
-            Priority::lower();
-        }
         let make = |&(place, part): &(usize, &Part)| {
             sleep_until(lane.start + part.taken - self.plan.making());
             lane.unanswered.add(if is_held { usize::MAX } else { MOST_UNANSWERED });
