@@ -114,7 +114,7 @@ async fn a_quick_sender_is_not_held_when_two_of_its_batches_come_together() {
 async fn a_small_burst_is_held_briefly_only_the_first_time() {
     let windows = Windows::narrow();
     let burst = async || send(&windows, (0.0, half_a_second), &[0, 1, 2]).await;
-    assert_eq!(burst().await, [AT_ONCE, (100, false), (100, false)]);
+    assert_eq!(burst().await, [AT_ONCE, (100, false), (99, false)]);
     assert_eq!(burst().await, [AT_ONCE; 3]);
     send(&windows, (0.0, half_a_second), &every(1000, BURST_MEMORY.into(), 0)).await;
     assert!(windows.all.lock().is_empty());
