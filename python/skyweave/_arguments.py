@@ -21,7 +21,7 @@ def wrong(name: str, value: object, remedy: str) -> InvalidInput:
 def is_instance(value: object, module: str, *kinds: str) -> bool:
     """`isinstance` for an optional library. If nobody imported it, `value` is not from it."""
     library = sys.modules.get(module)
-    return any(isinstance(value, getattr(library, kind, ())) for kind in kinds)
+    return library is not None and isinstance(value, (*[getattr(library, it, ()) for it in kinds],))
 
 
 def is_coordinate(value: Any) -> bool:
@@ -64,9 +64,13 @@ def icrs_frame(coordinate: Any) -> Any:
 
 def text(name: str, value: object) -> str:
     """A string that UTF-8 can hold."""
-    if not isinstance(value, str) or any("\ud800" <= letter <= "\udfff" for letter in value):
+    if not isinstance(value, str) or not (value.isascii() or _has_no_surrogate(value)):
         raise wrong(name, value, "give a string")
     return str.__str__(value)
+
+
+def _has_no_surrogate(value: str) -> bool:
+    return not any("\ud800" <= letter <= "\udfff" for letter in value)
 
 
 def items(name: str, value: object, remedy: str) -> list[Any]:

@@ -45,13 +45,15 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
     keywords = {key: str(v).strip() for key, v in keywords.items() if isinstance(v, str | Real)}
     keywords = {key: v for key, v in keywords.items() if v}
     marks = _native.frame_marks(table.colnames, keywords, "\n".join(_remarks_in("", table.meta)))
-    for name, mark in zip(table.colnames, marks, strict=True):
-        if own := "\n".join(_remarks_in("", _free_meta(table[name]))):
+    for (name, column), mark in zip(table.columns.items(), marks, strict=True):
+        if (meta := _free_meta(column)) and (own := "\n".join(_remarks_in("", meta))):
             for key, topics in _native.frame_marks([name], {}, own)[0].items():
                 mark[key] = ", ".join(filter(None, [mark.get(key), topics]))
     plain = [not _arguments.is_coordinate(column) for column in table.itercols()]
     marks = dict(compress(zip(table.colnames, marks, strict=True), plain))
-    rows = table_of(dict(table.columns), names, known_names)
+    rows = table_of(dict(table.columns.items()), names, known_names)
+    if not any(marks.values()):
+        return rows.replace_schema_metadata(_FROM_ASTROPY)
     fields = [
         field.with_metadata({k.encode(): v for k, v in mark.items()} | (field.metadata or {}))
         if (mark := marks.get(field.name))
@@ -61,9 +63,15 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
     return pa.Table.from_arrays(rows.columns, schema=pa.schema(fields, _FROM_ASTROPY))
 
 
+def _info_of(column: Any) -> Any:
+    """Whatever has its `description` and `meta`. A `Column` has them itself, which is quicker."""
+    is_own = is_instance(column, "astropy.table", "Column", "MaskedColumn")
+    return column if is_own else getattr(column, "info", None)
+
+
 def _free_meta(column: Any) -> dict[Any, Any]:
     """A column's own `meta`, without the labels that mean something to Skyweave."""
-    meta = getattr(getattr(column, "info", None), "meta", None) or {}
+    meta = getattr(_info_of(column), "meta", None) or {}
     return {key: value for key, value in meta.items() if key not in _KEPT_META}
 
 
@@ -104,7 +112,9 @@ def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], N
                     unsure = {half: {"other_half_in": str(units[name])} for half in bare}
             units[name] = "deg"
         units |= {name: "deg" for name in bare if name in units and name not in unsure}
-    labels = {name: _labels(columns[name], units.get(name)) or {} for name in arrays}
+    # Most columns share a few units, and astropy is slow to print one.
+    texts = {key: unit_as_text(unit) for key, unit in {id(it): it for it in units.values()}.items()}
+    labels = {name: _labels(columns[name], texts.get(id(units.get(name)))) or {} for name in arrays}
     fields = [
         pa.field(name, array.type, metadata=labels[name] | unsure.get(name, {}) or None)
         for name, array in arrays.items()
@@ -116,12 +126,13 @@ def _is_text(kind: pa.DataType) -> bool:
     return pa.types.is_string(kind) or pa.types.is_large_string(kind)
 
 
-def _labels(column: Any, unit: Any) -> dict[str, str] | None:
+def _labels(column: Any, unit: str | None) -> dict[str, str] | None:
     """What a column's file would keep of it: its unit, description, UCD and frame."""
-    labels = {"unit": None if unit is None else unit_as_text(unit)}
-    if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
-        labels |= {"description": column.info.description}
-        labels |= {key: (column.info.meta or {}).get(key) for key in _KEPT_META}
+    labels = {"unit": unit}
+    if is_instance(column, "numpy", "ndarray") and (info := _info_of(column)) is not None:
+        labels["description"] = info.description
+        if meta := info.meta:
+            labels |= {key: meta.get(key) for key in _KEPT_META}
     if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
         labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}
     return {key: text for key, text in labels.items() if isinstance(text, str)} or None
@@ -222,6 +233,9 @@ def _from_numpy(column: Any) -> pa.Array:
     if values.ndim == 0:
         raise TypeError("it is one value")
     mask = getattr(column, "mask", None)
+    # For the short columns of a wide table, the rest would cost more than sending them does.
+    if mask is None and values.ndim == 1 and values.dtype.kind in "biuf" and values.dtype.isnative:
+        return pa.array(values)
     if values.dtype.kind == "c":
         values, mask = np.stack([values.real, values.imag], -1), np.expand_dims(mask, -1)
     if not values.dtype.isnative:

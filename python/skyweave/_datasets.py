@@ -60,7 +60,7 @@ def stream_of_scanner(scanner: Any, names: "Names") -> pa.RecordBatchReader:
 
 def dated_columns(schema: pa.Schema) -> list[str]:
     """The columns whose epochs are in `EPOCHS`, if there is such a column."""
-    notes = schema.field(EPOCHS).metadata if EPOCHS in schema.names else None
+    notes = schema.field(EPOCHS).metadata if schema.get_all_field_indices(EPOCHS) else None
     return json.loads((notes or {}).get(b"of", b"[]"))
 
 

@@ -28,8 +28,8 @@ def restore(name: str, column: Any, converted: Any) -> tuple[Any, Any]:
     if isinstance(unit, str):
         # pandas' times have a `unit` too, which is only their precision.
         unit = None
-    has_objects = str(getattr(column, "dtype", "object")) == "object"
-    if converted is column or not (has_objects and may_have_changed(converted.type)):
+    is_whole = converted is column or not may_have_changed(converted.type)
+    if is_whole or str(getattr(column, "dtype", "object")) != "object":
         return converted, unit
     rows, units = iter(column), set()
     chunks = converted.chunks if isinstance(converted, pa.ChunkedArray) else [converted]

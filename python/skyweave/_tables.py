@@ -280,7 +280,8 @@ def _check_positions_are_not_renamed(
     Only radians and hours matter. In a smaller unit, declinations are refused as out of range.
     """
     noted = _native.noted_angles(schema) if schema.metadata else {}
-    lost = sorted(name for name in noted.keys() - {*schema.names} if (noted[name] or 0) > 1)
+    absent = noted.keys() - {*schema.names} if noted else ()
+    lost = sorted(name for name in absent if (noted[name] or 0) > 1)
     if not lost or names.unit is not None:
         return
     for name in _native.position_columns(schema, names.completed_by(known_names())):
