@@ -14,13 +14,18 @@ fn batches_are_listed_as_a_table_or_as_json_and_searched_by_key() {
     folder.succeed("ingest night left.csv --store sky --key first");
     folder.succeed("ingest night more.csv --store sky --key 'two\nlines'");
     folder.succeed("retract night first --store sky");
+    let listed = folder.succeed("batches night --store sky --json").json();
+    let [first, second] = [0, 1].map(|number| listed[number]["time"].as_str().unwrap());
     assert_eq!(
         folder.succeed("batches night --store sky").out,
-        "VERSION  ROWS  RETRACTED  KEY\n      1     4       at 3  first\n      2     1          -  two\\nlines\n"
+        format!(
+            "VERSION  ROWS  RETRACTED  TIME                         KEY\n      \
+             1     4       at 3  {first}  first\n      2     1          -  {second}  two\\nlines\n"
+        )
     );
     assert_eq!(
         folder.succeed("batches night --store sky --since 1 --json").json(),
-        json!([{"key": "two\nlines", "version": 2, "rows": 1, "retracted": false, "retracted_at": null}])
+        json!([{"key": "two\nlines", "version": 2, "rows": 1, "retracted": false, "retracted_at": null, "time": second}])
     );
     let found = folder.succeed("search night --store sky --batch first --columns id");
     assert_eq!(found.rows(), ["1", "2", "3", "4"]);
