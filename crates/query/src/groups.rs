@@ -13,7 +13,7 @@ use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{AtEpoch, Layout, Version};
+use skyweave_ledger::{AtEpoch, Batch, Layout, Part, Version};
 use skyweave_sky::{Key, Radius};
 
 use crate::components::{Components, Member};
@@ -173,6 +173,15 @@ impl Chains {
         self.parts.insert(Member { version: version.0, catalog: catalog as u8, place: 0 }, rows);
     }
 
+    /// Counts all the rows that a `batch` came with, whichever of them it still has.
+    pub fn add_batch(&mut self, catalog: usize, batch: &Batch) {
+        let whole = batch.parts.is_empty().then_some(&batch.fingerprint);
+        for (part, of) in (0..).zip(batch.parts.iter().chain(whole)) {
+            let (version, place) = (batch.version.0, part * Part::PLACES);
+            self.parts.insert(Member { version, catalog: catalog as u8, place }, of.rows);
+        }
+    }
+
     /// Takes in a whole `round`.
     pub fn add(&mut self, round: &Round) {
         let mut counted = std::collections::BTreeSet::new();
@@ -184,7 +193,7 @@ impl Chains {
             self.components.grow(first, if counted.insert(earliest) { size } else { 0 });
         }
         for &node in round.rows.iter().flat_map(|(.., nodes)| nodes) {
-            // This goes by places, for a batch may have lost rows from its midst.
+            // Its batch may have been counted already.
             let member = round.components.member(node);
             let rows = self.parts.entry(member.first_of_part()).or_default();
             *rows = (member.place - member.first_of_part().place + 1).max(*rows);

@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::RwLock;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Snapshot, State, Version};
+use skyweave_ledger::{Catalog, Snapshot, State, Version};
 use skyweave_protocol::{Prepared, Reply, Run, Want};
 use skyweave_query::{Binding, Chains, Grouping, Plan, Query, Round, Task};
 use skyweave_runtime::lane::Lane;
@@ -20,6 +20,8 @@ use crate::view::leases::Lease;
 /// A round has the rows of up to so many full cells, but only one cell if that has more than so many rows.
 const CELLS_PER_ROUND: u64 = 16;
 const MOST_ROWS_PER_ROUND: u64 = 1 << 19;
+
+const RECORDS_PER_READ: usize = 1 << 16;
 
 /// While the nodes match one round, the gateway links another.
 const ROUNDS_AT_ONCE: usize = 2;
@@ -82,6 +84,38 @@ impl Reader {
         Ok((Answer::new(schema, replies), place))
     }
 
+    /// Tells `chains` of the rows that `catalog` had lost by `version`, which count in the ids of groups.
+    async fn count_lost_rows(
+        &self,
+        chains: &mut Chains,
+        (number, catalog): (usize, &Catalog),
+        (state, version): (&State, Version),
+    ) -> Result<()> {
+        let (keys, mut after) = (&self.view.keys, Version(0));
+        if catalog.has_tombstones() {
+            // Any of its batches may have lost some.
+            while after < version {
+                let filed = keys.records_after(state, catalog, after, RECORDS_PER_READ).await?;
+                let Some(last) = filed.last() else { break };
+                after = last.batch.version;
+                let shown = filed.iter().filter(|of| of.batch.version <= version);
+                shown.for_each(|record| chains.add_batch(number, &record.batch));
+            }
+            let shown = catalog.unfiled_records().filter(|of| of.batch.version <= version);
+            shown.for_each(|record| chains.add_batch(number, &record.batch));
+            return Ok(());
+        }
+        for (batch, rows) in catalog.rows_retracted_by(version) {
+            chains.add_retracted(number, batch, rows);
+        }
+        loop {
+            let lapsed = keys.lapsed(state, catalog, (after, version), RECORDS_PER_READ).await?;
+            let Some((_, last)) = lapsed.last() else { return Ok(()) };
+            after = last.batch.version;
+            lapsed.iter().for_each(|(_, record)| chains.add_batch(number, &record.batch));
+        }
+    }
+
     async fn grouper(self: &Arc<Self>, grouping: Grouping, ticket: Arc<Ticket>) -> Result<Grouper> {
         let grouping = grouping.checked()?;
         let (state, version) = self.pin(grouping.at).await?;
@@ -93,23 +127,7 @@ impl Reader {
             catalog.check_has_positions()?;
             layouts.push(catalog.layout_at(version).clone());
             snapshots.push(state.catalogs.rows_at(catalog, version));
-            for (batch, rows) in catalog.rows_retracted_by(version) {
-                chains.add_retracted(number, batch, rows);
-            }
-            let mut after = Version(0);
-            loop {
-                let lapsed =
-                    self.view.keys.lapsed(&state, catalog, (after, version), 1 << 16).await?;
-                let Some((_, last)) = lapsed.last() else { break };
-                after = last.batch.version;
-                for (_, record) in lapsed {
-                    chains.add_retracted(
-                        number,
-                        record.batch.version,
-                        record.batch.fingerprint.rows,
-                    );
-                }
-            }
+            self.count_lost_rows(&mut chains, (number, catalog), (&state, version)).await?;
         }
         let pairs =
             (0..layouts.len()).flat_map(|left| (0..layouts.len()).map(move |right| [left, right]));
