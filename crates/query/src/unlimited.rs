@@ -7,6 +7,7 @@ use skyweave_error::{Result, invalid};
 use skyweave_ledger::Segment;
 use skyweave_sky::{Cell, Radius};
 
+use crate::plan::home_keys;
 use crate::{Binding, Find, Plan, Side};
 
 /// A left row that is far from them all may need every right row, on one node.
@@ -55,7 +56,7 @@ impl Plan {
         // Nobody knows how many rows a filter leaves, or a snapshot that shows only some of them.
         let is_unfiltered = self.task.filters(Side::Right).next().is_none();
         let shows_all = |segment: &Segment| {
-            let slices = self.slices(Side::Right, [segment].into_iter(), |_| cell.keys());
+            let slices = self.slices(Side::Right, [segment].into_iter(), home_keys);
             segment.log.is_none() && slices.first().is_some_and(|slice| slice.shown.is_none())
         };
         let everywhere = Radius::UNLIMITED.angle();
