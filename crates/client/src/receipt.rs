@@ -86,7 +86,14 @@ impl Sky {
         // goes back to a catalog, so if they are this batch's after the search, they were so for it.
         let look = |gateway: GatewayPeer| gateway.far.clone().receipt(catalog.into(), key.clone());
         match self.ask_quickly(&mut call.part()?, look)? {
-            Some(latest) if (latest.version, latest.rows) == (*version, *rows) => Ok(answer),
+            Some(latest) if (latest.version, latest.rows) == (*version, *rows) => {
+                if latest.objects.is_some_and(|objects| objects.may_have_changed) {
+                    return Err(Error::NotFound(format!(
+                        "the version of batch '{key}' has expired, and rows have been withdrawn or objects merged since; search for the batch's rows to see them as they are now"
+                    )));
+                }
+                Ok(answer)
+            }
             _ => Err(Error::NotFound(format!(
                 "batch '{key}' went when '{catalog}' was dropped, or else this receipt is of another store; send it again"
             ))),

@@ -125,7 +125,7 @@ impl State {
             catalog.dropped.is_some_and(|dropped| dropped > version)
                 || catalog.named_since() > version
                 || catalog.retention.first_after(version).is_some()
-                || catalog.hiding.last_withdrawal > version
+                || catalog.has_withdrawn_after(version)
                 || catalog.retracted.range(..=version).any(|(_, retracted)| retracted > version)
         };
         let original = || self.catalogs.kept().filter(|catalog| catalog.created <= version);

@@ -160,6 +160,11 @@ impl Catalog {
         self.hiding.last > after || self.has_retracted_between(after, through)
     }
 
+    /// Whether a withdrawal or an upsert has taken any of its rows after `version`.
+    pub fn has_withdrawn_after(&self, version: Version) -> bool {
+        self.hiding.last_withdrawal > version
+    }
+
     /// The cells whose tombstones some of its `segments` may need.
     pub(crate) fn cells_around(&self, segments: &[Segment]) -> Vec<Cell> {
         let mut cells = BTreeSet::new();

@@ -15,6 +15,9 @@ pub struct Objects {
     /// them. They travel in the body of the receipt's message.
     #[serde(skip)]
     pub rows: Option<RecordBatch>,
+    /// Whether later versions may show other rows or objects for the batch than its own did.
+    #[serde(default)]
+    pub may_have_changed: bool,
 }
 
 impl Objects {
@@ -23,7 +26,8 @@ impl Objects {
 
     /// Those of a batch in a catalog with this `layout`, without their table.
     pub fn unread(layout: &Layout) -> Self {
-        Self { id_column: layout.schema.field(layout.id).name().clone(), rows: None }
+        let id_column = layout.schema.field(layout.id).name().clone();
+        Self { id_column, rows: None, may_have_changed: false }
     }
 
     /// The same with their table, unless that is large.

@@ -226,7 +226,11 @@ impl Receipts {
         receipt.has_expired = version < state.calendar.horizon;
         receipt.retracted = catalog.retraction_of(version);
         let companion = state.catalogs.companion(&catalog.name, version);
-        receipt.objects = companion.map(|_| Objects::unread(&catalog.layout));
+        receipt.objects = companion.map(|_| Objects {
+            may_have_changed: catalog.has_withdrawn_after(version)
+                || catalog.has_merged_after(version),
+            ..Objects::unread(&catalog.layout)
+        });
         if receipt.has_expired || matches.is_empty() {
             return Ok((receipt, None));
         }

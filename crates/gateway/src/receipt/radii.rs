@@ -55,9 +55,11 @@ impl Receipts {
         let (mut rows, mut extremes) = (state.catalogs.rows_at(catalog, at), Extremes::default());
         match &*known {
             Some((version, earlier)) if *version == changed => return Ok(Some(earlier.clone())),
-            // A retraction may bring back rows that its batch had hidden.
+            // A row that has gone may have had a radius that is refused.
             Some((version, earlier))
-                if *version < changed && catalog.retracted_after(*version).next().is_none() =>
+                if *version < changed
+                    && !catalog.has_withdrawn_after(*version)
+                    && !catalog.has_retracted_between(*version, changed) =>
             {
                 rows.versions.oldest = Version(version.0 + 1);
                 extremes = Extremes::clone(earlier);
