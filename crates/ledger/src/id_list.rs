@@ -15,7 +15,7 @@ const SIGN: u64 = 1 << 63;
 
 /// Distinct ids in order. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdList(Arc<[u8]>);
+pub struct IdList(#[serde(with = "crate::whole_bytes")] Arc<[u8]>);
 
 /// What the bytes of a list that has any ids stand for. A number is kept as its step from the one before.
 #[derive(Serialize, Deserialize)]

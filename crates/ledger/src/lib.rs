@@ -78,6 +78,7 @@ mod turns;
 mod unfiled;
 mod verdicts;
 mod version;
+pub mod whole_bytes;
 mod withdrawals;
 mod witness;
 mod write_error;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ring::hmac;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_store::StagingId;
 
@@ -26,20 +26,11 @@ pub struct Seal(Live<hmac::Key>);
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Sealed<Message> {
-    #[serde(serialize_with = "write_whole", deserialize_with = "read_whole")]
+    #[serde(with = "skyweave_ledger::whole_bytes")]
     bytes: Arc<[u8]>,
     tag: [u8; 32],
     #[serde(skip)]
     message: PhantomData<Message>,
-}
-
-/// Left to itself, serde would take the bytes one at a time.
-fn write_whole<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
-    to.serialize_bytes(bytes)
-}
-
-fn read_whole<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<[u8]>, D::Error> {
-    <&[u8]>::deserialize(from).map(Arc::from)
 }
 
 impl Seal {

@@ -10,17 +10,19 @@ use datafusion::common::tree_node::{
 use datafusion::common::{DFSchema, DataFusionError, exec_err};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::Layout;
+use skyweave_ledger::{IdList, Layout};
 use skyweave_store::Lazy;
 use tokio_util::sync::CancellationToken;
 
 use crate::coercion::settle;
 use crate::fractions::as_in_conditions;
 use crate::guarding::Tested;
+use crate::look_up::keep_among;
 use crate::mistakes::check_for_mistakes;
 use crate::pace::Cost;
 use crate::sieve::Sieve;
@@ -48,12 +50,17 @@ pub(crate) struct Filter {
     sql: Option<String>,
     schema: SchemaRef,
     pub(crate) test: Arc<dyn PhysicalExpr>,
+    /// The ids, in order, that its one input must be among, if that is all it asks.
+    pub(crate) among: Option<ArrayRef>,
     sieve: OnceLock<Sieve>,
 }
 
 impl Filter {
     pub(crate) fn sieve(&self) -> &Sieve {
-        self.sieve.get_or_init(|| Sieve::of(&*self.test, &self.schema))
+        self.sieve.get_or_init(|| match &self.among {
+            Some(ids) => Sieve::among(ids.clone()),
+            None => Sieve::of(&*self.test, &self.schema),
+        })
     }
 
     /// The filters that `condition` puts on each side. A term that no one side of a match can answer
@@ -104,7 +111,8 @@ impl Filter {
             columns: columns_among(&test.inputs),
             inputs: test.inputs.clone(),
             sql: None,
-            test: test.decode(&schema)?,
+            test: if test.ids.is_some() { lit(true) } else { test.decode(&schema)? },
+            among: test.ids.as_ref().map(IdList::column).transpose()?,
             schema,
         })
     }
@@ -156,6 +164,7 @@ impl Filter {
             inputs,
             schema: schema.inner().clone(),
             test,
+            among: None,
             sql: Some(sql),
         }))
     }
@@ -217,6 +226,9 @@ impl Filter {
         selected: &mut [bool],
         check_wanted: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
+        if let Some(ids) = &self.among {
+            return keep_among(ids, rows.column(0), selected);
+        }
         let tested = Tested { rows, check_wanted: &|| check_wanted().map_err(carry) };
         let passed = tested.passing(&self.test, || selected[..].into()).or_else(|cause| {
             check_wanted()?;

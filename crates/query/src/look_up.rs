@@ -1,33 +1,28 @@
 //! The search by which a gateway finds the rows that have some ids, wherever on the sky they are.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
-use datafusion::common::ScalarValue;
-use datafusion::physical_expr::expressions::{Column, in_list, lit};
-use skyweave_error::Result;
-use skyweave_ledger::Layout;
+use arrow::array::{ArrayRef, make_comparator};
+use arrow::compute::SortOptions;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{IdList, Layout};
 
-use crate::{Binding, Output, Pushdown, Query, Side, Source, Task, Test, explain};
+use crate::{Binding, Output, Pushdown, Query, Side, Source, Task, Test};
 
 impl Task {
     /// Finds the rows of `catalog` that have any of `ids`, which are of the type that its `layout` has.
     /// The answer has these `columns`, and then each row's key, its place in its batch and its version.
     pub fn looking_up(
         (catalog, layout): (&str, &Arc<Layout>),
-        ids: &ArrayRef,
+        ids: IdList,
         columns: &[usize],
     ) -> Result<Self> {
-        let (layouts, inputs) = (vec![layout.clone()], vec![Output::Column(Side::Left, layout.id)]);
-        let schema = Output::schema(&inputs, &layouts)?;
-        let list = (0..ids.len()).map(|row| ScalarValue::try_from_array(ids, row).map(lit));
-        let id = Arc::new(Column::new(schema.field(0).name(), 0));
-        let test = list.collect::<Result<_, _>>().and_then(|all| in_list(id, all, &false, &schema));
-        let filters = vec![(Side::Left, Test::new(&test.map_err(explain)?, inputs, &schema)?)];
+        let filters = vec![(Side::Left, Test::among(Output::Column(Side::Left, layout.id), ids))];
         let outputs = columns.iter().map(|&column| Output::Column(Side::Left, column)).collect();
         Self::new(Binding {
             query: Query::search(Source::Catalog(catalog.into())),
-            layouts,
+            layouts: vec![layout.clone()],
             is_of_batches: false,
             is_for_group: false,
             is_spread: true,
@@ -35,4 +30,27 @@ impl Task {
             pushdown: Some(Pushdown { filters, outputs, ..Pushdown::default() }),
         })
     }
+}
+
+/// Sets aside the rows whose id in `column` is not among the `listed`, which are in order.
+pub(crate) fn keep_among(
+    listed: &ArrayRef,
+    column: &ArrayRef,
+    selected: &mut [bool],
+) -> Result<()> {
+    let order = make_comparator(listed, column, SortOptions::default()).map_err(Error::internal)?;
+    let is_listed = |row| {
+        let mut left = 0..listed.len();
+        while !left.is_empty() {
+            let middle = left.start.midpoint(left.end);
+            match order(middle, row) {
+                Ordering::Less => left.start = middle + 1,
+                Ordering::Equal => return true,
+                Ordering::Greater => left.end = middle,
+            }
+        }
+        false
+    };
+    (0..).zip(selected).for_each(|(row, selected)| *selected = *selected && is_listed(row));
+    Ok(())
 }

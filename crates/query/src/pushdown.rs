@@ -31,6 +31,7 @@ use futures::executor::block_on;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, contain};
+use skyweave_ledger::IdList;
 use skyweave_store::Lazy;
 use skyweave_store::batch_bytes;
 
@@ -104,7 +105,8 @@ impl Pushdown {
         let tests =
             self.filters.iter().chain(&self.radii).map(|(_, test)| test).chain(&self.pair_test);
         let stage_bytes = self.stage.as_ref().map_or(0, |stage| stage.0.len());
-        stage_bytes + tests.map(|test| test.encoded.len()).sum::<usize>()
+        let bytes = |test: &Test| test.encoded.len() + test.ids.as_ref().map_or(0, IdList::bytes);
+        stage_bytes + tests.map(bytes).sum::<usize>()
     }
 }
 
@@ -113,14 +115,22 @@ impl Pushdown {
 pub struct Test {
     pub(crate) inputs: Vec<Output>,
     encoded: Vec<u8>,
+    /// If these are set, the condition is instead that its one input is among them.
+    #[serde(default)]
+    pub(crate) ids: Option<IdList>,
 }
 
 impl Test {
     /// Fails unless a node can decode it. `schema` has a field for each of `inputs`.
     pub fn new(test: &Arc<dyn PhysicalExpr>, inputs: Vec<Output>, schema: &Schema) -> Result<Self> {
         let encoded = serialize_physical_expr(test, &DefaultPhysicalExtensionCodec {});
-        let test = Self { inputs, encoded: encoded.map_err(explain)?.encode_to_vec() };
+        let test = Self { inputs, encoded: encoded.map_err(explain)?.encode_to_vec(), ids: None };
         test.decode(schema).map(|_| test)
+    }
+
+    /// The test that `input` is among some `ids`. A long list costs a node far less so than as an expression.
+    pub(crate) fn among(input: Output, ids: IdList) -> Self {
+        Self { inputs: vec![input], encoded: Vec::new(), ids: Some(ids) }
     }
 
     pub(crate) fn decode(&self, schema: &Schema) -> Result<Arc<dyn PhysicalExpr>> {

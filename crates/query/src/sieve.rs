@@ -74,9 +74,14 @@ impl Sifted<'_> {
 impl Sieve {
     /// The sieve of a `test` whose inputs have this `schema`.
     pub(crate) fn of(test: &dyn PhysicalExpr, schema: &Schema) -> Self {
-        let compared = |column: &Arc<dyn PhysicalExpr>, operator, values| {
-            Comparison::of(input_of(&**column, schema)?, operator, values).map(Self::Compared)
-        };
+        let compared =
+            |column: &Arc<dyn PhysicalExpr>, operator, values: &[Arc<dyn PhysicalExpr>]| {
+                let input = input_of(&**column, schema)?;
+                let values =
+                    values.iter().map(|value| constant(&**value)).collect::<Option<Vec<_>>>()?;
+                let values = concat(&Vec::from_iter(values.iter().map(AsRef::as_ref))).ok()?;
+                Comparison::of(input, operator, values).map(Self::Compared)
+            };
         if let Some(test) = test.downcast_ref::<InListExpr>().filter(|test| !test.negated()) {
             return compared(test.expr(), Operator::Eq, test.list()).unwrap_or(Self::Open);
         }
@@ -93,6 +98,11 @@ impl Sieve {
         compared(left, operator, std::slice::from_ref(right))
             .or_else(|| compared(right, operator.swap()?, std::slice::from_ref(left)))
             .unwrap_or(Self::Open)
+    }
+
+    /// The sieve of a filter whose one input must be among these `ids`.
+    pub(crate) fn among(ids: ArrayRef) -> Self {
+        Comparison::of(0, Operator::Eq, ids).map_or(Self::Open, Self::Compared)
     }
 
     /// How many ids it looks up, if it lets only those through. Besides the input that `is_id`,
@@ -136,10 +146,8 @@ impl Sieve {
 }
 
 impl Comparison {
-    fn of(input: usize, operator: Operator, values: &[Arc<dyn PhysicalExpr>]) -> Option<Self> {
+    fn of(input: usize, operator: Operator, values: ArrayRef) -> Option<Self> {
         use Operator::{Eq, Gt, GtEq, Lt, LtEq};
-        let values = values.iter().map(|value| constant(&**value)).collect::<Option<Vec<_>>>()?;
-        let values = concat(&Vec::from_iter(values.iter().map(AsRef::as_ref))).ok()?;
         let is_judged = match operator {
             Eq if values.data_type().is_string() => true,
             Eq | Lt | LtEq | Gt | GtEq => values.data_type().is_primitive(),

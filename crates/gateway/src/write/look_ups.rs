@@ -18,7 +18,7 @@ use skyweave_ledger::{
     Catalog, Entry, IdList, Ids, Layout, Reservation, State, Version, Versions, Withdrawal,
 };
 use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
-use skyweave_query::{Plan, Side, Task};
+use skyweave_query::{Plan, Task};
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep};
 
@@ -29,8 +29,8 @@ use crate::receipt::Stored;
 use crate::replication::staging::Staging;
 
 /// Each request names all the ids of its search, so many are divided among several.
-const IDS_PER_SEARCH: usize = 1 << 15;
-const SEARCHES_AT_ONCE: usize = 4;
+/// These take turns, because a node keeps only the task that it compiled last.
+const IDS_PER_SEARCH: usize = 1 << 16;
 
 /// Many rows may share an id. Their tombstones are all in memory, at some 100 bytes each.
 const MOST_ROWS: usize = 4_000_000;
@@ -86,10 +86,12 @@ impl Writer {
         let search = async |ids: ArrayRef| {
             let (name, layout) = (catalog.name.clone(), catalog.layout.clone());
             let columns = columns.to_vec();
-            let compile = move || Task::looking_up((&name, &layout), &ids, &columns);
-            let task = Arc::new(self.view.workers.lane(false).compute(compile).await?);
-            let mut rows =
-                state.catalogs.rows_having(catalog, task.ids(Side::Left), state.version());
+            let compile = move || {
+                let ids = IdList::of(&[ids])?;
+                Ok((ids.range()?, Arc::new(Task::looking_up((&name, &layout), ids, &columns)?)))
+            };
+            let (range, task) = self.view.workers.lane(false).compute(compile).await?;
+            let mut rows = state.catalogs.rows_having(catalog, range, state.version());
             let later = Versions { oldest: Version(since.0 + 1), newest: state.version() };
             let Some(versions) = rows.versions.shared_with(later) else {
                 return Ok::<_, Error>(stream::empty().boxed());
@@ -99,15 +101,10 @@ impl Writer {
             let cells = plan.cells();
             Ok(self.reader.dispatch(self.reader.job(plan, state, ticket.clone()), cells))
         };
-        let shares = (0..ids.len()).step_by(IDS_PER_SEARCH);
-        let shares = shares.map(|first| ids.slice(first, IDS_PER_SEARCH.min(ids.len() - first)));
         let (mut found, mut count) = (Vec::new(), 0);
-        for some in Vec::from_iter(shares).chunks(SEARCHES_AT_ONCE) {
-            let mut searches = Vec::new();
-            for ids in some {
-                searches.push(search(ids.clone()).await?);
-            }
-            let mut replies = stream::select_all(searches);
+        for first in (0..ids.len()).step_by(IDS_PER_SEARCH) {
+            let mut replies =
+                search(ids.slice(first, IDS_PER_SEARCH.min(ids.len() - first))).await?;
             while let Some(reply) = replies.try_next().await? {
                 count += reply.rows as usize;
                 found.extend(reply.batches);
