@@ -10,12 +10,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+import requests
 
 import skyweave
 from tests import brute_force
 from tests.changing_rows import RADIUS, Replay, assert_has, counted
-from tests.local_cluster import BINARY
+from tests.local_cluster import BINARY, eventually
 from tests.skies import all_sky, crowds, rows_of, with_column
+from tests.web.sites import serve
 
 STARS, VISITORS = crowds(1, rows=1200), crowds(2, rows=300, first_id=50_000)
 
@@ -88,10 +90,11 @@ def test_no_kind_of_match_meets_a_row_that_has_gone(sky, stored, changed, rules)
 
 
 def test_the_nearest_row_at_any_distance_is_not_one_that_has_gone(sky, name):
-    rows, lone = all_sky(1, 3000), all_sky(2, 20)
+    rows, lone = all_sky(1, 60_000), all_sky(2, 20)
+    stays = pc.greater(rows["dec"], 75)
     sky.ingest(name, rows)
-    sky.withdraw(name, range(3, 3000))
-    expected = brute_force.match(lone, rows.slice(0, 3), np.inf, find="nearest")
+    sky.withdraw(name, rows["id"].filter(pc.invert(stays)))
+    expected = brute_force.match(lone, rows.filter(stays), np.inf, find="nearest")
     brute_force.assert_same(sky.match(lone, name, find="nearest").to_arrow(), expected)
 
 
@@ -109,6 +112,59 @@ def test_look_ups_groups_and_exports_agree(sky, changed, tmp_path):
     with skyweave.open(tmp_path / "copy") as copy:
         copy.ingest("copy", tmp_path / "hats")
         assert counted(copy.search("copy").to_arrow()) == counted(rows)
+
+
+def test_groups_keep_their_ids_as_other_rows_go(sky, name):
+    def group_ids():
+        groups = sky.group(name, 0.01).to_arrow()
+        return dict(zip(groups["id"].to_pylist(), groups["group_id"].to_pylist(), strict=True))
+
+    rows = all_sky(1, 50)
+    for part in range(2):
+        sky.ingest(name, rows.slice(10 * part, 10), key="load", part=(part, 2))
+    for first in 20, 30, 40:
+        sky.ingest(name, rows.slice(first, 10), key=str(first))
+    sky.withdraw(name, [3, 9, 19, *range(20, 32), 39])
+    assert len(group_ids()) == 34
+    assert all(id == group for id, group in group_ids().items())
+    sky.retract(name, "30")
+    assert all(id == group for id, group in group_ids().items())
+
+
+def test_probabilities_and_radii_of_their_own_do_not_count_rows_that_have_gone(sky, stored):
+    hosts = STARS.append_column("reach", pa.array([36_001.0, *[2.0] * (len(STARS) - 1)]))
+    thinned, fresh = stored(), stored()
+    sky.ingest(thinned, hosts, error="mag")
+    sky.ingest(fresh, hosts.slice(800), error="mag")
+    with pytest.raises(skyweave.InvalidInput, match="10 is the most"):
+        sky.ingest(stored(), VISITORS, match={thinned: skyweave.Match("reach")})
+    sky.withdraw(thinned, hosts["id"][:800])
+
+    def answers(name):
+        receipt = sky.ingest(stored(), VISITORS, match={name: skyweave.Match("reach")})
+        likely = sky.match(VISITORS, name, 5, prior=skyweave.Prior(0.5), error=0.5).to_arrow()
+        order = [("left_id", "ascending"), ("right_id", "ascending")]
+        return brute_force.id_pairs(receipt.matches[name]), likely.sort_by(order)["p_match"]
+
+    (pairs, chances), (fresh_pairs, fresh_chances) = answers(thinned), answers(fresh)
+    assert pairs == fresh_pairs
+    np.testing.assert_allclose(chances, fresh_chances)
+
+
+def test_a_retention_takes_just_the_rows_that_are_left(sky, name):
+    sky.ingest(name, STARS)
+    sky.ingest(name, VISITORS, key="visit")
+    sky.withdraw(name, [*range(100), 50_000])
+    sky.retract(name, "visit")
+    sky.submit(name, moved(1, [200, 201, 9000]), upsert=True).result()
+    sky.retain(name, days=1e-6)
+    eventually(lambda: all(batch.retracted for batch in sky.batches(name)))
+    sky.retain(name, days=None)
+    with pytest.raises(skyweave.NotFound):
+        sky.withdraw(name, [200])
+    rows = moved(2, [0, 200, 300])
+    assert_has(sky, name, rows, sky.ingest(name, rows, upsert=True).version)
+    assert [catalog.rows for catalog in sky.catalogs() if catalog.name == name] == [3]
 
 
 def test_a_receipt_keeps_its_pairs_and_an_upsert_does_not_meet_what_it_replaces(sky, name):
@@ -222,6 +278,18 @@ def test_other_rows_keep_their_objects_and_an_upsert_is_associated_afresh(sky, n
     assert sky.search(f"{name}@objects").count() == 2
 
 
+def test_ids_may_become_text_only_until_a_row_has_been_withdrawn(sky, stored, tmp_path):
+    numbers, words = tmp_path / "numbers.csv", tmp_path / "words.csv"
+    numbers.write_text("id,ra,dec\n1,10.5,20.5\n2,10.5,20.5\n")
+    words.write_text("id,ra,dec\nB,10.5,20.5\n")
+    early, late = stored(numbers, words), stored(numbers)
+    sky.withdraw(early, ["1", "B"])
+    assert rows_of(sky, early)["id"].to_pylist() == ["2"]
+    sky.withdraw(late, [1])
+    with pytest.raises(skyweave.InvalidInput, match="cannot become"):
+        sky.ingest(late, words)
+
+
 def test_a_name_that_is_used_again_has_none_of_the_old_withdrawals(sky, name):
     sky.ingest(name, STARS)
     version = sky.withdraw(name, range(100))
@@ -230,7 +298,7 @@ def test_a_name_that_is_used_again_has_none_of_the_old_withdrawals(sky, name):
     assert [sky.search(name, at=at).count() for at in (version, None)] == [1100, 1200]
 
 
-def test_the_commands_withdraw_upsert_and_are_backed_up(tmp_path):
+def test_what_the_commands_change_is_backed_up_and_served(tmp_path):
     def run(*arguments, store="sky"):
         line = [BINARY, *map(str, arguments), "--store", tmp_path / store]
         return subprocess.run(line, capture_output=True, text=True, cwd=tmp_path)
@@ -258,3 +326,8 @@ def test_the_commands_withdraw_upsert_and_are_backed_up(tmp_path):
         assert told == [[], [1, 2], [10, 11], [3, 4], [3, 4, 9000]]
         replay.withdraw([3, 5])
         assert_has(sky, "stars", replay.rows(), sky.withdraw("stars", [3, 5]))
+    with serve(tmp_path / "restored", "--anonymous-read") as served, requests.Session() as web:
+        web.trust_env = False
+        asked = {"LANG": "ADQL", "QUERY": "SELECT id FROM stars", "FORMAT": "csv"}
+        lines = web.post(f"{served['http']}/tap/sync", data=asked).text.split()
+    assert sorted(map(int, lines[1:])) == sorted(replay.ids())

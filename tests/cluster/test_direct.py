@@ -135,6 +135,19 @@ def test_the_receipt_and_the_rows_are_those_of_a_relayed_visit(
     assert sky.search(name).count() == len(visit)
 
 
+def test_no_row_is_met_that_has_been_withdrawn_or_upserted(sky, name):
+    right, stars = f"{name}-stars", STARS.sort_by("id")
+    edits = crowds(3, rows=100, spread_arcsec=60).sort_by("id")
+    sky.ingest(right, stars.slice(0, 300))
+    sky.ingest(right, edits, upsert=True)
+    sky.withdraw(right, range(50, 200))
+    prepare(sky, name, VISIT)
+    receipt = sky.ingest(name, VISIT, radius={right: 3})
+    assert is_direct(receipt)
+    shown = pa.concat_tables([edits.slice(0, 50), stars.slice(200, 100)])
+    brute_force.assert_same(receipt.matches[right], brute_force.match(VISIT, shown, 3))
+
+
 def test_its_margins_are_stored_too(sky, name):
     prepare(sky, name, VISIT)
     assert is_direct(sky.ingest(name, VISIT))

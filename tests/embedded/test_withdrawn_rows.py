@@ -1,6 +1,7 @@
 """An embedded store puts hidden rows apart as it merges, and frees them once they have expired."""
 
 import numpy as np
+import pytest
 
 import skyweave
 from tests.changing_rows import Replay, assert_has
@@ -50,3 +51,14 @@ def test_every_version_stays_as_it_was_while_many_edits_are_merged(tmp_path):
     with skyweave.open(tmp_path) as sky:
         for version in sorted(versions)[75::6]:
             assert_has(sky, "watched", versions[version], version)
+
+
+def test_the_objects_of_an_expired_receipt_are_refused_once_they_may_have_changed(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        for name, change in [("withdrawn", sky.withdraw), ("merged", sky.merge_objects)]:
+            sky.ingest(name, all_sky(1, 3), key="visit", associate=1.0)
+            sky.expire(sky.ingest(name, all_sky(2, 1, first_id=3), associate=1.0).version)
+            assert len(sky.receipt(name, "visit").objects) == 3
+            change(name, [2] if name == "withdrawn" else {2: 1})
+            with pytest.raises(skyweave.NotFound, match="has expired"):
+                _ = sky.receipt(name, "visit").objects
