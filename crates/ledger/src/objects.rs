@@ -270,6 +270,11 @@ impl Catalogs {
     }
 }
 
+/// The ids after an `earlier` one, up to the `last`.
+fn given_between(earlier: i64, last: i64) -> Ids {
+    if earlier < last { Ids { least: earlier + 1, most: last } } else { Ids::NONE }
+}
+
 /// What one batch of an association adds to its companion.
 struct States {
     /// How many objects it founds.
@@ -285,8 +290,7 @@ impl Catalog {
     /// Adds `states` to this companion as a batch of `version`, and gives the key of that.
     fn add_states(&mut self, states: States, version: Version, time: Option<Time>) -> String {
         let States { founded, given: [of_group, own], changes, hash, footprint } = states;
-        let new_ids = own.spanning(changes.new_ids);
-        let mut ids = new_ids;
+        let mut ids = own.spanning(changes.new_ids);
         if changes.superseded > 0 {
             ids = ids.spanning(of_group).spanning(changes.ids);
         }
@@ -303,7 +307,6 @@ impl Catalog {
             &key,
             Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden },
         );
-        self.note_new_ids(new_ids, version);
         key
     }
 }
@@ -395,12 +398,10 @@ impl State {
             let objects = self.catalogs.companion_for(name, new.rules.as_ref())?;
             let before = last_id;
             last_id += numbered(founded);
-            let after = |id: i64| {
-                if id < last_id { Ids { least: id + 1, most: last_id } } else { Ids::NONE }
-            };
             if rows > 0 || objects.created == version {
                 let footprint = of_states.as_ref().unwrap_or(&commit.footprint).clone();
-                let (given, hash) = ([earlier, before].map(after), fingerprint.hash);
+                let (given, hash) =
+                    ([earlier, before].map(|id| given_between(id, last_id)), fingerprint.hash);
                 let key = objects.add_states(
                     States { founded, given, changes, hash, footprint },
                     version,
@@ -425,6 +426,9 @@ impl State {
             if let Some(tombstones) = &new.tombstones {
                 self.add_tombstone_log(&companion_name(name), tombstones, &of_tombstones);
             }
+            let named = new.changes.iter().map(|changes| changes.new_ids);
+            let new_ids = named.fold(given_between(earlier, last_id), Ids::spanning);
+            self.catalogs.by_creation[&companion].note_new_ids(new_ids, version);
             self.foundings.note_change(companion, version, new.founded_at.clone());
         }
         if let Some(log) = log {

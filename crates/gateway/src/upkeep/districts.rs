@@ -31,6 +31,10 @@ const WORTHWHILE_BYTES: u64 = 4 << 20;
 const ENOUGH_SEGMENTS: usize = 128;
 const ENOUGH_BYTES: u64 = 48 << 20;
 
+/// Each log segment of objects that move is read with the tombstones of all the later ones in its place.
+/// That grows as the square of their number, so they do not wait once so many cover one cell.
+const ENOUGH_LAYERS_OF_OBJECTS: usize = 16;
+
 /// One flush has no more, counting what each column takes besides its values. One node gets them all.
 const MOST_BYTES: usize = 64 << 20;
 
@@ -174,8 +178,9 @@ impl Waiting {
                     for log in &logs {
                         self.seen.entry(log.id).and_modify(|seen| seen.is_under_way = true);
                     }
+                    let is_pressing = backlog.is_pressing() || are_deep(catalog, &logs);
                     let due = Due::new(catalog, logs.into_iter());
-                    begun.push(Due { is_pressing: backlog.is_pressing(), failures, ..due });
+                    begun.push(Due { is_pressing, failures, ..due });
                 }
             }
         }
@@ -212,7 +217,7 @@ impl Waiting {
             let key = district.keys().start;
             let order = state.tiling.home(key).order().max(ORDER_OF_THE_LARGEST_CELL);
             let pile = cells.entry(Cell::containing(key, order.min(district.order()))).or_default();
-            pile.is_due |= logs.len() >= ENOUGH_SEGMENTS;
+            pile.is_due |= logs.len() >= ENOUGH_SEGMENTS || are_deep(catalog, &logs);
             pile.logs.extend(logs);
         }
         let waited = |log: &&Segment| now - self.seen[&log.id].since;
@@ -222,7 +227,7 @@ impl Waiting {
             let is_over = waits().all(|wait| wait >= patience / PART_UNTIL_QUIET)
                 || waits().any(|wait| wait >= patience.saturating_mul(LONGEST_WAIT));
             let (count, bytes) = pile.size();
-            if count >= WORTHWHILE_SEGMENTS || bytes >= WORTHWHILE_BYTES {
+            if pile.is_due || count >= WORTHWHILE_SEGMENTS || bytes >= WORTHWHILE_BYTES {
                 piles
                     .push(Pile { is_due: pile.is_due || is_over || bytes >= ENOUGH_BYTES, ..pile });
                 continue;
@@ -237,6 +242,16 @@ impl Waiting {
         piles.extend(shared.into_values());
         piles
     }
+}
+
+/// Whether these `logs` are of objects that move, and too many of them cover one cell.
+fn are_deep(catalog: &Catalog, logs: &[&Segment]) -> bool {
+    if !(catalog.is_tallied() || catalog.is_tombstones()) {
+        return false;
+    }
+    let mut cells = Vec::from_iter(logs.iter().flat_map(|log| log.homes()));
+    cells.sort_unstable();
+    cells.chunk_by(|a, b| a == b).any(|layers| layers.len() >= ENOUGH_LAYERS_OF_OBJECTS)
 }
 
 /// Makes the largest of the piles that would wait due, until the others are not too many.
