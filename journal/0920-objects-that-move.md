@@ -46,3 +46,36 @@ A seed must not repeat an id. Up to a million ids are looked up by their index. 
 - A catalog that a plain radius began keeps three columns, and writes no states. One that a seed or an `Associate` began is *tallied*, and stays so even for batches with a plain radius. Otherwise its counts would be silently wrong.
 - Seeds may always add columns or leave some out. The objects exist before the first seed between visits, and nobody would expect to ask for `evolve` there.
 - Objects have no motions. A column such as `pmra` is kept, and is not used. The bounds by which moving rows are matched list outliers by position, which a drifting object would escape.
+
+## What it costs
+
+These are processor times of the `quick` build, on a machine that was full of other work. So they show ratios, and no waits.
+
+**The camera.** `bench camera` ran for 24 s at 380 batches a second, on five nodes and two gateways, with and without `--mean-objects` in turn. Every answer was checked. The target was 1.3 times.
+
+| seed | all servers, for each batch: plain | mean | ratio |
+|--:|--:|--:|--:|
+| 1 | 3.20 ms | 3.70 ms | 1.16 |
+| 2 | 3.20 ms | 3.53 ms | 1.10 |
+| 3 | 3.26 ms | 3.99 ms | 1.22 |
+
+**A deep field.** One sender visited 500 stars 2,300 times, as fast as it could. The target was 1.5 times the cost after 20 visits, for which I took visits 20 to 39, or 10 to 39 on the cluster. **It is missed.**
+
+| | finding the objects, early and late | processor time for a visit, early and late |
+|---|--:|--:|
+| embedded, at first | 5.6 and 37 ms, with 90 ms after 1,000 visits | 19 and 50 ms |
+| embedded, with the first two changes | 3.0 and 4.9 ms | 13 and 20 ms |
+| cluster, with the first two changes | 4.8 and 27 ms | 15 and 61 ms |
+| cluster, with all three | 5.0 and 20 ms | 17 and 47 ms |
+| cluster, with a plain radius | 1.2 and 2.6 ms | 11 and 16 ms |
+
+1. A reader compared each log segment of states with every later one of tombstones. It now drops the rows that are hidden, and stops when none is left.
+2. An embedded store put hidden rows apart only when it merged, which was once in 1,000 visits. It now does so after each flush. These two were measured only together.
+3. A cluster flushes the states once 16 log segments cover one cell, and not 128.
+
+I guessed that those flushes were slow because they give way to visits. Making them urgent changed nothing that could be measured, so that was taken out.
+
+The cluster got about 20 visits a second, which is 40 times a real deep field's rate, and its flushes and sifting run about once a second. So it always had some tens of visits unsifted. A run at the real rate was not made.
+What still grows with age seems to be the number of cells, for hidden states count towards a split, and each cell's unit names the whole tail with its tombstones. Leaving hidden rows out of that count is the next thing to try.
+
+**Seeding.** Twenty million objects with shuffled ids took 10.9 s of processor time in an embedded store, and the same table took 8.6 s as an ordinary catalog. That is one run. A hundred million were not tried.

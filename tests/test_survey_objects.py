@@ -320,3 +320,27 @@ def test_the_command_line_seeds_associates_merges_and_withdraws(tmp_path):
         ]
         assert column(sky, "night", "object_id") == [6, 6, 6, None]
         assert column(sky, "night@objects", "detections") == [3]
+
+
+@pytest.mark.parametrize("is_retracted", [True, False])
+def test_a_detection_that_has_gone_cannot_found_a_second_object_with_its_id(
+    sky, name, is_retracted
+):
+    rule = Associate(1, new_id="id")
+    sky.ingest(name, stars(1), key="first", associate=rule)
+    sky.retract(name, "first") if is_retracted else sky.withdraw(name, ids=[1])
+    with pytest.raises(Conflict, match="another object"):
+        sky.ingest(name, stars(2), associate=rule)
+
+
+def test_new_ids_are_above_those_of_a_history_that_is_still_loading(sky, name):
+    sky.ingest(name, stars(1, object_id=[1]), id="id")
+    sky.ingest(name, stars(2, object_id=[50]), key="more", part=(0, 2))
+    assert given(sky.ingest(name, stars(3), associate=1)) == [51]
+
+
+def test_a_column_that_the_objects_keep_is_not_guessed_to_be_their_id(sky, name):
+    objects, rows = f"{name}@objects", stars(1, 2, number=[2, 1])
+    sky.ingest(objects, rows, id="number")
+    with pytest.raises(InvalidInput, match="as id"):
+        sky.ingest(objects, rows, upsert=True)

@@ -486,3 +486,14 @@ def test_small_batches_that_fit_one_by_one_fit_at_once(cluster):
             for sent in [sky.submit(f"{user}~a", rows, key=str(number)) for number in range(12)]:
                 sent.result()
             assert sky.space().used_bytes == 8 << 20
+
+
+def test_whoever_seeds_objects_can_share_their_catalog_before_its_first_visit(users, name):
+    archive, camera, _ = users
+    star = {"id": [7], "ra": [1.0], "dec": [2.0]}
+    archive.sky.ingest(f"{name}@objects", star)
+    with pytest.raises(skyweave.Denied):
+        camera.sky.ingest(name, star, associate=1)
+    archive.sky.share(name, camera.name, write=True)
+    for _ in range(2):
+        assert camera.sky.ingest(name, star, associate=1).objects["object_id"].to_pylist() == [7]

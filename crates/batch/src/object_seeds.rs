@@ -94,6 +94,11 @@ impl Seeding {
         Ok(Self { schema, names, sources, is_tallied, given: given.clone() })
     }
 
+    /// The name that the table has for its ids.
+    pub fn id_column(&self) -> &str {
+        self.sources[0].map_or(OBJECT_ID, |column| self.given.field(column).name())
+    }
+
     /// Some `rows` of the table, with the companion's columns.
     pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let names =

@@ -51,6 +51,15 @@ impl Catalog {
         later.any(|(_, new)| !new.shared_with(ids).is_empty())
     }
 
+    /// Whether one of these `ids` may name one of this companion's objects after a row that `catalog` has lost.
+    pub fn may_outlive_rows(&self, ids: Ids, catalog: &Catalog) -> bool {
+        let ranges = &self.objects.new_ids;
+        let began = [Version(0)].into_iter().chain(ranges.iter().map(|(at, _)| *at));
+        let mut shared =
+            began.zip(ranges.iter()).filter(|(_, (_, new))| !new.shared_with(ids).is_empty());
+        shared.any(|(began, _)| catalog.has_lost_rows(began, Version(u64::MAX)))
+    }
+
     fn last_number(&self) -> i64 {
         self.objects.last_number.unwrap_or(self.totals().rows as i64)
     }
@@ -95,7 +104,13 @@ impl Catalogs {
         let leap = self.leaps.last_landing().0 as i64;
         let companion = self.companion(name, self.version);
         let both = companion.into_iter().chain(self.get(name));
-        let brought = both.map(|catalog| catalog.objects.highest_brought).max().unwrap_or(0);
+        let histories = self.loads_of(name).filter_map(|(_, load)| load.highest_object);
+        let seeds = self
+            .loads_of(&crate::companion_name(name))
+            .map(|(_, load)| load.fingerprint().ids.most);
+        let brought =
+            both.map(|catalog| catalog.objects.highest_brought).chain(histories).chain(seeds);
+        let brought = brought.max().unwrap_or(0);
         let given = companion.map_or(0, Catalog::last_number).saturating_add(leap);
         let earlier = if brought > given { brought.saturating_add(leap) } else { given };
         if count > 0 && earlier.checked_add_unsigned(count).is_none() {

@@ -312,13 +312,17 @@ impl Catalogs {
             let whole = governing_name(name);
             return Err(invalid!("'{name}' is shared together with '{whole}'; name that instead"));
         }
-        let catalog = self.at(name, as_of)?;
+        // Until the first batch, that of any seeded objects counts, and the catalog then inherits it.
+        let seeded = || self.at(&crate::companion_name(name), as_of).ok();
+        let catalog = self.at(name, as_of).or_else(|absent| seeded().ok_or(absent))?;
+        let is_superseded = catalog.name != name
+            && (governing_name(&catalog.name) != name || self.get(name).is_some());
         let (id, mut ownership) = (catalog.id(), Ownership::clone(&catalog.ownership));
         change(&mut ownership)?;
         if ownership.changed > as_of && ownership == *catalog.ownership {
             return Ok(ownership.changed);
         }
-        if ownership.changed > as_of || catalog.dropped.is_some() || catalog.name != name {
+        if ownership.changed > as_of || catalog.dropped.is_some() || is_superseded {
             return Err(Error::outdated(format!("'{name}' has changed meanwhile; ask again")));
         }
         ownership.changed = self.next_version();

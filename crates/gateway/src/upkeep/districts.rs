@@ -178,9 +178,8 @@ impl Waiting {
                     for log in &logs {
                         self.seen.entry(log.id).and_modify(|seen| seen.is_under_way = true);
                     }
-                    let is_pressing = backlog.is_pressing() || are_deep(catalog, &logs);
                     let due = Due::new(catalog, logs.into_iter());
-                    begun.push(Due { is_pressing, failures, ..due });
+                    begun.push(Due { is_pressing: backlog.is_pressing(), failures, ..due });
                 }
             }
         }

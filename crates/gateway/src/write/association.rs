@@ -14,8 +14,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_batch::{Detections, Run, Settlement, StoredObjects, new_id_in_use, settle};
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
-    Association, Fingerprint, Footprint, IdList, Layout, NewObjects, OBJECT_ID, Publish, Spots,
-    State, Target, Turn,
+    Association, Fingerprint, Footprint, IdList, Ids, Layout, NewObjects, OBJECT_ID, Publish,
+    Spots, State, Target, Turn,
 };
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Stopwatch};
 use skyweave_runtime::workers::start;
@@ -298,10 +298,15 @@ impl Writer {
             Ok(((new, [states, tombstones], rows), named))
         };
         let (settled, named) = self.view.workers.lane(true).compute(settled).await?;
-        // A row that takes another's place keeps its id, and an object far away may be named after that.
+        // A row that is corrected, or is sent again after it has gone, keeps its id. An object far away may have that.
+        let range = named.iter().map(|&id| Ids::only(id)).fold(Ids::NONE, Ids::spanning);
         if let Some(column) = asked.rules().and_then(|rules| rules.new_id.as_ref())
-            && let Some(objects) =
-                state.catalogs.companion(catalog, matched_at).filter(|_| *has_old_ids)
+            && let Some(objects) = state.catalogs.companion(catalog, matched_at)
+            && (*has_old_ids
+                || state
+                    .catalogs
+                    .get(catalog)
+                    .is_some_and(|own| objects.may_outlive_rows(range, own)))
         {
             let ids = IdList::of(&[Arc::new(Int64Array::from(named))])?;
             let found =

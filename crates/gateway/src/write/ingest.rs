@@ -99,7 +99,7 @@ impl Writer {
         let (ingest, state) =
             (&Ingest { may_evolve: true, ..ingest.clone() }, self.view.roster.latest().await?);
         state.check_has_reached(ingest.as_of)?;
-        let rows = as_objects(rows, state.catalogs.is_seeded_with_tallies(&ingest.catalog))?;
+        let rows = as_objects(rows, &state, &ingest.catalog)?;
         let admitted = self.admit(state, ingest, &rows.heading).await?;
         self.store_admitted(ingest, admitted, rows, stopwatch).await
     }

@@ -108,6 +108,12 @@ impl Writer {
                 "nothing was merged, for '{name}' has no object {id}; check the ids"
             )));
         }
+        if let Some(two) = known.windows(2).find(|two| two[0] == two[1]) {
+            return Err(Error::conflict(format!(
+                "nothing was merged, for two objects have been given the id {}; upsert that id, so that it names one",
+                two[0]
+            )));
+        }
         let all = concat_batches(found[0].schema_ref(), &found).map_err(Error::internal)?;
         // Until a first visit says otherwise, the objects have the default of `Associate`.
         let placing = objects.object_rules().map_or(Placing::Mean, |rules| rules.position);

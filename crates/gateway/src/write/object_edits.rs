@@ -9,9 +9,9 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Int64Type, UInt64Type};
 use futures::stream::StreamExt;
 use skyweave_batch::{Run, Seeding};
-use skyweave_error::{Error, Result, Stale};
+use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
-    IdList, Ids, ObjectEdit, Spots, State, Withdrawal, governing_name, objects_changed,
+    IdList, Ids, OBJECT_ID, ObjectEdit, Spots, State, Withdrawal, governing_name, objects_changed,
 };
 use skyweave_protocol::{Heading, Ingest, MOST_ROWS_OF_A_VISIT, Rows, Stopwatch, Withdraws};
 use skyweave_sky::{Key, Radius};
@@ -49,9 +49,23 @@ pub(super) struct Attempt<'a> {
     pub(super) rows: Option<(Route<'a>, skyweave_ledger::Target)>,
 }
 
-/// Some `rows` with the columns of a companion that `is_tallied` or not.
-pub(super) fn as_objects(Rows { heading, batches }: Rows, is_tallied: bool) -> Result<Rows> {
-    let seeding = Seeding::new(&heading.schema, &heading.names, is_tallied)?;
+/// Some `rows` with the columns of the companion `name`, as `state` has it.
+pub(super) fn as_objects(
+    Rows { heading, batches }: Rows,
+    state: &State,
+    name: &str,
+) -> Result<Rows> {
+    let seeding =
+        Seeding::new(&heading.schema, &heading.names, state.catalogs.is_seeded_with_tallies(name))?;
+    let guessed =
+        Some(seeding.id_column()).filter(|&id| heading.names.id.is_none() && id != OBJECT_ID);
+    if let Some((id, objects)) = guessed.zip(state.catalogs.get(name))
+        && objects.layout.schema.fields().find(id).is_some()
+    {
+        return Err(invalid!(
+            "'{name}' keeps the column '{id}' beside its objects' ids, so it is not taken for them; name the column that has those, as id"
+        ));
+    }
     let heading = Heading { schema: seeding.schema.clone(), names: seeding.names.clone() };
     Ok(Rows { heading, batches: batches.map(move |rows| seeding.apply(&rows?)).boxed() })
 }
