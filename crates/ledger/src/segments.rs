@@ -88,7 +88,8 @@ impl Segment {
 /// Segments, found by where their rows are. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
 pub struct SegmentIndex {
-    pub(crate) cut: OrdMap<SegmentKey, Segment>,
+    /// The nodes of a tree are often half empty, and are copied when they change. So they hold only pointers.
+    pub(crate) cut: OrdMap<SegmentKey, Arc<Segment>>,
     pub(crate) tail: OrdMap<SegmentKey, Segment>,
     footprints: Footprints,
 }
@@ -98,7 +99,7 @@ impl SegmentIndex {
     pub fn insert(&mut self, segment: Segment) {
         let key = segment.key();
         if segment.log.is_none() {
-            self.cut.insert(key, segment);
+            self.cut.insert(key, Arc::new(segment));
         } else {
             self.footprints.insert(key, segment.homes());
             self.tail.insert(key, segment);
@@ -113,12 +114,14 @@ impl SegmentIndex {
 
     /// The segment that `key` finds.
     pub fn get(&self, key: SegmentKey) -> Option<&Segment> {
-        self.cut.get(&key).or_else(|| self.tail.get(&key))
+        self.cut.get(&key).map(Arc::as_ref).or_else(|| self.tail.get(&key))
     }
 
     /// Takes out the segment that `key` finds.
     pub fn remove(&mut self, key: SegmentKey) -> Option<Segment> {
-        let Some(log) = self.tail.remove(&key) else { return self.cut.remove(&key) };
+        let Some(log) = self.tail.remove(&key) else {
+            return self.cut.remove(&key).map(Arc::unwrap_or_clone);
+        };
         self.footprints.remove(key, log.homes());
         Some(log)
     }
@@ -192,7 +195,7 @@ impl SegmentIndex {
 
     /// All but the log segments, in order of cell.
     pub fn cut(&self) -> impl Iterator<Item = &Segment> {
-        self.cut.values()
+        self.cut.values().map(Arc::as_ref)
     }
 
     /// The log segments.
@@ -206,7 +209,7 @@ impl SegmentIndex {
     }
 
     fn from(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
-        self.cut.range((cell, SegmentId::LOWEST)..).map(|(_, segment)| segment)
+        self.cut.range((cell, SegmentId::LOWEST)..).map(|(_, segment)| &**segment)
     }
 
     fn logs(
