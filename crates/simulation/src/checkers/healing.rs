@@ -55,7 +55,13 @@ fn misplaced(world: &World, state: &State) -> Option<String> {
         let is_home = own.or(anywhere.as_ref()).is_some_and(|own| {
             own.len() == segment.holders.len() && own.iter().all(|node| holders.contains(node))
         });
-        (!is_home || matched.awaits_division(&state.tiling, catalog, segment.cell))
+        // This much does not rely on the steward's own rule.
+        let must_be_fine = world.setup.settings.upkeep.most_fine_segments == usize::MAX
+            || catalog.name.contains('@')
+            || catalog.has_tombstones()
+            || segment.bytes > 1 << 20;
+        let is_undivided = must_be_fine && state.tiling.is_split(segment.cell);
+        (!is_home || is_undivided || matched.awaits_division(&state.tiling, catalog, segment.cell))
             .then(|| format!("{segment:?} is not in its place, {own:?}"))
     })
 }
