@@ -80,7 +80,8 @@ pub(crate) fn list(
     nodes.iter().map(listed).collect()
 }
 
-/// The same for a sweep: every copy that each of `nodes` [must keep](State::kept).
+/// The same for a sweep: every copy that each of `nodes` [must keep](State::kept). The changes are
+/// sent only if they give the list that comes of going through all the segments.
 pub(crate) fn list_kept(
     (state, inventory): (&State, &Inventory),
     nodes: &[NodeId],
@@ -98,5 +99,11 @@ pub(crate) fn list_kept(
     let replaced = state.kept_for_a_while().map(|(id, holders)| (id, all(holders)));
     let more = list_by_node(members, replaced.chain(earlier));
     let lists = list(state, nodes, told).into_iter().zip(nodes);
-    lists.map(|((held, _), node)| held.and(&more[node.0 as usize])).collect()
+    // One change that a comparison had missed would cost all the copies of a segment.
+    let whole = list_by_node(members, state.kept_segments().map(|(id, of)| (id, all(of))));
+    let checked = |((held, _), node): ((Expected, Told), &NodeId)| {
+        let (changes, whole) = (held.and(&more[node.0 as usize]), &whole[node.0 as usize]);
+        if changes.digest == ListDigest::of(whole.iter()) { changes } else { whole.clone().into() }
+    };
+    lists.map(checked).collect()
 }

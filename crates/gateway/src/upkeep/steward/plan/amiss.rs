@@ -67,7 +67,8 @@ fn among<'a>(
             (place, scene.state.own_nodes(segment).map(|own| proper_holders(scene, own)))
         });
         // A coarse segment whose cells lie apart has no nodes of its own, and stays where it was made.
-        let anywhere = own.is_none().then(|| {
+        // A fourth copy can go once another rack has room, and no look is due to that.
+        let anywhere = (own.is_none() && segment.holders.len() <= 3).then(|| {
             let having = scene.state.members.having(&segment.holders);
             proper_holders(scene, scene.wanted(segment, &having))
         });
