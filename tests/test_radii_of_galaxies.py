@@ -125,6 +125,22 @@ def test_a_declared_unit_is_heeded_and_a_radius_of_zero_holds_its_centre():
     assert sorted(brute_force.id_pairs(pairs)) == [(1, 1), (3, 2)]
 
 
+def test_radii_that_were_given_a_unit_later_are_refused(sky, name):
+    def galaxy(number, reach, unit):
+        field = pa.field("reach", pa.float64(), metadata=unit and {"unit": unit})
+        place = pa.table({"id": [number], "ra": [10.0], "dec": [20.0]})
+        return place.append_column(field, pa.array([reach]))
+
+    visit = {"id": [1], "ra": [10.0], "dec": [20.5]}
+    sky.ingest(name, galaxy(1, 1.0, None), key="plain")
+    assert sky.match(visit, name, "reach").count() == 0
+    sky.ingest(name, galaxy(2, 1e-4, "deg"), key="in degrees")
+    with pytest.raises(InvalidInput, match="a unit in only some"):
+        sky.match(visit, name, "reach").count()
+    with pytest.raises(InvalidInput, match="a unit in only some"):
+        sky.ingest(f"{name}_visits", visit, key="k", match={name: Match("reach")})
+
+
 def test_a_radius_of_over_ten_degrees_is_refused_wherever_it_is(sky, stored, name):
     huge = with_value(GALAXIES, "reach", 700, 36001.0)
     catalog, visit = stored(huge), ALERTS[:5]

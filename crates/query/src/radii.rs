@@ -193,6 +193,26 @@ impl Plan {
         Ok(Some(Self { task: Arc::new(task), tiling: self.tiling.clone(), sources }))
     }
 
+    /// Succeeds unless this scout's column of radii began with no unit and was later given one, which
+    /// would change what its first values mean.
+    pub fn check_unit_of_radii(&self) -> Result<()> {
+        let Binding { query, layouts, .. } = self.task.binding();
+        let (Some(radii), Some(rows)) = (&query.own_radii, self.sources.first()) else {
+            return Ok(());
+        };
+        let (name, now) = (&radii.column, &layouts[0]);
+        let scale_in = |layout: &Arc<skyweave_ledger::Layout>| {
+            Some(scale_of(Quantity::Error, layout.schema.field_with_name(name).ok()?).ok())
+        };
+        if rows.shapes.layouts(now).find_map(scale_in).is_none_or(|it| Some(it) == scale_in(now)) {
+            return Ok(());
+        }
+        Err(invalid!(
+            "column '{name}' has a unit in only some of the catalog's batches, and the others' radii \
+             were taken to be arcseconds; store the rows in a new catalog, all with their unit"
+        ))
+    }
+
     /// Adds some rows that a [scout](Self::scout) has `found` to the extremes of its side.
     pub fn note_scouted(extremes: &mut Extremes, found: &RecordBatch) {
         let radii = found.column(0).as_primitive::<Float64Type>().values();

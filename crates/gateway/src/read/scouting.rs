@@ -46,6 +46,7 @@ impl Reader {
         scout: Job,
         cells: Vec<Cell>,
     ) -> Result<Extremes> {
+        scout.plan.check_unit_of_radii()?;
         let mut replies = self.dispatch(scout, cells);
         while let Some(reply) = replies.try_next().await? {
             reply.batches.iter().for_each(|found| Plan::note_scouted(&mut extremes, found));
