@@ -324,6 +324,31 @@
 - 0892 [The fault tests that changed with the new write path](0892-the-changed-fault-tests.md)
 - 0893 [The new write path, timed against the release](0893-the-new-write-path-timed.md)
 - 0894 [Troubles, and the camera beside Q3C](0894-troubles-and-q3c-timed.md)
+- 0900 [Marks and units pass by default](0900-marks-and-units-pass-by-default.md)
+- 0901 [A radius for each galaxy](0901-a-radius-for-each-galaxy.md)
+- 0910 [Hiding rows with tombstones](0910-hiding-rows-with-tombstones.md)
+- 0911 [Looking up rows that race](0911-looking-up-rows-that-race.md)
+- 0920 [Objects that move, and that a survey can seed](0920-objects-that-move.md)
+- 0921 [Merging objects without rewriting their detections](0921-merging-objects.md)
+- 0930 [What time it is](0930-what-time-it-is.md)
+- 0931 [Retracting a prefix](0931-retracting-a-prefix.md)
+- 0932 [Upgrading a rack at a time](0932-upgrading-a-rack-at-a-time.md)
+- 0933 [Whom a slow visit waited for](0933-whom-a-slow-visit-waited-for.md)
+- 0940 [A neighbour's log segment is seldom needed](0940-a-neighbours-log-is-seldom-needed.md)
+- 0941 [The leader works in rounds](0941-the-leader-works-in-rounds.md)
+- 0942 [A busy gateway makes larger groups](0942-a-busy-gateway-makes-larger-groups.md)
+- 0943 [Following the ledger cheaply](0943-following-the-ledger-cheaply.md)
+- 0944 [A served store tidies in the background](0944-a-served-store-tidies-in-the-background.md)
+- 0950 [What a batch costs a gateway, and why no lasting stream](0950-what-a-batch-costs-a-gateway.md)
+- 0951 [A busy gateway gives patches away](0951-a-busy-gateway-gives-patches-away.md)
+- 0960 [Two lanes in the sender](0960-two-lanes-in-the-sender.md)
+- 0970 [Small catalogs are coarse](0970-small-catalogs-are-coarse.md)
+- 0971 [Sweeps go by what has changed](0971-sweeps-go-by-what-has-changed.md)
+- 0972 [A thousand nodes, and ten years](0972-a-thousand-nodes-and-ten-years.md)
+- 0973 [A large disk is sampled at a start](0973-a-large-disk-is-sampled-at-a-start.md)
+- 0974 [A node's memory grows with queries](0974-why-a-nodes-memory-grew.md)
+- 0980 [The camera and the night on a hundred machines](0980-a-hundred-machines.md)
+- 0981 [The audit of thirty holds on real machines](0981-the-audit-of-thirty-holds.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -8,12 +8,9 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
-- [Some copies and expressions lose a position's unit or frame](copies_lose_what_a_position_means.md)
-- [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
-- [Some declared units are compared without a check](some_units_are_compared_unchecked.md)
 
 ## Checked independently
 
@@ -601,6 +598,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A comment that ended in a carriage return swallowed the rest of a statement](comment_swallows_the_next_line.md)
 - [A pledge made an old disk count as sound](confirmed_loss_with_an_old_disk_never_starts.md)
 - [A VOTable's frame was ignored if it was defined after the rows](coosys_after_its_table.md)
+- [Some copies and expressions lose a position's unit or frame](copies_lose_what_a_position_means.md)
 - [A copy of a cluster's folder could start members for the original](copy_starts_members_for_the_original.md)
 - [`health` passed though a corrupt file system refused every new file](corrupt_file_system_passes_health.md)
 - [A count could differ from a later reading of its result](count_differs_from_a_later_reading.md)
@@ -683,6 +681,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A cluster that had shrunk to fewer racks passed for healthy](new_racks_pass_the_five_rack_check.md)
 - [A node whose disk failed its syncs exited when it was started](node_whose_syncs_fail_exits_at_its_start.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](numbers_after_a_night_of_na_sort_by_letters.md)
+- [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A batch's new objects can be read one version before the batch](objects_come_a_version_early.md)
 - [A catalog's objects ran ahead of its batches](objects_run_ahead_of_their_batches.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](old_catalog_refuses_astropys_notes.md)
@@ -719,6 +718,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A save that was settled as `Denied` made its table later](refused_save_lands_later.md)
 - [A forked worker's refused `submit` was never logged](refused_submit_in_a_forked_worker_is_silent.md)
 - [Two stars that were each seen twice passed for a small field](repeated_detections_pass_for_a_small_field.md)
+- [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [A rerun after the upgrade stored its rows again](rerun_after_the_upgrade_doubles_rows.md)
 - [A share whose answer was lost undid a later unshare](resent_share_undoes_an_unshare.md)
 - [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
@@ -755,6 +755,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A small load that fitted its quota was denied halfway](small_load_that_fits_is_denied_halfway.md)
 - [After narrow batches had been retracted, a space of 10 MiB held 40](small_wide_batches_count_as_narrow.md)
 - [A snapshot was refused after its store had been opened on a full disk](snapshot_is_refused_after_a_full_disk.md)
+- [Some declared units are compared without a check](some_units_are_compared_unchecked.md)
 - [A sort of a union of many catalogs was refused for want of memory](sort_of_a_union_is_refused.md)
 - [A gateway that was behind took a match on a column that its catalog no longer had](stale_gateway_takes_a_match_on_a_lost_column.md)
 - [A member's stale label was never mended](stale_label_is_never_mended.md)
