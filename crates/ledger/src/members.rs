@@ -123,6 +123,12 @@ impl Members {
         disks.iter().take(*generation as usize).any(|&earlier| earlier == disk)
     }
 
+    /// Whether `node` has a disk that it had before its newest one.
+    pub fn has_gone_back(&self, node: NodeId) -> bool {
+        let Node { disks, generation, .. } = &self.nodes[node.0 as usize];
+        (*generation as usize) + 1 < disks.len()
+    }
+
     /// What `node` is there for.
     pub fn status(&self, node: NodeId) -> Status {
         self.nodes[node.0 as usize].status

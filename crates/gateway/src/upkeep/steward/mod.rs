@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::errands::errand;
 use self::pipeline::Pipeline;
-use self::plan::{Amiss, Mood, Scene, Urgency, Weights};
+use self::plan::{Mood, Noticed, Scene, Urgency, Weights};
 pub(crate) use self::proving::prove_old_packs;
 use self::purging::Purging;
 use self::recutting::Recutting;
@@ -68,7 +68,7 @@ struct Shift<'a> {
     term: u64,
     /// The rounds of repair keep this up to date.
     census: tokio::sync::Mutex<Census>,
-    amiss: Mutex<Amiss>,
+    noticed: Mutex<Noticed>,
     weights: Arc<Mutex<Weights>>,
     next_entry: Mutex<Instant>,
     /// What the last round of repair came to.
@@ -99,13 +99,13 @@ impl Planning {
 
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
-        let (census, amiss, repairs, pipeline, behind, is_thwarted) = Default::default();
+        let (census, noticed, repairs, pipeline, behind, is_thwarted) = Default::default();
         let (weights, next_entry) = (Arc::default(), Mutex::new(Instant::now()));
         Self {
             steward,
             term,
             census,
-            amiss,
+            noticed,
             weights,
             next_entry,
             repairs,

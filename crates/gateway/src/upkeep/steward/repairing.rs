@@ -48,10 +48,10 @@ fn packing_of(state: &State, Mend { owner, segment, .. }: &Mend) -> Packing {
 
 impl Shift<'_> {
     pub(super) async fn repair(&self, planning: &mut Planning, state: &State) -> Result<Repairs> {
-        let mut amiss = std::mem::take(&mut *self.amiss.lock());
-        let plan = move |scene: &plan::Scene| (plan::repair(scene, &mut amiss), amiss);
-        let (mends, amiss) = self.plan(planning, state, plan).await?;
-        *self.amiss.lock() = amiss;
+        let mut noticed = std::mem::take(&mut *self.noticed.lock());
+        let plan = move |scene: &plan::Scene| (plan::repair(scene, &mut noticed), noticed);
+        let (mends, noticed) = self.plan(planning, state, plan).await?;
+        *self.noticed.lock() = noticed;
         let endangered = mends.iter().filter(|mend| mend.is_endangered).count();
         metrics::gauge!("skyweave_segments_to_repair").set(endangered as f64);
         if mends.is_empty() {

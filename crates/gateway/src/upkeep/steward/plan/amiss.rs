@@ -18,7 +18,7 @@ const MOST_REMEMBERED: usize = 100_000;
 
 /// What the last look found, and what it went by.
 #[derive(Default)]
-pub(in crate::upkeep::steward) struct Amiss(Option<Look>);
+pub(super) struct Amiss(Option<Look>);
 
 struct Look {
     catalogs: Catalogs,

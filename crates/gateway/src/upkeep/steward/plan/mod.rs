@@ -9,6 +9,7 @@ mod of_cell;
 mod rearrange;
 mod recut;
 mod repair;
+mod returns;
 mod sifting;
 #[cfg(test)]
 mod tests;
@@ -20,14 +21,14 @@ use skyweave_ledger::{NodeId, Nodes, Placement, Segment, State, Status};
 use skyweave_sky::TilingPolicy;
 use tokio::time::Instant;
 
-pub(super) use self::amiss::Amiss;
+use self::amiss::Amiss;
 pub(super) use self::backlog::Backlog;
 pub(super) use self::rearrange::{Mood, rearrange};
 pub(super) use self::recut::{
     MOST_REWRITES, Rewrite, Rewrites, ToPurge, UnderWay, Urgency, is_untidy, is_worth_merging,
     recut,
 };
-pub(super) use self::repair::{Mend, out_of_reach, repair};
+pub(super) use self::repair::{Mend, Noticed, out_of_reach, repair};
 pub(super) use self::sifting::to_sift;
 pub(super) use self::weights::Weights;
 use super::Upkeep;

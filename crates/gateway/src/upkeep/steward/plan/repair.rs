@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_ledger::{Holders, NodeId, Nodes, OwnerId, Placement, Segment, Status};
 
+use super::returns::Returns;
 use super::{Amiss, Scene};
 use crate::view::inventory::Inventory;
 use crate::view::speed::BYTES_PER_SEGMENT;
@@ -37,10 +38,18 @@ pub(in crate::upkeep::steward) struct Mend {
     pub(in crate::upkeep::steward) spare: Holders,
 }
 
+/// What one plan of repairs leaves for the next.
+#[derive(Default)]
+pub(in crate::upkeep::steward) struct Noticed {
+    amiss: Amiss,
+    returns: Returns,
+}
+
 /// The segments that need something, those with fewest copies first. Otherwise those of a staging
 /// come together, for then they share a file and a sync.
-pub(in crate::upkeep::steward) fn repair<'a>(scene: &'a Scene, amiss: &mut Amiss) -> Vec<Mend> {
-    let segments = amiss.find(scene).into_iter();
+pub(in crate::upkeep::steward) fn repair<'a>(scene: &'a Scene, noticed: &mut Noticed) -> Vec<Mend> {
+    let segments = noticed.amiss.find(scene).into_iter();
+    let unsettled = noticed.returns.unsettled(scene);
     let members = &scene.state.members;
     let ranked = |(owner, segment): (OwnerId, &'a Segment)| {
         let sources = scene.census.sources(members, segment);
@@ -51,8 +60,9 @@ pub(in crate::upkeep::steward) fn repair<'a>(scene: &'a Scene, amiss: &mut Amiss
     let owners = scene.state.catalogs.owners().filter(|_| !amiss.is_empty());
     let overheads: BTreeMap<_, _> =
         owners.map(|owner| (owner.id, owner.layout.overhead_bytes() as u64)).collect();
-    let mends =
-        amiss.into_iter().filter_map(|(_, owner, of)| mend(scene, owner, of, overheads[&owner]));
+    let mends = amiss
+        .into_iter()
+        .filter_map(|(_, owner, of)| mend(scene, (owner, of), overheads[&owner], &unsettled));
     let mut mends: Vec<_> = mends.take(MOST_MENDS).collect();
     mends.sort_by_key(|mend| !mend.is_endangered);
     spread(scene, &mut mends);
@@ -109,7 +119,12 @@ fn spread(scene: &Scene, mends: &mut [Mend]) {
     }
 }
 
-fn mend(scene: &Scene, owner: OwnerId, segment: &Segment, overhead_bytes: u64) -> Option<Mend> {
+fn mend(
+    scene: &Scene,
+    (owner, segment): (OwnerId, &Segment),
+    overhead_bytes: u64,
+    unsettled: &[NodeId],
+) -> Option<Mend> {
     let members = &scene.state.members;
     let mut sources = scene.census.sources(members, segment);
     let patience = scene.upkeep.repair_after / if sources.len() > 1 { 1 } else { HASTE };
@@ -127,7 +142,8 @@ fn mend(scene: &Scene, owner: OwnerId, segment: &Segment, overhead_bytes: u64) -
         let is_own = own.as_ref().is_some_and(|own| own.contains(&holder.node));
         *holder != members.holder(holder.node) || !(is_own || wanted.contains(&holder.node))
     });
-    if !(wanted.iter().all(|node| sources.contains(node)) && members.is_safe(&wanted)) {
+    let will_keep_it = |node| sources.contains(node) && !unsettled.contains(node);
+    if !(wanted.iter().all(will_keep_it) && members.is_safe(&wanted)) {
         spare.clear();
     }
     if sources.is_empty() || (copy_to.is_empty() && spare.is_empty()) {

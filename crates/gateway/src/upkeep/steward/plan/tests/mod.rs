@@ -140,7 +140,7 @@ impl Scene {
 }
 
 fn repair(scene: &Scene) -> Vec<Mend> {
-    super::repair(scene, &mut Amiss::default())
+    super::repair(scene, &mut Noticed::default())
 }
 
 fn rearrange(scene: &Scene, mood: Mood) -> Vec<skyweave_ledger::Decision> {
@@ -187,6 +187,31 @@ fn a_short_outage_copies_only_what_is_down_to_its_last_copy() {
     scene.silence(&[0, 1, 6], 40);
     let mends = repair(&scene);
     assert!(!mends.is_empty() && mends.iter().all(|mend| mend.segment.holders.len() == 1));
+}
+
+#[test]
+fn no_copy_goes_for_a_disk_that_has_only_just_come_back() {
+    let (mut scene, mut noticed) = (stocked(), Noticed::default());
+    let (owner, segment) = scene.state.catalogs.segments().next().unwrap();
+    let (key, members) = (segment.key(), &scene.state.members);
+    let old = members.get(segment.holders[0].node).clone();
+    let disks = members.serving().map(|node| members.holder(node));
+    let added = disks.filter(|it| !segment.holders.contains(it)).take(1).collect();
+    let stand_in =
+        skyweave_ledger::Move { owner, segment: key, added, removed: Default::default() };
+    let decision = skyweave_ledger::Decision::Move(scene.state.calendar.now, vec![stand_in]);
+    scene.apply(Entry::decide(0, decision));
+    let mut lets_go =
+        |scene: &Scene| super::repair(scene, &mut noticed).iter().any(|it| !it.spare.is_empty());
+    assert!(lets_go(&scene));
+    let new = Member { disk: DiskId("1".repeat(32).parse().unwrap()), ..old.clone() };
+    for (was, now) in [(old.clone(), new.clone()), (new, old)] {
+        let greeted = vec![(Some(was), now)];
+        scene.apply(Entry::Nodes(skyweave_ledger::News { greeted, ..Default::default() }));
+    }
+    assert!(!lets_go(&scene));
+    scene.now += scene.upkeep.repair_after;
+    assert!(lets_go(&scene));
 }
 
 #[test]
