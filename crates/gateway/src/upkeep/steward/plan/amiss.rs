@@ -66,13 +66,8 @@ fn among<'a>(
         let (_, own) = last.get_or_insert_with(|| {
             (place, scene.state.own_nodes(segment).map(|own| proper_holders(scene, own)))
         });
-        // A coarse segment whose cells lie apart has no nodes of its own, and stays where it was made.
-        // A fourth copy can go once another rack has room, and no look is due to that.
-        let anywhere = (own.is_none() && segment.holders.len() <= 3).then(|| {
-            let having = scene.state.members.having(&segment.holders);
-            proper_holders(scene, scene.wanted(segment, &having))
-        });
-        let Some(proper) = own.as_ref().or(anywhere.as_ref()) else { return true };
+        // One that has no nodes of its own may get them when a cell is first placed, and no look is due to that.
+        let Some(proper) = own else { return true };
         let is_held = |holder: &Holder| {
             segment.holders.contains(holder) && !scene.census.lacks(holder.node, segment.id)
         };
