@@ -349,6 +349,10 @@
 - 0974 [A node's memory grows with queries](0974-why-a-nodes-memory-grew.md)
 - 0980 [The camera and the night on a hundred machines](0980-a-hundred-machines.md)
 - 0981 [The audit of thirty holds on real machines](0981-the-audit-of-thirty-holds.md)
+- 0990 [A search of changing rows](0990-a-search-of-changing-rows.md)
+- 0991 [The promises with changing rows, on `096d18cd` and `73fc4c7c`](0991-the-promises-with-changing-rows.md)
+- 0992 [The fault tests that changed](0992-the-fault-tests-that-changed.md)
+- 0993 [A new operator's trial](0993-a-new-operators-trial.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -8,6 +8,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
+- [A new id repeats a distant seed](new_id_repeats_a_distant_seed.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
@@ -733,6 +734,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [An S3 key with brackets read another object](s3_key_with_brackets.md)
 - [A match at an epoch left the rows of a saved result where they were](saved_result_is_not_moved.md)
 - [A saved search forgets which columns were its catalog's position](saved_search_forgets_its_roles.md)
+- [A saved segment stays off a cell that is placed later](saved_segment_stays_off_a_cell_that_is_placed_later.md)
 - [The scale of a unit was cut to six digits](scale_of_a_unit_is_cut_to_six_digits.md)
 - [A scanner that renamed a column lost its mask or its frame](scanner_rename_loses_mask_and_frame.md)
 - [Seconds under an unknown name were left out of a position](seconds_under_an_unknown_name_are_left_out.md)
@@ -757,6 +759,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A snapshot was refused after its store had been opened on a full disk](snapshot_is_refused_after_a_full_disk.md)
 - [Some declared units are compared without a check](some_units_are_compared_unchecked.md)
 - [A sort of a union of many catalogs was refused for want of memory](sort_of_a_union_is_refused.md)
+- [Spare copies go while two machines contest a name](spare_copies_go_while_two_machines_contest_a_name.md)
 - [A gateway that was behind took a match on a column that its catalog no longer had](stale_gateway_takes_a_match_on_a_lost_column.md)
 - [A member's stale label was never mended](stale_label_is_never_mended.md)
 - [A late roll call undid a confirmed join](stale_roll_undoes_a_confirmed_join.md)
