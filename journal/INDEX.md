@@ -353,6 +353,7 @@
 - 0991 [The promises with changing rows, on `096d18cd` and `73fc4c7c`](0991-the-promises-with-changing-rows.md)
 - 0992 [The fault tests that changed](0992-the-fault-tests-that-changed.md)
 - 0993 [A new operator's trial](0993-a-new-operators-trial.md)
+- 0994 [The third timing](0994-the-third-timing.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
