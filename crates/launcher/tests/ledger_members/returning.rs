@@ -72,6 +72,10 @@ async fn the_data_that_last_served_is_kept_through_any_number_of_failed_starts()
         members.kill(&[0]);
         for _ in 0..3 {
             members.append().await;
+            // A copy has what its source knows to be committed, and a follower hears of the last entry late.
+            for source in 1..5 {
+                assert_eq!(members.read_from(source).await, members.acknowledged);
+            }
             copy_but_fail_to_start(&mut members, 0).await;
             let stored = members.stored(0);
             let stored = String::from_utf8_lossy(&stored).replace('\0', "");
