@@ -42,3 +42,8 @@ Four scripts left `tests/known_issues`. Three of their bugs were about positions
 The new test of many replacements checks the ledger's result and not its speed, so nothing would now show that stall if it came back.
 
 The simulation's new workload of surveys turns each mutual match into a plain one, because an object of two detections is exactly between them. So no simulated fault meets a mutual match of moving objects.
+
+## One more, afterwards
+
+`the_data_that_last_served_is_kept_through_any_number_of_failed_starts` failed once in the full suite, and in 49 of 128 runs on a crowded machine. Each time, the returning member's copy lacked only the newest entry, which had been appended while it was dead.
+A copy has what its source knows to be committed, and a follower learns that with the next heartbeat. The test now first reads the whole log from each possible source, and its assertion is unchanged. It then passed 128 of 128.
