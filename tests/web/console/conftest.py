@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.local_cluster import eventually
 from tests.web.console.browser import Console, chromium
 
 
@@ -23,3 +24,6 @@ def scratch(site, name):
     """The name of a catalog that the test makes, and that the others never see."""
     yield name
     site.sky.drop(name)
+    # An overview may be seconds old. The next page would list the long name, and shift as it went.
+    with site.session() as web:
+        eventually(lambda: name not in web.get(f"{site.http}/console/overview").text)
