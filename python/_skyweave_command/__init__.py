@@ -17,6 +17,8 @@ def main() -> None:
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
     _fill_closed_streams()
+    # `skyweave kafka` runs in Python, and pip does not always put this script beside its own.
+    os.environ.setdefault("SKYWEAVE_PYTHON", sys.executable)
     _extension().run_command(os.path.realpath(sys.argv[0]), sys.argv)
 
 

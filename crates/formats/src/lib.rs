@@ -72,4 +72,4 @@ pub use positions::valid_positions;
 pub use sending::{ParquetStream, write_fits};
 pub use spool::Keeper;
 pub use table::Table;
-pub use upload::read_upload;
+pub use upload::{avro_in_memory, read_upload};

@@ -1,4 +1,4 @@
-//! A file that is already in memory, such as an upload, read on the caller's thread alone.
+//! A file that is already in memory. An upload is read on the caller's thread alone.
 
 use std::io::Cursor;
 use std::sync::Arc;
@@ -10,8 +10,9 @@ use skyweave_error::Result;
 
 use crate::batch::Batches;
 use crate::input::InputFile;
+use crate::sequential::Sequential;
 use crate::source::{Selection, Source};
-use crate::{Table, csv, votable};
+use crate::{Table, avro, csv, votable};
 
 type ReadColumns = dyn Fn(Selection) -> Result<Batches> + Send + Sync;
 
@@ -66,4 +67,10 @@ pub fn read_upload(bytes: Bytes, delimiter: Option<u8>) -> Result<(SchemaRef, Ba
     };
     let table = Table::of_file(Arc::new(upload), file).judged(&ColumnNames::default())?;
     Ok((table.schema(), table.read()?))
+}
+
+/// The table that an Avro file of these `bytes` has. Errors call it `name`.
+pub fn avro_in_memory(name: &str, bytes: Vec<u8>) -> Result<Table> {
+    let file = InputFile::in_memory(name, bytes.into());
+    Ok(Table::of_file(Arc::new(Sequential::<avro::Part>::open(vec![file.clone()])?), file))
 }

@@ -4,6 +4,7 @@
 //! Nothing waits while it holds the GIL.
 
 mod answer;
+mod avro;
 mod batch;
 mod call;
 mod command;
@@ -24,6 +25,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         answer::{Answer, Rows},
+        avro::read_avro,
         command::run_command,
         first_uses::make_first_uses,
         grid::cells_of_grid,

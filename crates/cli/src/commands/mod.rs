@@ -10,6 +10,7 @@ mod export;
 mod group;
 mod history;
 mod ingest;
+mod kafka;
 mod merge_objects;
 mod nodes;
 mod owning;
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     Catalogs(catalogs::Catalogs),
     Batches(history::Batches),
     Follow(history::Follow),
+    #[command(subcommand)]
+    Kafka(kafka::Kafka),
     Queries(queries::Queries),
     Cancel(queries::Cancel),
     Retract(change::Retract),
@@ -86,6 +89,7 @@ impl Command {
             Self::Catalogs(command) => command.run()?,
             Self::Batches(command) => command.run()?,
             Self::Follow(command) => command.run()?,
+            Self::Kafka(command) => command.run()?,
             Self::Queries(command) => command.run()?,
             Self::Cancel(command) => command.run()?,
             Self::Retract(command) => command.run()?,
