@@ -235,3 +235,31 @@ def test_a_follower_keeps_to_its_catalog_when_an_older_table_takes_the_name(sky,
         next(changes)
     with pytest.raises(skyweave.NotFound, match="renamed"):
         next(follow(sky, f"{name}_vetted", since=saved))
+
+
+def test_changes_come_with_their_rows_and_receipts_as_they_were(sky, stored, name):
+    stars = stored(VISITS[0])
+    sent = [sky.ingest(name, VISITS[n], key=f"v{n}", radius={stars: 600}) for n in range(2)]
+    sky.withdraw(name, ids=[0])
+    sky.retract(name, "v1")
+    sky.ingest(stars, VISITS[1])
+    changes = sky.follow(name, rows=True, receipts=True, timeout=PATIENCE_SECONDS)
+    *batches, withdrawal, retraction = take(changes, 4)
+    for change, receipt in zip(batches, sent, strict=True):
+        assert change == arrival(receipt) and change.receipt == receipt
+        assert change.table.sort_by("id") == rows(sky.search(name, batch=change.key))
+        assert len(change.receipt.matches[stars]) == len(receipt.matches[stars])
+    assert len(batches[0].table) == 40 and len(batches[0].receipt.matches[stars]) >= 40
+    assert (len(withdrawal.table), withdrawal.receipt.version) == (0, withdrawal.version)
+    assert retraction.table is retraction.receipt is next(follow(sky, name)).table is None
+
+
+def test_a_change_is_never_given_the_receipt_of_a_later_catalog(sky, name):
+    first = sky.ingest(name, VISITS[0], key="same")
+    both, only_rows = (sky.follow(name, rows=True, receipts=wanted) for wanted in (True, False))
+    sky.drop(name)
+    sky.ingest(name, VISITS[1], key="same")
+    assert len(next(only_rows).table) == first.rows
+    for _ in range(2):
+        with pytest.raises(skyweave.NotFound, match="dropped"):
+            next(both)

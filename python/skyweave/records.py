@@ -131,6 +131,9 @@ class Change:
             a change, its version is the `since` to resume from.
         withdrawn: For a withdrawal or an upsert, the ids whose earlier rows went, in order.
             Otherwise it is empty.
+        table: With `rows=True`, the batch's rows as they were stored, in no particular order.
+            A retraction has None.
+        receipt: With `receipts=True`, the batch's `Receipt`. A retraction has None.
     """
 
     key: str
@@ -139,6 +142,8 @@ class Change:
     retracted: bool
     ends_version: bool
     withdrawn: list[Any] = field(default_factory=list, hash=False, repr=False)
+    table: pa.Table | None = field(default=None, compare=False, repr=False)
+    receipt: Receipt | None = field(default=None, compare=False, repr=False)
 
 
 @dataclass(frozen=True)

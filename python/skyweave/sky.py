@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -13,7 +14,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from skyweave import _arguments, _batch, _html, _motion, _native, _receipts, _times, association
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
-from skyweave._follower import Follower
+from skyweave._follower import Follower, completing
 from skyweave._ids import listed_ids
 from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
@@ -332,7 +333,13 @@ class Sky:
         return [Batch(*each[:5], time=_times.from_microseconds(each[5])) for each in found]
 
     def follow(
-        self, catalog: str, since: int | None = None, *, timeout: float | None = None
+        self,
+        catalog: str,
+        since: int | None = None,
+        *,
+        rows: bool = False,
+        receipts: bool = False,
+        timeout: float | None = None,
     ) -> Iterator[Change]:
         """Every batch, withdrawal and retraction of a catalog, once each and in order of version.
 
@@ -342,6 +349,8 @@ class Sky:
 
         Args:
             since: Begins after this version. By default it begins with the catalog's first batch.
+            rows: Gives each batch's rows too, as `change.table`.
+            receipts: Gives each batch's receipt too, as `change.receipt`.
             timeout: The longest wait for any one change. The store's own timeout does not limit
                 that wait, but only how long a cluster may be out of reach.
 
@@ -355,11 +364,19 @@ class Sky:
         >>> _ = sky.retract("night", "v1")
         >>> next(changes)
         Change(key='v1', version=4, rows=1, retracted=True, ends_version=True)
+        >>> visit = {"id": [102], "ra": [10.0], "dec": [20.0]}
+        >>> _ = sky.ingest("night", visit, key="v2", match="optical", radius=1)
+        >>> change = next(sky.follow("night", since=4, rows=True, receipts=True))
+        >>> change.table["id"].to_pylist(), change.receipt.matches["optical"].num_rows
+        ([102], 1)
         """
         catalog, since = text("catalog", catalog), version(since, "since")
+        wanted = flag("rows", rows), flag("receipts", receipts)
+        # The copy goes on working once this is closed.
+        complete = completing(copy.copy(self), catalog, *wanted)
         with Call("follow", self._seconds(timeout), self._progress) as call:
             first = self._open().follow(catalog, since, call)
-        return Follower(first, timeout_seconds(timeout), self._seconds(timeout))
+        return Follower(first, timeout_seconds(timeout), self._seconds(timeout), complete)
 
     def match(
         self,
