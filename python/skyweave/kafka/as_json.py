@@ -1,0 +1,67 @@
+"""Writes each row of a table as an object of JSON, a column at a time."""
+
+import base64
+import functools
+import json
+import math
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+_NULL = pa.scalar(None, pa.string())
+_NOTHING = pa.scalar("")
+_NULL_AS_TEXT = pc.JoinOptions("replace", "null")
+
+
+def objects_of(table: pa.Table) -> list[bytes]:
+    """JSON has no NaN or infinity, so those become null. Bytes become base64."""
+    if not table.num_columns or not table.num_rows:
+        return [b"{}"] * table.num_rows
+    labels = _labels(tuple(table.schema.names))
+    parts = [
+        part for pair in zip(labels, map(_texts, table.columns), strict=False) for part in pair
+    ]
+    joined = pc.binary_join_element_wise(*parts, labels[-1], _NOTHING, options=_NULL_AS_TEXT)
+    return joined.cast(pa.binary()).to_pylist()
+
+
+def encoded(value: Any) -> str:
+    """One value of any type that a column can have."""
+    return json.dumps(_finite(value), separators=(",", ":"), default=_as_text)
+
+
+@functools.lru_cache(maxsize=256)
+def _labels(names: tuple[str, ...]) -> list[pa.Scalar]:
+    """What stands before each value, and after the last."""
+    labels = [f"{',' if place else '{'}{json.dumps(name)}:" for place, name in enumerate(names)]
+    return [pa.scalar(label) for label in [*labels, "}"]]
+
+
+def _texts(values: pa.ChunkedArray) -> Any:
+    kind = values.type
+    if pa.types.is_float32(kind) or pa.types.is_float64(kind):
+        texts = values.cast(pa.string())
+        # The sum is a cheaper test than a mask, and it is finite only if every value is.
+        is_plain = math.isfinite(pc.sum(values).as_py() or 0)
+        return texts if is_plain else pc.if_else(pc.is_finite(values), texts, _NULL)
+    if pa.types.is_integer(kind) or pa.types.is_boolean(kind):
+        return values.cast(pa.string())
+    if pa.types.is_timestamp(kind) or pa.types.is_date(kind) or pa.types.is_time(kind):
+        values = pc.replace_substring(values.cast(pa.string()), " ", "T")
+    write = json.dumps if pa.types.is_string(values.type) else encoded
+    return pa.array(map(write, values.to_pylist()), pa.string(), size=len(values))
+
+
+def _finite(value: Any) -> Any:
+    if isinstance(value, float):
+        return value if math.isfinite(value) else None
+    if isinstance(value, dict):
+        return {name: _finite(inner) for name, inner in value.items()}
+    return [_finite(inner) for inner in value] if isinstance(value, list | tuple) else value
+
+
+def _as_text(value: Any) -> str:
+    if isinstance(value, bytes):
+        return base64.b64encode(value).decode()
+    return value.isoformat() if hasattr(value, "isoformat") else str(value)

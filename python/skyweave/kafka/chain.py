@@ -1,0 +1,108 @@
+"""Keeps a consumer's place in the store itself, as a chain of batches for each partition.
+
+The key of each batch is made from the one before it. So however two runs cut the messages, only
+one of them can store the next batch, and the last batch of the chain says where to go on.
+"""
+
+import hashlib
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from skyweave import Batch, NotFound, Receipt, Sky
+
+
+class PlaceLost(Exception):
+    """The store or the topic has changed, so the job must find out again where to go on."""
+
+
+class Link(NamedTuple):
+    """One stored batch. No batch of a restored store is equal to one that was lost."""
+
+    key: str
+    version: int
+    rows: int
+
+    @classmethod
+    def of(cls, batch: Batch | Receipt) -> "Link":
+        """The same batch."""
+        return cls(batch.key, batch.version, batch.rows)
+
+    def is_in(self, sky: Sky, catalog: str) -> bool:
+        """Whether the catalog has this batch, even if it has been retracted."""
+        return self == _stored_under(sky, catalog, self.key)
+
+
+class Chain:
+    """The batches of one partition. `last` is None until there is one."""
+
+    def __init__(self, topic: str, partition: int) -> None:
+        self.prefix = f"kafka/{topic}/{partition}/"
+        self.last: Link | None = None
+
+    def next_key(self) -> str:
+        """The key of the batch that follows the last."""
+        if self.last is None:
+            return f"{self.prefix}first"
+        key, version, rows = self.last
+        return self.prefix + hashlib.sha256(f"{key} {version} {rows}".encode()).hexdigest()[:20]
+
+
+def find_ends(sky: Sky, catalog: str, hints: dict[Chain, Link | None]) -> None:
+    """Moves each chain to its end. A hint is a link that was in it, and saves listing them all."""
+    unhinted = []
+    for chain, hint in hints.items():
+        if hint is not None and hint.key.startswith(chain.prefix) and hint.is_in(sky, catalog):
+            chain.last = hint
+            while link := _stored_under(sky, catalog, chain.next_key()):
+                chain.last = link
+        elif first := _stored_under(sky, catalog, chain.next_key()):
+            chain.last = first
+            unhinted.append((first.version, chain))
+    if unhinted:
+        since = min(version for version, _ in unhinted)
+        links = {batch.key: batch for batch in sky.batches(catalog, since)}
+        for _, chain in unhinted:
+            while batch := links.get(chain.next_key()):
+                chain.last = Link.of(batch)
+
+
+def _stored_under(sky: Sky, catalog: str, key: str) -> Link | None:
+    try:
+        receipt = sky.receipt(catalog, key)
+    except NotFound:
+        return None
+    return None if receipt is None else Link.of(receipt)
+
+
+class Witness:
+    """Notices that the store has been restored or replaced, or that the catalog was dropped.
+
+    An ingest waits through an outage, so it can land in a store that lacks the batch before it.
+    """
+
+    def __init__(self, sky: Sky, catalog: str) -> None:
+        self._sky, self._catalog = sky, catalog
+        newest = [each.version for each in sky.catalogs() if each.name == catalog]
+        self._since = max(0, newest[0] - 1) if newest else 0
+        self._newest: Link | None = None
+        self.check([])
+
+    def check(self, links: Iterable[Link | None]) -> list[Link]:
+        """Raises `PlaceLost` unless the store has these `links`, and all that it had before.
+
+        It gives the batches that have come since it last looked.
+        """
+        try:
+            listed = [Link.of(batch) for batch in self._sky.batches(self._catalog, self._since)]
+        except NotFound:
+            if self._since:
+                raise PlaceLost("the store has been restored, or the catalog dropped") from None
+            listed = []
+        # The newest batch that was seen before vouches for all that are older.
+        expected = {link for link in (self._newest, *links) if link and link.version > self._since}
+        if lost := expected.difference(listed):
+            raise PlaceLost(f"the store no longer has the batch {min(lost).key}")
+        fresh = [link for link in listed if link != self._newest]
+        if listed:
+            self._newest, self._since = listed[-1], listed[-1].version - 1
+        return fresh

@@ -1,0 +1,131 @@
+"""Makes Kafka's clients with the settings that the promises need, and tells their errors apart."""
+
+import logging
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer
+
+from skyweave import Denied, Error, InvalidInput, Unavailable
+from skyweave.kafka.settings import TIMEOUT_SECONDS, Kafka
+
+_log = logging.getLogger(__package__)
+
+_Client = TypeVar("_Client")
+
+_CONSUMER_DEFAULTS = {
+    "topic.metadata.refresh.interval.ms": 10_000,
+    # By default a consumer whose queue was full would fetch nothing for a second.
+    "fetch.queue.backoff.ms": 10,
+    "session.timeout.ms": 15_000,
+}
+_CONSUMER_MUSTS = {
+    "enable.auto.commit": False,
+    "auto.offset.reset": "error",
+    "enable.partition.eof": False,
+    "group.protocol": "classic",
+    "partition.assignment.strategy": "roundrobin",
+}
+_PRODUCER_DEFAULTS = {"compression.type": "lz4", "queue.buffering.max.kbytes": 64 * 1024}
+_PRODUCER_MUSTS = {
+    "enable.idempotence": True,
+    "acks": "all",
+    "transactional.id": None,
+    "delivery.report.only.error": True,
+}
+# One table of settings serves both clients, and each would warn of those that are for the other.
+_ONLY_FOR_CONSUMERS = ("group.", "session.", "heartbeat.", "fetch.", "queued.", "max.poll.")
+_ONLY_FOR_PRODUCERS = ("compression.", "linger.", "batch.", "queue.", "partitioner")
+
+
+def translated(error: KafkaError) -> Error:
+    """Only `Unavailable` is worth another try."""
+    name, said = error.name(), f"Kafka says: {error.str()}"
+    # A broker that is cut off during a sign-in is reported under the same names.
+    was_cut_off = "Disconnected" in said or "Broker transport failure" in said
+    is_refused = "AUTH" in name or "SASL" in name or (name == "_SSL" and "certificate" in said)
+    if is_refused and not was_cut_off:
+        return Denied(f"{said}; check the settings for signing in, and your rights")
+    if name in ("MSG_SIZE_TOO_LARGE", "RECORD_LIST_TOO_LARGE"):
+        return InvalidInput(f"{said}; raise message.max.bytes, here and for the topic")
+    if name in ("_INVALID_ARG", "INVALID_SESSION_TIMEOUT", "TOPIC_EXCEPTION", "INVALID_RECORD"):
+        return InvalidInput(f"{said}; mend the settings")
+    return Unavailable(said)
+
+
+def _made(kind: Callable[[Kafka], _Client], given: Kafka, musts: Kafka, hooks: Kafka) -> _Client:
+    for name in musts.keys() & given.keys():
+        if str(given[name]).lower() != str(musts[name]).lower():
+            raise InvalidInput(f"Kafka's setting {name} may not be changed; leave it out")
+    musts = {name: value for name, value in musts.items() if value is not None}
+    try:
+        return kind(given | musts | hooks)
+    except (KafkaException, TypeError, ValueError) as cause:
+        said = cause.args[0].str() if isinstance(cause, KafkaException) else cause
+        raise InvalidInput(f"Kafka's settings are wrong: {said}") from None
+
+
+def _heed(error: KafkaError) -> None:
+    """librdkafka mends a passing fault by itself. What is raised here ends the call that polls."""
+    if error.fatal() or not isinstance(translated(error), Unavailable):
+        raise translated(error)
+
+
+def new_consumer(given: Kafka, on_outage: Callable[[], None] = lambda: None) -> Consumer:
+    """A consumer that neither commits nor skips anything by itself."""
+
+    def heed(error: KafkaError) -> None:
+        _heed(error)
+        if error.name() == "_ALL_BROKERS_DOWN":
+            on_outage()
+
+    def note_commit(error: KafkaError | None, _: object) -> None:
+        if error is not None:
+            _log.warning("the offsets were not committed: %s", error.str())
+
+    own = {name: it for name, it in given.items() if not name.startswith(_ONLY_FOR_PRODUCERS)}
+    hooks = {"error_cb": heed, "on_commit": note_commit}
+    return _made(Consumer, _CONSUMER_DEFAULTS | own, _CONSUMER_MUSTS, hooks)
+
+
+class Outlet:
+    """Sends messages in order. Once any has failed, `flush` raises. Threads may share it."""
+
+    def __init__(self, given: Kafka) -> None:
+        self._failure: KafkaError | None = None
+        own = {name: it for name, it in given.items() if not name.startswith(_ONLY_FOR_CONSUMERS)}
+        hooks = {"error_cb": _heed, "on_delivery": self._note}
+        self._producer = _made(Producer, _PRODUCER_DEFAULTS | own, _PRODUCER_MUSTS, hooks)
+
+    def send(self, topic: str, value: bytes | None, key: bytes | None, **more: Any) -> None:
+        """Waits only if too much is under way already."""
+        try:
+            self._producer.produce(topic, value, key, **more)
+        except BufferError:
+            self.flush()
+            self._producer.produce(topic, value, key, **more)
+
+    def flush(self) -> None:
+        """Returns once the brokers have all that was sent."""
+        left = self._producer.flush(TIMEOUT_SECONDS)
+        if self._failure is not None:
+            raise translated(self._failure)
+        if left:
+            raise Unavailable(f"Kafka did not take {left} messages in time")
+
+    def partitions_of(self, topic: str) -> list[int]:
+        """Asking as a producer makes the topic, if the brokers do that on demand."""
+        try:
+            found = self._producer.list_topics(topic, TIMEOUT_SECONDS / 6).topics[topic]
+        finally:
+            self._producer.poll(0)
+        if found.error is not None:
+            raise KafkaException(found.error)
+        return list(found.partitions)
+
+    def close(self) -> None:
+        """Drops what is still waiting, which could otherwise overtake what is sent again."""
+        self._producer.purge()
+
+    def _note(self, error: KafkaError | None, _: Message) -> None:
+        self._failure = self._failure or error

@@ -1,0 +1,49 @@
+"""Cuts alerts into batches whose objects are the same as if each alert had come alone.
+
+An object takes only one detection of a batch. A backlog has many visits' alerts of one star, and in
+a single batch each of those would found an object of its own.
+"""
+
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+
+from skyweave.kafka.alerts import OFFSET, Alerts
+
+_AXIS = np.array([0.36, 0.48, 0.8])
+"""A unit vector, askew so that no row of a survey's grid is at one height along it."""
+
+
+def without_rivals(alerts: Alerts, radius_arcsec: float) -> Iterator[Alerts]:
+    """Runs of the `alerts`, in none of which two messages could compete for an object."""
+    offsets = alerts.table[OFFSET].to_numpy()
+    first_of_message = np.searchsorted(offsets, offsets)
+    # The slack is for rounding.
+    rivals = _last_neighbours(alerts, 2.001 * np.radians(radius_arcsec / 3600) + 1e-12)
+    cuts = [0]
+    for row in np.flatnonzero(rivals >= 0):
+        if rivals[row] >= cuts[-1]:
+            cuts.append(int(first_of_message[row]))
+    for start, end in itertools.pairwise([*cuts, len(offsets)]):
+        yield alerts.part(start, end)
+
+
+def _last_neighbours(alerts: Alerts, reach_radians: float) -> np.ndarray:
+    """For each row, the last row of an earlier message that is within reach, or else -1."""
+    ra, dec = np.radians(alerts.degrees())
+    offsets = alerts.table[OFFSET].to_numpy()
+    points = np.stack([np.cos(dec) * np.cos(ra), np.cos(dec) * np.sin(ra), np.sin(dec)], axis=1)
+    heights = (points * _AXIS).sum(axis=1)
+    order = np.argsort(heights)
+    heights, last, lower = heights[order], np.full(len(order), -1), np.arange(len(order))
+    for step in itertools.count(1):
+        lower = lower[lower + step < len(order)]
+        lower = lower[heights[lower + step] - heights[lower] <= reach_radians]
+        if not len(lower):
+            break
+        early, late = np.sort([order[lower], order[lower + step]], axis=0)
+        is_near = np.linalg.norm(points[early] - points[late], axis=1) <= reach_radians
+        is_near &= offsets[early] != offsets[late]
+        np.maximum.at(last, late[is_near], early[is_near])
+    return last

@@ -1,0 +1,1 @@
+"""`skyweave kafka`, against the mock broker inside librdkafka and a mock registry."""
