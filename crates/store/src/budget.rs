@@ -44,6 +44,9 @@ static ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// What the machine had left at the last look, which includes the kernel's cache of files.
 static LEFT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
+/// What was resident at the last look, beyond what the allocator had counted.
+static UNCOUNTED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// What is held, spread over counters by address, so that threads seldom meet at one.
@@ -83,6 +86,7 @@ pub fn look_at_the_machine() {
     {
         let left = left.min(container::left_bytes(Path::new("/")).unwrap_or(left));
         LEFT_BYTES.store(left, Relaxed);
+        UNCOUNTED_BYTES.store(own.saturating_sub(held_bytes()), Relaxed);
         ROOM_BYTES.store(room_bytes(BUDGET_BYTES.load(Relaxed), held_bytes(), own, left), Relaxed);
     }
 }
@@ -103,6 +107,11 @@ pub fn cache_bytes() -> usize {
 /// What the process holds, if its allocator is [`Counted`].
 pub fn held_bytes() -> usize {
     HELD.iter().map(|counter| counter.0.load(Relaxed)).sum()
+}
+
+/// What else it had resident at the last look, which is mostly freed memory that its allocator keeps.
+pub fn uncounted_bytes() -> usize {
+    UNCOUNTED_BYTES.load(Relaxed)
 }
 
 /// By how much the process holds more than it may while it still takes on queries and loads.

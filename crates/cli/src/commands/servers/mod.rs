@@ -4,23 +4,22 @@ mod gateway;
 mod ledger;
 mod level;
 mod log;
+mod memory;
 mod node;
 mod serve;
 
 use skyweave_security::{GatewaySecrets, Tokens};
-use std::ffi::c_long;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, chmod};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
 use skyweave_runtime::telemetry;
-use skyweave_store::{budget, wind_up};
+use skyweave_store::wind_up;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -34,19 +33,6 @@ pub(super) use self::serve::Serve;
 /// a machine. One core gets one, for a second would only take turns with it, and each turn costs a
 /// switch and a cold cache. See journal/0950-what-a-batch-costs-a-gateway.md.
 const MOST_THREADS: usize = 6;
-
-/// Between looks at the memory, and between returns of freed memory while it is tight.
-const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-const TIME_BETWEEN_RETURNS: Duration = Duration::from_millis(20);
-
-/// Asking the kernel is much of what an idle server does. So one that has memory to spare, and holds
-/// about as much as it did, asks less often.
-const TIME_BETWEEN_CALM_LOOKS: Duration = Duration::from_secs(1);
-const CALM_CHANGE_BYTES: usize = 16 << 20;
-
-/// Left to itself, the allocator gives back only whole huge pages, of 2 MiB. One small thing that is
-/// still in use then keeps a whole page resident, and on a busy gateway that came to two gigabytes.
-const LEAST_RETURNED_KIB: c_long = 64;
 
 #[derive(clap::Args)]
 struct ServerOptions {
@@ -99,7 +85,7 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
         .build()
         .map_err(Error::internal)?;
     let watching = thread::Builder::new().name("memory".into());
-    watching.spawn(keep_watching_memory).map_err(Error::internal)?;
+    watching.spawn(memory::keep_watching).map_err(Error::internal)?;
     let served = runtime.block_on(async {
         telemetry::install()?;
         Priority::divide()?;
@@ -107,36 +93,6 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
     });
     wind_up(runtime);
     served
-}
-
-fn give_back_small_stretches() {
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
-}
-
-/// Keeps the budget within what the machine has left, and gives freed memory back while it is tight.
-/// The allocator would keep that for some seconds, in which a busy server frees over a gigabyte.
-fn keep_watching_memory() {
-    give_back_small_stretches();
-    let mut last_look: Option<(Instant, usize)> = None;
-    loop {
-        if budget::is_tight() {
-            mimalloc::collect(true);
-        }
-        let held = budget::held_bytes();
-        let is_calm = last_look.is_some_and(|(at, then)| {
-            at.elapsed() < TIME_BETWEEN_CALM_LOOKS && held.abs_diff(then) < CALM_CHANGE_BYTES
-        });
-        if budget::is_tight() || !is_calm {
-            budget::look_at_the_machine();
-            last_look = Some((Instant::now(), held));
-        }
-        if budget::is_tight() {
-            thread::sleep(TIME_BETWEEN_RETURNS);
-        } else {
-            thread::sleep(TIME_BETWEEN_LOOKS);
-            budget::sleep_until_growth(TIME_BETWEEN_CALM_LOOKS - TIME_BETWEEN_LOOKS);
-        }
-    }
 }
 
 /// Starts logging, and allows for a connection or two to every node.
@@ -155,33 +111,6 @@ fn prepare_process(usual_level: LevelFilter) -> Result<()> {
         tracing::warn!(%cause, "cannot raise the limit on open files");
     }
     Ok(())
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use std::os::unix::fs::FileExt;
-
-    use super::*;
-
-    #[global_allocator]
-    static ALLOCATOR: crate::Allocator = crate::ALLOCATOR;
-
-    #[test]
-    fn one_array_that_is_in_use_does_not_keep_its_whole_huge_page() {
-        give_back_small_stretches();
-        let arrays = Vec::from_iter((0..2048).map(|_| vec![1_u8; 64 << 10]));
-        let addresses = Vec::from_iter(arrays.iter().map(|array| array.as_ptr().addr()));
-        let _in_use = Vec::from_iter(arrays.into_iter().step_by(32));
-        mimalloc::collect(true);
-        let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
-        let is_resident = |address: &&usize| {
-            let (mut entry, page) = ([0; 8], *address / 4096);
-            pages.read_exact_at(&mut entry, 8 * page as u64).unwrap();
-            u64::from_ne_bytes(entry) >> 63 == 1
-        };
-        let resident = addresses.iter().filter(is_resident).count();
-        assert!(resident < addresses.len() / 2, "{resident}");
-    }
 }
 
 /// The tokens of these `secrets`, but for those that the ledger of `gateway` has revoked.
