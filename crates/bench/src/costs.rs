@@ -5,7 +5,7 @@ use std::fmt;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use skyweave_client::Metrics;
+use skyweave_client::{Call, Metrics, Part, Sky};
 
 /// What the nodes and gateways spent. One that died or restarted meanwhile is left out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,6 +83,12 @@ impl fmt::Display for Memory {
              at the end, without mapped files: {node_now} and {gateway_now}"
         )
     }
+}
+
+/// Every process's counters, or none if the cluster has not survived, for its waits are still
+/// wanted. Only the first sender reads them, since each reading calls every node.
+pub(crate) fn read_counters(sky: &Sky, sender: Part, call: Call) -> Vec<Metrics> {
+    if sender.index > 0 { Vec::new() } else { sky.metrics(call).unwrap_or_default() }
 }
 
 /// The names of a process's counters, with their labels.

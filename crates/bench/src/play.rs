@@ -7,7 +7,7 @@ use skyweave_error::{Result, invalid};
 
 use crate::astronomers::detections_of;
 use crate::bench::{Bench, DETECTIONS};
-use crate::costs::{Costs, own_cpu_seconds};
+use crate::costs::{Costs, own_cpu_seconds, read_counters};
 use crate::record::{Reading, Record, VisitRecord};
 use crate::script::Script;
 use crate::sender::Sender;
@@ -41,8 +41,8 @@ impl Bench {
         }
         let catalog_before = self.read_catalog()?;
         // A silent node can hold up the counters, which must not hold up a set start.
-        let (sky, call) = (self.sky.clone(), self.call());
-        let metrics_before = thread::spawn(move || sky.metrics(call));
+        let (sky, part, call) = (self.sky.clone(), script.sender, self.call());
+        let metrics_before = thread::spawn(move || read_counters(&sky, part, call));
         while start_at.is_none() && !metrics_before.is_finished() {
             thread::sleep(Duration::from_millis(1));
         }
@@ -67,10 +67,8 @@ impl Bench {
         });
         let sender_cpu_seconds = own_cpu_seconds() - cpu_before;
 
-        // A cluster that has not survived the night has no costs, but its waits are still wanted.
-        let metrics_before = metrics_before.join().ok().and_then(Result::ok).unwrap_or_default();
-        let costs =
-            Costs::between(&metrics_before, &self.sky.metrics(self.call()).unwrap_or_default());
+        let metrics_before = metrics_before.join().unwrap_or_default();
+        let costs = Costs::between(&metrics_before, &read_counters(&self.sky, part, self.call()));
         let readings_after = catalog_after.and_then(|catalog| {
             self.look_up_failures(script, &mut visits)?;
             Ok((catalog, self.search_for(script.night())?))
@@ -103,9 +101,9 @@ impl Bench {
         }
         let processes = self.sky.metrics(self.call())?;
         // Calls take turns among the gateways.
-        let mut others =
-            processes.iter().filter(|metrics| is_first && metrics.node.is_none()).skip(1);
-        others.try_for_each(|_| self.sky.metrics(self.call()).map(drop))
+        let others = processes.iter().filter(|metrics| is_first && metrics.node.is_none()).skip(1);
+        several_at_once(CALLS_AT_ONCE, others, |_| self.sky.metrics(self.call()).map(drop))
+            .map(drop)
     }
 
     fn read_catalog(&self) -> Result<Reading> {

@@ -14,15 +14,18 @@ use super::plan::Plan;
 use super::record::{Played, ReadBack};
 use super::shape::{DETECTIONS, Sender};
 use super::shares::Share;
-use crate::costs::{Costs, Memory, own_cpu_seconds};
+use crate::costs::{Costs, Memory, own_cpu_seconds, read_counters};
 use crate::load;
-use crate::play::{LEAD, unix_time};
+use crate::play::unix_time;
 use crate::threads::{each_on_time, join, sleep_until};
 
 /// How often the servers' processor time is read in a load with trouble. Asking them for it adds
 /// to their work, and so is done less often than reading a meter.
 const METER_EVERY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(5);
+
+/// The counters are read this long before a set start, which leaves time for a thousand nodes'.
+const COUNTERS_LEAD: Duration = Duration::from_secs(5);
 
 /// The ways into the store.
 pub struct Connections {
@@ -60,8 +63,7 @@ impl Plan {
         meter: impl Fn() -> Option<Spent> + Sync,
     ) -> Result<Played> {
         let (observer, parts) = (&readers[0], self.parts_of(share));
-        // A cluster that does not survive has no costs, but its waits are still wanted.
-        let metrics = || observer.metrics(self.call()).unwrap_or_default();
+        let metrics = || read_counters(observer, share.sender, self.call());
         self.check_is_unplayed(observer)?;
         if self.pipeline.sender == Sender::Visits {
             let catalog = self.pipeline.catalog(DETECTIONS, 0);
@@ -69,7 +71,8 @@ impl Plan {
         }
         if let Some(start_at) = share.start_at {
             let late = || invalid!("the start has passed; give a later one");
-            thread::sleep(start_at.checked_sub(unix_time()).ok_or_else(late)?.saturating_sub(LEAD));
+            let left = start_at.checked_sub(unix_time()).ok_or_else(late)?;
+            thread::sleep(left.saturating_sub(COUNTERS_LEAD));
         }
         let set_start = share.start_at.map(|at| Instant::now() + at.saturating_sub(unix_time()));
         let before = (metrics(), own_cpu_seconds(), meter());

@@ -105,10 +105,13 @@ impl Report {
     fn write_costs(&self, out: &mut fmt::Formatter<'_>, detections: usize) -> fmt::Result {
         let (costs, millions) = (&self.0[0].costs, detections as f64 / 1e6);
         let senders = self.0.iter().map(|one| one.sender_cpu_seconds).sum::<f64>() / millions;
+        if self.0[0].sender.index > 0 {
+            return writeln!(out, "per million detections: senders {senders:.2} CPU s");
+        }
         if costs.processes == 0 {
             return writeln!(out, "per million detections: {senders:.2} CPU s, sender and store");
         }
-        // Each sender reads the whole cluster's counters, which absent senders have driven too.
+        // The first sender reads the whole cluster's counters, which absent senders have driven too.
         let millions = millions * f64::from(self.0[0].sender.count) / self.0.len() as f64;
         let ledger = costs.ledger_cpu_seconds.map(|cpu| format!("{:.2} CPU s", cpu / millions));
         writeln!(
